@@ -99,6 +99,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [bytes-per-event.md](bytes-per-event.md) | What limits the rate on one machine, and was it the disk? |
 | [one-jvm-policy.md](one-jvm-policy.md) | Which JVM flags do `node` and `bench` share? |
 | [audit.md](audit.md) | How is any length of history replayed on a fixed heap? |
+| [auditing-views.md](auditing-views.md) | How does the audit cover views, of which no node stores anything? |
 | [audit-speed.md](audit-speed.md) | How does the audit replay half a million events a second on each core, from any source? |
 | [age.md](age.md) | What grows with 13 months of history? |
 | [checkpoints.md](checkpoints.md) | How do five lines commit to the history of 400 lanes? |

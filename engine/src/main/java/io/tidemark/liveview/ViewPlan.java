@@ -1,21 +1,15 @@
 package io.tidemark.liveview;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Field;
 import io.tidemark.host.Timing;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Micros;
-import io.tidemark.views.Aggregate;
 import io.tidemark.views.AlertRule;
-import io.tidemark.views.Hop;
 import io.tidemark.views.LiveView;
+import io.tidemark.views.MergedView;
 import io.tidemark.views.View;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * How owners compute one version of a view. It is immutable.
@@ -32,36 +26,16 @@ public final class ViewPlan {
 
   private final View newest;
   private final long roundMicros;
-
-  /** Each grades the windows that end after its time. */
-  private final NavigableMap<Long, AlertRule> rules = new TreeMap<>();
+  private final MergedView merged;
 
   public ViewPlan(LiveView live, List<Field> fields, Settings settings) {
     this.settings = settings;
     newest = live.newest();
-    List<Aggregate> all = new ArrayList<>(live.revisions().get(0).view().aggregates());
-    rules.put(Long.MIN_VALUE, AlertRule.never());
-    for (LiveView.Revision revision : live.revisions()) {
-      List<Aggregate> own = revision.view().aggregates();
-      own.stream().filter(aggregate -> !all.contains(aggregate)).forEach(all::add);
-      int[] numbers = own.stream().mapToInt(all::indexOf).toArray();
-      rules.put(revision.fromMicros(), revision.view().having().renumbered(numbers));
-    }
-    Hop hop = newest.hop();
-    view =
-        new View(
-            newest.name(),
-            newest.sql(),
-            hop,
-            newest.where(),
-            newest.keyColumns(),
-            List.copyOf(all),
-            newest.valueNames(),
-            rules.lastEntry().getValue(),
-            newest.usedColumns());
+    merged = new MergedView(live);
+    view = merged.view();
     outline = newest.shape().outline(newest.name(), live.id(), live.sinceMicros(), fields);
     long round = Math.max(settings.windowMicros(), settings.windowOf(Micros.SECOND));
-    while (hop.stepMicros() % round != 0) {
+    while (outline.stepMicros() % round != 0) {
       round -= settings.windowMicros();
     }
     roundMicros = round;
@@ -102,12 +76,9 @@ public final class ViewPlan {
     return timeMicros - Math.floorMod(timeMicros, roundMicros) + roundMicros;
   }
 
-  /**
-   * What grades the window that ends with that step. No window that ends by {@code since} has a
-   * grade.
-   */
+  /** What grades the window that ends with that step. */
   AlertRule ruleOf(long step) {
-    return requireNonNull(rules.lowerEntry(startOf(step + 1))).getValue();
+    return merged.ruleAt(startOf(step + 1));
   }
 
   /** From when on events are needed for the alerts at that end: those of the window before too. */

@@ -1,36 +1,84 @@
 package io.tidemark.replay;
 
+import io.tidemark.event.Field;
 import io.tidemark.sort.ExternalSorter;
 import io.tidemark.sort.SortKey;
+import io.tidemark.views.MergedView;
 import io.tidemark.views.Partial;
 import io.tidemark.views.SlidingWindow;
 import io.tidemark.views.View;
+import io.tidemark.views.ViewCatalog;
 import io.tidemark.views.ViewTotals;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Moves one view's window over each key's steps, on one thread, and keeps the wanted results. */
 final class KeySweep {
+  interface Wanted {
+    boolean test(int view, long endMicros, boolean isRow, boolean isAlert);
+  }
+
+  /** {@code results} has {@link ResultRows}. */
+  record Swept(List<ExternalSorter> results, List<ReplayReport.ViewSummary> summaries) {}
+
+  private final MergedView rules;
   private final View view;
   private final ReplayResources resources;
-  private final ResultLines lines;
+  private final Wanted wanted;
   private final ExternalSorter results;
   private final GradeTally tally = new GradeTally();
   private final SortKey out = new SortKey();
   private SlidingWindow window;
 
-  KeySweep(View view, ReplayResources resources, ResultLines lines, ExternalSorter results) {
-    this.view = view;
+  private KeySweep(
+      MergedView rules, ReplayResources resources, Wanted wanted, ExternalSorter results) {
+    this.rules = rules;
+    this.view = rules.view();
     this.resources = resources;
-    this.lines = lines;
+    this.wanted = wanted;
     this.results = results;
     window = new SlidingWindow(view);
   }
 
+  /** Sweeps every key of every view, on all threads. */
+  static Swept all(
+      Shuffle steps,
+      List<Field> fields,
+      List<MergedView> views,
+      Wanted wanted,
+      ReplayResources resources,
+      Workers workers)
+      throws IOException {
+    var catalog = new ViewCatalog(fields, views.stream().map(MergedView::view).toList());
+    Map<Integer, ExternalSorter> results = new ConcurrentHashMap<>();
+    Map<Integer, ReplayReport.ViewSummary> summaries = new ConcurrentSkipListMap<>();
+    long shareBytes = resources.sortBytes() / resources.threads();
+    steps.drain(
+        workers,
+        "Computing",
+        (thread, sorted) -> {
+          ExternalSorter mine =
+              results.computeIfAbsent(
+                  thread, unused -> new ExternalSorter(resources.scratch(), shareBytes));
+          List<KeySweep> sweeps =
+              views.stream().map(view -> new KeySweep(view, resources, wanted, mine)).toList();
+          for (StepRows keys = new StepRows(sorted, catalog); keys.nextKey(); ) {
+            sweeps.get(keys.viewIndex()).sweep(keys);
+          }
+          for (int view = 0; view < sweeps.size(); view++) {
+            summaries.merge(view, sweeps.get(view).summary(), ReplayReport.ViewSummary::plus);
+          }
+        });
+    return new Swept(List.copyOf(results.values()), List.copyOf(summaries.values()));
+  }
+
   /** Takes all the steps of the key that the rows are at. */
-  void sweep(StepRows steps) throws IOException {
+  private void sweep(StepRows steps) throws IOException {
     tally.beginKey();
-    for (long end;
-        (end = Math.min(steps.endMicros(), window.nextLeaveMicros())) != StepRows.NONE; ) {
+    for (long end = steps.endMicros(); end != StepRows.NONE; end = nextEnd(steps, end)) {
       long roomBytes = resources.windowBytes() - window.heapBytes();
       Partial entering = end == steps.endMicros() ? steps.take(roomBytes) : null;
       window.moveTo(end, entering);
@@ -43,7 +91,15 @@ final class KeySweep {
     }
   }
 
-  ReplayReport.ViewSummary summary() {
+  /** Where the totals or the rule next change. No rule holds for an empty window. */
+  private long nextEnd(StepRows steps, long endMicros) {
+    long leaveMicros = window.nextLeaveMicros();
+    return leaveMicros == StepRows.NONE
+        ? steps.endMicros()
+        : Math.min(steps.endMicros(), Math.min(leaveMicros, rules.nextRuleEnd(endMicros)));
+  }
+
+  private ReplayReport.ViewSummary summary() {
     return tally.summary(view.name());
   }
 
@@ -53,14 +109,17 @@ final class KeySweep {
     while (steps.endMicros() != StepRows.NONE) {
       spilled.add(steps.endMicros(), steps.take(resources.windowBytes() / 4));
     }
+    for (long end = fromMicros; (end = rules.nextRuleEnd(end)) != StepRows.NONE; ) {
+      spilled.stopAt(end);
+    }
     spilled.sweep((end, hasFiled, totals) -> report(steps, end, hasFiled, totals));
   }
 
   private void report(StepRows key, long endMicros, boolean hasFiled, ViewTotals totals)
       throws IOException {
-    boolean isAlert = tally.advance(totals.grade(view.having()));
-    if (lines.wants(hasFiled, isAlert)) {
-      results.add(ResultLines.encode(endMicros, key, hasFiled, isAlert, totals, out));
+    boolean isAlert = tally.advance(totals.grade(rules.ruleAt(endMicros)));
+    if (wanted.test(key.viewIndex(), endMicros, hasFiled, isAlert)) {
+      results.add(ResultRows.encode(endMicros, key, hasFiled, isAlert, totals, out));
     }
   }
 }

@@ -4,8 +4,8 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.input.EventReader;
 import io.tidemark.input.InputFile;
 import io.tidemark.input.InputMapping;
-import io.tidemark.sort.ExternalSorter;
 import io.tidemark.time.Micros;
+import io.tidemark.views.MergedView;
 import io.tidemark.views.ViewCatalog;
 import io.tidemark.views.sql.ViewLimits;
 import java.io.IOException;
@@ -13,10 +13,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,29 +92,17 @@ public final class Replay implements AutoCloseable {
     public ReplayReport run(@Nullable OutputStream rows, @Nullable OutputStream alerts)
         throws IOException {
       ResultLines lines = new ResultLines(catalog, rows, alerts);
-      Map<Integer, ExternalSorter> results = new ConcurrentHashMap<>();
-      Map<Integer, ReplayReport.ViewSummary> summaries = new ConcurrentSkipListMap<>();
-      long shareBytes = resources.sortBytes() / resources.threads();
-      steps.drain(
-          workers,
-          "Computing",
-          (thread, sorted) -> {
-            ExternalSorter mine =
-                results.computeIfAbsent(
-                    thread, unused -> new ExternalSorter(resources.scratch(), shareBytes));
-            List<KeySweep> sweeps =
-                catalog.views().stream()
-                    .map(view -> new KeySweep(view, resources, lines, mine))
-                    .toList();
-            for (StepRows keys = new StepRows(sorted, catalog); keys.nextKey(); ) {
-              sweeps.get(keys.viewIndex()).sweep(keys);
-            }
-            for (int view = 0; view < sweeps.size(); view++) {
-              summaries.merge(view, sweeps.get(view).summary(), ReplayReport.ViewSummary::plus);
-            }
-          });
-      lines.write(List.copyOf(results.values()), workers);
-      return new ReplayReport(input, repeats, List.copyOf(summaries.values()));
+      List<MergedView> views = catalog.views().stream().map(MergedView::new).toList();
+      KeySweep.Swept swept =
+          KeySweep.all(
+              steps,
+              catalog.fields(),
+              views,
+              (view, end, isRow, isAlert) -> lines.wants(isRow, isAlert),
+              resources,
+              workers);
+      lines.write(swept.results(), workers);
+      return new ReplayReport(input, repeats, swept.summaries());
     }
   }
 

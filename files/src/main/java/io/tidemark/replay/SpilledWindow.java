@@ -58,6 +58,11 @@ final class SpilledWindow {
     addPieces(partial, endMicros + view.hop().sizeMicros(), false);
   }
 
+  /** Has the totals given at that end too. */
+  void stopAt(long endMicros) throws IOException {
+    addChange(endMicros, new ViewTotals(view.aggregates().size()));
+  }
+
   /** Gives the totals at each end where they may have changed, in order. */
   void sweep(Results results) throws IOException {
     findChanges();

@@ -36,14 +36,18 @@ final class StepRows {
     @Override
     public void accept(Stamp stamp, @Nullable Object[] row) throws IOException {
       for (int index = 0; index < views.size(); index++) {
-        if (!views.get(index).takes(row)) {
-          continue;
+        if (views.get(index).takes(row)) {
+          add(index, stamp, row);
         }
-        long end = Long.MIN_VALUE;
-        for (long time : new long[] {stamp.earliest(), stamp.midpoint(), stamp.latest()}) {
-          if (time >= end) {
-            end = addStepOf(time, index, stamp, row);
-          }
+      }
+    }
+
+    /** Adds an event that this view takes. */
+    void add(int index, Stamp stamp, @Nullable Object[] row) throws IOException {
+      long end = Long.MIN_VALUE;
+      for (long time : new long[] {stamp.earliest(), stamp.midpoint(), stamp.latest()}) {
+        if (time >= end) {
+          end = addStepOf(time, index, stamp, row);
         }
       }
     }

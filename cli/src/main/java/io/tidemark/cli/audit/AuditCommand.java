@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,6 +34,7 @@ import picocli.CommandLine.Spec;
       "%nExits with 0 if all match, 1 on any difference or damage, and 2 on misuse.",
       "%nExamples:",
       "  tidemark audit --dir /tmp/six --records saved.ndjson --results results.ndjson",
+      "  tidemark audit --dir /tmp/six --check-alerts got.ndjson",
       "  tidemark audit --data /backup/* --from 2027-01-04T09:00Z --to 2027-01-04T10:00Z",
       "  tidemark audit --url https://10.0.0.7:7400 --ca ca.pem --checkpoint monday.txt",
       "  tidemark audit --cold s3://payments/tidemark --from 2027-01-04T00:00Z --to 2027-01-05T00:00Z --part 3/100"
@@ -98,6 +101,27 @@ public final class AuditCommand implements Callable<Integer> {
   private @Nullable Path conflicts;
 
   @Option(
+      names = "--alerts",
+      paramLabel = "FILE",
+      description =
+          "Computes the views again, and exports their alerts, as NDJSON. For these, --from and --to are windows' ends.")
+  private @Nullable Path alerts;
+
+  @Option(
+      names = "--check-alerts",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description =
+          "What `views alerts --json` printed, one file for each subscriber. Fails unless the logs give exactly those alerts.")
+  private List<Path> received = new ArrayList<>();
+
+  @Option(
+      names = "--view",
+      paramLabel = "NAME",
+      description = "With those two: only this view. It may be repeated.")
+  private List<String> views = new ArrayList<>();
+
+  @Option(
       names = "--given-up",
       paramLabel = "FILE",
       description =
@@ -155,6 +179,12 @@ public final class AuditCommand implements Callable<Integer> {
     out.printf(
         "Replayed %,d saved copies of %,d events into %,d results.%n",
         report.copies(), report.events(), report.results());
+    AuditReport.Alerts ofViews = report.alerts();
+    if (ofViews != null) {
+      out.printf(
+          "Views computed again: %,d, with %,d alerts. Received alerts compared: %,d.%n",
+          ofViews.views(), ofViews.computed(), ofViews.compared());
+    }
     String whole = report.incomplete().isEmpty() ? "whole" : "whole, but for the accepted loss";
     if (report.ok() && report.finalsCompared() == 0) {
       out.println("The logs are " + whole + ". There were no finals to compare.");
@@ -172,6 +202,9 @@ public final class AuditCommand implements Callable<Integer> {
   private Audit prepare(AuditSource history) throws IOException {
     require(
         givenUp == null || history instanceof DataFolders, "--given-up needs the data folders.");
+    require(
+        views.isEmpty() || alerts != null || !received.isEmpty(),
+        "--view goes with --alerts or --check-alerts.");
     AuditPart share = AuditPart.parse(part);
     require(Files.isDirectory(scratch), "--scratch " + scratch + " is not a folder.");
     WindowSpan span = WindowSpan.parse(from, to);
@@ -181,6 +214,7 @@ public final class AuditCommand implements Callable<Integer> {
     return new Audit(history)
         .checkpoint(checkpoint == null ? null : Checkpoint.read(checkpoint))
         .span(span, share)
+        .views(new ViewAudit.Request(views, alerts, received))
         .records(records)
         .results(results)
         .conflicts(conflicts)

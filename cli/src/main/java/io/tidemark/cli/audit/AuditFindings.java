@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Collects what the audit's threads find. It counts all, and keeps the first few of each kind. */
 final class AuditFindings {
@@ -20,20 +21,24 @@ final class AuditFindings {
   private final Map<String, AuditFindings> byFolder = new TreeMap<>();
   private final TreeSet<Conflict> conflicts = new TreeSet<>(Conflict.OLDEST_FIRST);
   private final List<Finding> mismatches = new ArrayList<>();
+  private AuditReport.@Nullable Alerts alerts;
   private long conflictCount;
   private long damageCount;
   private long differenceCount;
 
   /** The same damage may be met once for each lane of a folder. */
   synchronized void damage(String node, String detail) {
-    Finding finding =
+    damage(
         new Finding(
             Finding.Kind.DAMAGE,
             node,
             null,
             null,
             null,
-            node + ": " + detail + (detail.endsWith(".") ? "" : "."));
+            node + ": " + detail + (detail.endsWith(".") ? "" : ".")));
+  }
+
+  synchronized void damage(Finding finding) {
     if (!damage.contains(finding) && damageCount++ < KEPT) {
       damage.add(finding);
     }
@@ -81,6 +86,17 @@ final class AuditFindings {
     }
   }
 
+  synchronized void alertDifference(String file, String detail) {
+    if (differenceCount++ < KEPT) {
+      differences.add(
+          new Finding(Finding.Kind.DIFFERENCE, file, null, null, null, file + ": " + detail));
+    }
+  }
+
+  synchronized void alerts(AuditReport.Alerts counts) {
+    alerts = counts;
+  }
+
   synchronized void conflict(Conflict conflict) {
     conflictCount++;
     conflicts.add(conflict);
@@ -125,6 +141,7 @@ final class AuditFindings {
         List.copyOf(notes),
         incomplete,
         conflictCount,
-        List.copyOf(conflicts));
+        List.copyOf(conflicts),
+        alerts);
   }
 }

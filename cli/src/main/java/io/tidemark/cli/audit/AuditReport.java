@@ -2,6 +2,7 @@ package io.tidemark.cli.audit;
 
 import io.tidemark.result.IncompleteSpan;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an audit found.
@@ -13,6 +14,7 @@ import java.util.List;
  * @param notes what was left unchecked, and why
  * @param incomplete the windows that accepted losses have left incomplete. They were not compared
  * @param conflicts the oldest hundred of the {@code conflictingCopies}. They do not fail the audit
+ * @param alerts null unless views were audited
  */
 public record AuditReport(
     boolean ok,
@@ -26,4 +28,8 @@ public record AuditReport(
     List<String> notes,
     List<IncompleteSpan> incomplete,
     long conflictingCopies,
-    List<Conflict> conflicts) {}
+    List<Conflict> conflicts,
+    @Nullable Alerts alerts) {
+  /** How many alerts so many views had, and how many in subscribers' files were held to them. */
+  public record Alerts(int views, long computed, long compared) {}
+}

@@ -12,9 +12,15 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
+import io.tidemark.host.Host;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
+import io.tidemark.query.AlertPosition;
+import io.tidemark.query.AlertSubscription;
+import io.tidemark.query.HedgedReads;
+import io.tidemark.result.ViewOutline;
+import io.tidemark.result.ViewResult;
 import io.tidemark.server.cold.ObjectStores;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -31,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -119,6 +126,24 @@ final class BusyCluster {
         SqlChange.compile(sql, before.schema(), before.settings(), world.nowMicros())
             .orElseThrow());
     await(() -> world.layout().schema().version() > before.schema().version());
+  }
+
+  /** Follows a view from its beginning, through the first node. */
+  void follow(ViewOutline view, Consumer<ViewResult> listener) {
+    Host host = world.machine(0).host();
+    var reads = HedgedReads.at(0, host::layout, nodes.get(0).querySender(), host.loop());
+    host.loop()
+        .execute(() -> pull(new AlertSubscription(reads, view, AlertPosition.before(0)), listener));
+  }
+
+  private static void pull(AlertSubscription alerts, Consumer<ViewResult> listener) {
+    alerts.next(
+        batch -> {
+          batch.alerts().forEach(listener);
+          if (batch.end() == null) {
+            pull(alerts, listener);
+          }
+        });
   }
 
   /** Has the first node keep a hold that far back, once so much time has passed. */

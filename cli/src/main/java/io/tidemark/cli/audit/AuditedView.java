@@ -1,0 +1,80 @@
+package io.tidemark.cli.audit;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.tidemark.cli.audit.Checkpoint.Statements;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
+import io.tidemark.result.ViewOutline;
+import io.tidemark.result.ViewResult;
+import io.tidemark.time.Micros;
+import io.tidemark.views.LiveView;
+import io.tidemark.views.LiveViews;
+import io.tidemark.views.ViewJson;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A view that a cluster has, or once had.
+ *
+ * @param untilMicros it was dropped before any window with this end, or a later one, was final
+ */
+record AuditedView(LiveView live, ViewOutline outline, long untilMicros, ViewJson format) {
+  /** In the order of their making. Those that share a name share no window's end. */
+  static List<AuditedView> allOf(Layout newest) {
+    Map<Long, LiveView> views = new TreeMap<>();
+    Map<Long, Long> untils = new TreeMap<>();
+    LiveViews decoder = new LiveViews();
+    Layout layout = new Layout(newest.founding());
+    for (Proposal script : Statements.before(Micros.NEVER, newest)) {
+      decoder.of(layout.schema()).forEach(view -> untils.put(view.id(), script.timeMicros() + 1));
+      layout = layout.after(script);
+      for (LiveView view : decoder.of(layout.schema())) {
+        views.put(view.id(), view);
+        untils.remove(view.id());
+      }
+    }
+    return views.values().stream()
+        .map(
+            view ->
+                new AuditedView(
+                    view,
+                    view.newest()
+                        .shape()
+                        .outline(
+                            view.name(), view.id(), view.sinceMicros(), newest.schema().fields()),
+                    untils.getOrDefault(view.id(), Micros.NEVER),
+                    new ViewJson(view.newest())))
+        .toList();
+  }
+
+  boolean isNamed(String name) {
+    return outline.name().equalsIgnoreCase(name);
+  }
+
+  /** The ends of its windows. */
+  Ranges life() {
+    return Ranges.of(outline.firstEndMicros(), Micros.NEVER).within(Micros.BEGINNING, untilMicros);
+  }
+
+  /** The ends of the windows whose alerts depend on those times, give or take a margin. */
+  Ranges endsNeeding(Ranges times, long marginMicros) {
+    long reachMicros = outline.sizeMicros() + outline.stepMicros() + marginMicros;
+    return new Ranges(
+        times.within(outline.sinceMicros(), Micros.NEVER).list().stream()
+            .map(range -> new Range(range.from() - marginMicros, range.until() + reachMicros))
+            .toList());
+  }
+
+  String toJson(ViewResult alert) throws IOException {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator out = AuditCommand.JSON.createGenerator(text)) {
+      format.write(out, alert, outline.sinceMicros(), 0);
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,229 @@
+package io.tidemark.cli.audit;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.event.Field;
+import io.tidemark.history.Ranges;
+import io.tidemark.result.AlertGrade;
+import io.tidemark.result.Bounds;
+import io.tidemark.result.Status;
+import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewOutline;
+import io.tidemark.result.ViewResult;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.sort.ExternalSorter;
+import io.tidemark.sort.SortKey;
+import io.tidemark.time.Micros;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One subscriber's file of alerts, held to those that the logs give. It must have each alert of the
+ * views that it names exactly once. Where the audit's time has no end, or a view was dropped, the
+ * subscriber may have stopped at its last alert, and likewise at the start.
+ */
+final class ReceivedAlerts {
+  private record Alert(int view, ViewResult result) {}
+
+  private static final Comparator<Alert> ORDER =
+      Comparator.<Alert>comparingLong(alert -> alert.result().endMicros())
+          .thenComparingInt(Alert::view)
+          .thenComparing(alert -> alert.result().key());
+
+  private final Path file;
+  private final List<AuditedView> views;
+  private final AlertScope scope;
+  private final AuditFindings findings;
+  private final ExternalSorter.Source sorted;
+
+  /** By the view's id, of all the file's alerts, whichever part of the audit has them. */
+  private final Map<Long, Alert> firsts = new HashMap<>();
+
+  private final Map<Long, Alert> lasts = new HashMap<>();
+  private List<Ranges> decided = List.of();
+  private @Nullable Alert next;
+  private @Nullable Alert previous;
+  private long compared;
+
+  /** {@code views} are those of {@code all} that the audit computes. */
+  ReceivedAlerts(
+      Path file,
+      List<AuditedView> all,
+      List<AuditedView> views,
+      AlertScope scope,
+      ExternalSorter sorter,
+      AuditFindings findings)
+      throws IOException {
+    this.file = file;
+    this.views = views;
+    this.scope = scope;
+    this.findings = findings;
+    if (!Files.isReadable(file) || Files.isDirectory(file)) {
+      throw new SetupException("Can't read " + file + ".");
+    }
+    long number = 1;
+    try (BufferedReader lines = Files.newBufferedReader(file)) {
+      for (String line; (line = lines.readLine()) != null; number++) {
+        if (!line.isBlank()) {
+          add(AuditCommand.JSON.readTree(line), all, sorter);
+        }
+      }
+    } catch (JacksonException | CharacterCodingException | IllegalArgumentException e) {
+      throw new SetupException(
+          "Line %d of %s is not an alert as `tidemark views alerts --json` prints it."
+              .formatted(number, file),
+          e);
+    }
+    sorted = sorter.sorted();
+    advance();
+  }
+
+  private void add(JsonNode json, List<AuditedView> all, ExternalSorter sorter) throws IOException {
+    String name = json.required("view").asText();
+    long endMicros = Long.parseLong(json.required("window_end").asText());
+    AuditedView view =
+        all.stream()
+            .filter(one -> one.isNamed(name) && one.life().contains(endMicros))
+            .findAny()
+            .orElse(null);
+    if (view == null) {
+      if (scope.hasEnd(endMicros)) {
+        findings.alertDifference(file.toString(), "no such view had that window: " + json);
+      }
+      return;
+    }
+    Alert alert = new Alert(views.indexOf(view), parse(json, endMicros, view.outline()));
+    firsts.merge(view.outline().id(), alert, BinaryOperator.minBy(ORDER));
+    lasts.merge(view.outline().id(), alert, BinaryOperator.maxBy(ORDER));
+    List<Object> key = alert.result().key().values();
+    if (alert.view() >= 0 && scope.hasEnd(endMicros) && scope.hasKey(key)) {
+      SortKey row = new SortKey().number(endMicros).number(alert.view());
+      for (Object value : key) {
+        row = value instanceof Long whole ? row.number(whole) : row.text((String) value);
+      }
+      alert.result().writeTo(row.tail().varint(alert.result().status().ordinal()));
+      sorter.add(row);
+    }
+  }
+
+  /** Numbers may be strings, as keys are in Kafka's records. */
+  private static ViewResult parse(JsonNode json, long endMicros, ViewOutline view) {
+    List<Object> key = new ArrayList<>();
+    for (Field column : view.keyColumns()) {
+      String text = json.required("key").required(key.size()).asText();
+      if (text.indexOf(0) >= 0 || json.get("key").size() != view.keyColumns().size()) {
+        throw new IllegalArgumentException("The view has no such key.");
+      }
+      key.add(column.type() == Field.Type.STRING ? text : (Object) Long.valueOf(text));
+    }
+    List<Bounds> values = new ArrayList<>();
+    for (String name : view.valueNames()) {
+      JsonNode bounds = json.required("values").required(name);
+      values.add(
+          new Bounds(number(bounds, "value"), number(bounds, "low"), number(bounds, "high")));
+    }
+    return new ViewResult(
+        ViewKey.of(key),
+        endMicros,
+        Status.valueOf(json.required("status").asText().toUpperCase(Locale.ROOT)),
+        AlertGrade.valueOf(json.required("grade").asText().toUpperCase(Locale.ROOT)),
+        values);
+  }
+
+  private static BigInteger number(JsonNode json, String name) {
+    return new BigInteger(json.required(name).asText());
+  }
+
+  /** An empty file claims that no view had an alert. */
+  boolean follows(int view) {
+    return firsts.isEmpty() || firsts.containsKey(views.get(view).outline().id());
+  }
+
+  /** Only the alerts with these ends, for each view, are compared. */
+  void limitTo(List<Ranges> ends) {
+    decided = ends;
+  }
+
+  /** Takes the logs' alerts, in order. */
+  void expect(int view, ViewResult result) throws IOException {
+    Alert expected = new Alert(view, result);
+    while (next != null && ORDER.compare(next, expected) < 0) {
+      reject(next);
+    }
+    if (next != null && ORDER.compare(next, expected) == 0) {
+      compared++;
+      if (!next.equals(expected)) {
+        report("it has " + toJson(next) + ", but the logs give ", expected);
+      }
+      advance();
+    } else if (isOwed(expected)) {
+      report("it lacks ", expected);
+    }
+  }
+
+  /** Returns how many of the file's alerts were compared. */
+  long finish() throws IOException {
+    while (next != null) {
+      reject(next);
+    }
+    return compared;
+  }
+
+  private boolean isOwed(Alert alert) {
+    AuditedView view = views.get(alert.view());
+    Alert first = firsts.get(view.outline().id());
+    Alert last = lasts.get(view.outline().id());
+    if (first == null || last == null) {
+      return firsts.isEmpty();
+    }
+    return (scope.whole().fromMicros() > Micros.BEGINNING || ORDER.compare(alert, first) > 0)
+        && (scope.whole().toMicros() < view.untilMicros() || ORDER.compare(alert, last) < 0);
+  }
+
+  private void reject(Alert alert) throws IOException {
+    if (decided.get(alert.view()).contains(alert.result().endMicros())) {
+      compared++;
+      report(alert.equals(previous) ? "it repeats " : "the logs do not give ", alert);
+    }
+    advance();
+  }
+
+  private void report(String what, Alert alert) throws IOException {
+    findings.alertDifference(file.toString(), what + toJson(alert));
+  }
+
+  private String toJson(Alert alert) throws IOException {
+    return views.get(alert.view()).toJson(alert.result());
+  }
+
+  private void advance() throws IOException {
+    previous = next;
+    byte[] row = sorted.next();
+    next = row == null ? null : decode(new SortKey.Fields(row));
+  }
+
+  private Alert decode(SortKey.Fields in) {
+    in.number();
+    int view = (int) in.number();
+    for (Field column : views.get(view).outline().keyColumns()) {
+      if (column.type() == Field.Type.STRING) {
+        in.skipText();
+      } else {
+        in.number();
+      }
+    }
+    return new Alert(view, ViewResult.read(in.tail(), in.tail().oneOf(Status.values())));
+  }
+}

@@ -1,0 +1,224 @@
+package io.tidemark.cli.audit;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.result.ViewResult;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Stamp;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The alerts that a simulated cluster's subscribers got, held to its logs. */
+@Tag("slow")
+class ViewAuditTest {
+  private static final long START = World.EPOCH_MICROS;
+  private static final WindowSpan MIDDLE = new WindowSpan(START + 12 * SECOND, START + 33 * SECOND);
+  private static final String SPEND =
+      """
+      CREATE OR REPLACE VIEW spend AS SELECT SUM(amount) AS total
+      FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '5' SECONDS))
+      WHERE kind = 'authorization' GROUP BY card, window_start, window_end HAVING %s;
+      """;
+  private static final String CARDS =
+      """
+      CREATE OR REPLACE VIEW cards AS SELECT COUNT(DISTINCT card) AS n
+      FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '2' SECONDS, INTERVAL '%d' SECONDS))
+      GROUP BY till, key, window_start, window_end HAVING n > 3;
+      """;
+
+  @TempDir Path folder;
+  @TempDir Path files;
+  private final Random random = new Random(45);
+  private final Map<AuditedView, List<ViewResult>> received = new LinkedHashMap<>();
+  private BusyCluster cluster;
+
+  /** One view gets another HAVING, and the other starts afresh under its name. */
+  @BeforeEach
+  void run() {
+    cluster =
+        new BusyCluster(
+            3,
+            Map.of(
+                "horizon",
+                "2s",
+                "partitions",
+                "3",
+                "grace",
+                "1s",
+                "cold",
+                "file:" + files.resolve("cold")));
+    cluster.world.runFor(5 * SECOND);
+    cluster.run(
+        "ALTER TABLE events ADD card STRING; ALTER TABLE events ADD till BIGINT;"
+            + SPEND.formatted("total > 900")
+            + CARDS.formatted(4));
+    follow(0);
+    follow(1);
+    pay(12);
+    cluster.run(SPEND.formatted("total > 300 OR COUNT(DISTINCT key) > 2") + CARDS.formatted(6));
+    follow(2);
+    pay(16);
+  }
+
+  @Test
+  void theLogsGiveWhatSubscribersGotFromEverySourceAndInParts() throws IOException {
+    cluster.world.runFor(40 * SECOND);
+    List<String> got = receivedLines();
+    assertThat(got).hasSizeGreaterThan(100).anyMatch(line -> line.contains("possible"));
+
+    for (AuditSource source :
+        List.of(
+            folders(),
+            ColdHistory.find(cluster.exportStore(files.resolve("cold")), OptionalInt.empty()))) {
+      for (int parts : List.of(1, 4)) {
+        assertThat(exported(source, WindowSpan.ALL, parts))
+            .containsExactlyInAnyOrderElementsOf(got);
+        assertThat(exported(source, MIDDLE, parts))
+            .containsExactlyInAnyOrderElementsOf(
+                got.stream().filter(line -> MIDDLE.contains(endOf(line))).toList());
+      }
+    }
+  }
+
+  @Test
+  void aMissingRepeatedAlteredOrInventedAlertIsADifference() throws IOException {
+    cluster.world.runFor(10 * SECOND);
+    List<String> got = receivedLines();
+    String one =
+        got.stream().filter(line -> endOf(line) == START + 25 * SECOND).findFirst().orElseThrow();
+    AuditSource source = folders();
+
+    Map<String, List<String>> forgeries =
+        Map.of(
+            "it lacks", List.of(),
+            "it repeats", List.of(one, one),
+            "but the logs give", List.of(one.replace("}}", "1}}")),
+            "incomplete", List.of(one.replace("final", "incomplete")),
+            "the logs do not give", List.of(one, one.replace("[\"c", "[\"x")),
+            "no such view", List.of(one, one.replace("spend", "other")));
+    for (var forgery : forgeries.entrySet()) {
+      List<String> lines = new ArrayList<>(got);
+      lines.remove(one);
+      lines.addAll(forgery.getValue());
+      assertThat(audit(source, WindowSpan.ALL, AuditPart.WHOLE, lines).findings())
+          .singleElement()
+          .satisfies(found -> assertThat(found.detail()).contains(forgery.getKey()));
+    }
+
+    List<String> brief =
+        got.stream().filter(line -> Math.abs(endOf(line) - endOf(one)) < 3 * SECOND).toList();
+    assertThat(audit(source, WindowSpan.ALL, AuditPart.WHOLE, brief).findings()).isEmpty();
+    assertThat(audit(source, MIDDLE, AuditPart.WHOLE, brief).ok()).isFalse();
+    assertThat(audit(source, MIDDLE, AuditPart.WHOLE, List.of()).ok()).isFalse();
+    assertThatThrownBy(() -> audit(source, MIDDLE, AuditPart.WHOLE, List.of(one, "{}")))
+        .isInstanceOf(SetupException.class)
+        .hasMessageStartingWith("Line 2 of");
+  }
+
+  @Test
+  void alertsThatNeedLostEventsAreLeftOutAndLaterOnesCompared() throws IOException {
+    cluster.world.machine(0).crash();
+    cluster.world.runFor(5 * SECOND);
+    AcceptedLossAuditTest.lose(cluster, Set.of(1, 2));
+    received.clear();
+    follow(0);
+    cluster.world.runFor(15 * SECOND);
+    long later = cluster.world.nowMicros();
+    pay(5);
+    cluster.world.runFor(15 * SECOND);
+
+    AuditReport report = audit(folders(), WindowSpan.ALL, AuditPart.WHOLE, receivedLines());
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.notes())
+        .anyMatch(note -> note.matches("The alerts of spend from \\d+ to .*"));
+    assertThat(Files.readAllLines(files.resolve("export"))).anyMatch(line -> endOf(line) > later);
+  }
+
+  private void follow(int number) {
+    AuditedView view = AuditedView.allOf(cluster.world.layout()).get(number);
+    received.put(view, new ArrayList<>());
+    cluster.follow(view.outline(), received.get(view)::add);
+  }
+
+  /** Some ids come again with other contents, and many stamps straddle an edge. */
+  private void pay(int seconds) {
+    for (long end = cluster.world.nowMicros() + seconds * SECOND;
+        cluster.world.nowMicros() < end; ) {
+      long now = cluster.world.nowMicros();
+      EventWriter batch = new EventWriter(64);
+      for (int i = 0; i < 3; i++) {
+        batch.add(
+            Event.authorization(
+                    "p" + random.nextInt(200), "m" + random.nextInt(4), random.nextInt(-200, 800))
+                .withFields(
+                    Arrays.asList(
+                        "c" + random.nextInt(40),
+                        random.nextBoolean() ? null : random.nextLong(-1, 2)))
+                .withStamp(new Stamp(now - random.nextInt(400) * MILLI, now))
+                .withSent(now));
+      }
+      cluster.save(batch);
+    }
+  }
+
+  private List<String> receivedLines() throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (var view : received.entrySet()) {
+      for (ViewResult alert : view.getValue()) {
+        lines.add(view.getKey().toJson(alert));
+      }
+    }
+    return lines;
+  }
+
+  private static long endOf(String line) {
+    return Long.parseLong(line.replaceAll(".*\"window_end\":(\\d+).*", "$1"));
+  }
+
+  private AuditSource folders() throws IOException {
+    cluster.export(folder);
+    cluster.exportStore(files.resolve("cold"));
+    return DataFolders.find(List.of(folder));
+  }
+
+  private List<String> exported(AuditSource source, WindowSpan span, int parts) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (int part = 0; part < parts; part++) {
+      AuditReport report = audit(source, span, new AuditPart(part, parts), receivedLines());
+      assertThat(report.findings()).isEmpty();
+      assertThat(report.alerts().compared()).isPositive().isEqualTo(report.alerts().computed());
+      lines.addAll(Files.readAllLines(files.resolve("export")));
+    }
+    return lines;
+  }
+
+  private AuditReport audit(AuditSource source, WindowSpan span, AuditPart part, List<String> lines)
+      throws IOException {
+    Path got = Files.write(files.resolve("got"), lines);
+    return new Audit(source)
+        .clock(cluster.world::nowMicros)
+        .inShortRounds()
+        .span(span, part)
+        .views(new ViewAudit.Request(List.of(), files.resolve("export"), List.of(got)))
+        .run();
+  }
+}

@@ -1,0 +1,144 @@
+package io.tidemark.replay;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Field;
+import io.tidemark.event.Kind;
+import io.tidemark.result.Status;
+import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewResult;
+import io.tidemark.sort.ExternalSorter;
+import io.tidemark.time.Stamp;
+import io.tidemark.views.LiveView;
+import io.tidemark.views.MergedView;
+import io.tidemark.views.View;
+import io.tidemark.views.ViewCatalog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the alerts of a cluster's views from the events that count, by the last two sorts of a
+ * {@link Replay}. Unlike a file's views, these have a beginning, and their HAVING may change.
+ */
+public final class AlertReplay {
+  public static final int MAX_VIEWS = 1 << Byte.SIZE;
+
+  /** A view, and the ends of the windows whose alerts are wanted. */
+  public record Target(LiveView view, long fromMicros, long untilMicros) {
+    public boolean has(long endMicros) {
+      return endMicros >= fromMicros && endMicros < untilMicros;
+    }
+
+    /** An alert depends on the window before its own too. */
+    public long neededFromMicros() {
+      var hop = view.newest().hop();
+      return Math.max(view.sinceMicros(), fromMicros - hop.sizeMicros() - hop.stepMicros());
+    }
+  }
+
+  public interface Listener {
+    void alert(int target, ViewResult alert) throws IOException;
+  }
+
+  private final List<Target> targets;
+  private final List<MergedView> views;
+  private final ViewCatalog catalog;
+  private final Settings settings;
+  private final Predicate<List<Object>> isWantedKey;
+  private final ReplayResources resources;
+  private final Shuffle steps;
+  private final AtomicInteger inlets = new AtomicInteger();
+
+  public AlertReplay(
+      List<Target> targets,
+      List<Field> fields,
+      Settings settings,
+      Predicate<List<Object>> isWantedKey,
+      ReplayResources resources) {
+    this.targets = targets;
+    this.settings = settings;
+    this.isWantedKey = isWantedKey;
+    this.resources = resources;
+    views = targets.stream().map(target -> new MergedView(target.view())).toList();
+    catalog = new ViewCatalog(fields, views.stream().map(MergedView::view).toList());
+    steps = new Shuffle(resources);
+  }
+
+  /** Each has one thread's share of the memory. */
+  public Inlet newInlet() {
+    return new Inlet();
+  }
+
+  /** Takes events in any order, from one thread at a time. */
+  public final class Inlet {
+    private final StepRows.Maker maker =
+        new StepRows.Maker(catalog.views(), steps.inlet(inlets.getAndIncrement()));
+    private final @Nullable Object[] row = new Object[catalog.columns().size()];
+    private final List<Object> key = new ArrayList<>();
+
+    private Inlet() {}
+
+    public void add(Event event) throws IOException {
+      fillRow(event);
+      Stamp stamp = event.savedStamp();
+      for (int index = 0; index < targets.size(); index++) {
+        Target target = targets.get(index);
+        View view = views.get(index).view();
+        if (stamp.midpoint() >= target.view().sinceMicros()
+            && stamp.latest() >= target.neededFromMicros()
+            && view.takes(row)
+            && hasWantedKey(view)) {
+          maker.add(index, stamp, row);
+        }
+      }
+    }
+
+    private void fillRow(Event event) {
+      row[ViewCatalog.ID] = event.id();
+      row[ViewCatalog.KEY] = event.key();
+      row[ViewCatalog.KIND] = settings.nameOf(event.kind());
+      row[ViewCatalog.AMOUNT] = event.kind() == Kind.SIGNAL ? null : event.amount();
+      row[ViewCatalog.DEVICE] = event.device();
+      for (int field = 0; field < catalog.fields().size(); field++) {
+        row[ViewCatalog.FIRST_FIELD + field] =
+            field < event.fields().size() ? event.fields().get(field) : null;
+      }
+    }
+
+    private boolean hasWantedKey(View view) {
+      key.clear();
+      view.keyColumns().forEach(column -> key.add(requireNonNull(row[column])));
+      return isWantedKey.test(key);
+    }
+  }
+
+  /** Comes after all events. The alerts are ordered by their end, their target and their key. */
+  public void run(Replay.Progress progress, Listener listener) throws IOException {
+    ExternalSorter.Source sorted;
+    try (Workers workers = new Workers(resources.threads(), progress)) {
+      KeySweep.Wanted wanted = (view, end, isRow, isAlert) -> isAlert && targets.get(view).has(end);
+      sorted =
+          ExternalSorter.sorted(
+              KeySweep.all(steps, catalog.fields(), views, wanted, resources, workers).results());
+    }
+    ResultRows decoder = new ResultRows(catalog);
+    for (byte[] next; (next = sorted.next()) != null; ) {
+      ResultRows.Row row = decoder.decode(next);
+      MergedView view = views.get(row.view());
+      listener.alert(
+          row.view(),
+          new ViewResult(
+              ViewKey.of(row.key()),
+              row.endMicros(),
+              Status.FINAL,
+              row.totals().grade(view.ruleAt(row.endMicros())),
+              row.totals().bounds(view.view().valueNames().size())));
+    }
+  }
+}

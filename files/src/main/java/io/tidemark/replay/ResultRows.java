@@ -1,0 +1,62 @@
+package io.tidemark.replay;
+
+import io.tidemark.event.Field;
+import io.tidemark.sort.SortKey;
+import io.tidemark.views.View;
+import io.tidemark.views.ViewCatalog;
+import io.tidemark.views.ViewTotals;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Results as rows that sort by window, view and key. An instance decodes them for one thread. */
+final class ResultRows {
+  /** Its totals are used again for the view's next row. */
+  record Row(
+      long endMicros,
+      int view,
+      List<Object> key,
+      boolean isRow,
+      boolean isAlert,
+      ViewTotals totals) {}
+
+  private final List<View> views;
+  private final List<Field> columns;
+  private final ViewTotals[] totalsByView;
+
+  ResultRows(ViewCatalog catalog) {
+    views = catalog.views();
+    columns = catalog.columns();
+    totalsByView = new ViewTotals[views.size()];
+  }
+
+  static SortKey encode(
+      long endMicros,
+      StepRows key,
+      boolean isRow,
+      boolean isAlert,
+      ViewTotals totals,
+      SortKey out) {
+    key.writeViewAndKey(out.clear().number(endMicros));
+    totals.writeMeasures(out.flag(isRow).flag(isAlert).tail());
+    return out;
+  }
+
+  Row decode(byte[] result) {
+    var in = new SortKey.Fields(result);
+    long endMicros = in.number();
+    int index = in.tail().int8();
+    List<Object> key = new ArrayList<>(4);
+    for (int column : views.get(index).keyColumns()) {
+      key.add(CopyRows.readValue(columns.get(column), in));
+    }
+    boolean isRow = in.flag();
+    boolean isAlert = in.flag();
+    if (totalsByView[index] == null) {
+      totalsByView[index] = new ViewTotals(views.get(index).aggregates().size());
+    }
+    ViewTotals totals = totalsByView[index];
+    totals.clearMeasures();
+    totals.addMeasures(in.tail());
+    return new Row(endMicros, index, key, isRow, isAlert, totals);
+  }
+}
