@@ -264,6 +264,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-skips-finals-found-later](bugs/audit-skips-finals-found-later.md): The audit did not compare finals that it found at its second look
 - [audit-walks-idle-time](bugs/audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
 - [backup-of-earlier-cluster-is-accepted](bugs/backup-of-earlier-cluster-is-accepted.md): A backup of an earlier cluster with the same `id` was accepted
+- [checker-refuses-final-beside-incomplete](bugs/checker-refuses-final-beside-incomplete.md): The simulator refused a right final alert beside another partition's incomplete ones
 - [checkpoint-omits-field-names](bugs/checkpoint-omits-field-names.md): A forger could swap `payer` and `payee`, and the checkpoint still held
 - [checkpoint-passes-without-a-closed-lane](bugs/checkpoint-passes-without-a-closed-lane.md): A checkpoint passed a history that lacked all of a removed member's events
 - [closing-client-halts-a-restart](bugs/closing-client-halts-a-restart.md): A client that hung up during an accepted loss halted its node

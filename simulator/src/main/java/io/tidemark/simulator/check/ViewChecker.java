@@ -83,6 +83,8 @@ public final class ViewChecker {
     }
   }
 
+  private record Share(long view, int partition) {}
+
   private final World world;
   private final ReplicationChecker replication;
   private final LossChecker losses;
@@ -90,6 +92,10 @@ public final class ViewChecker {
   private final Map<String, ModelView> bySql = new HashMap<>();
   private final Map<Long, Truth> truths = new HashMap<>();
   private final Map<Long, ViewOutline> outlines = new HashMap<>();
+
+  /** The ends whose alerts some owner has called incomplete. */
+  private final Map<Share, Ranges> incompleteEnds = new HashMap<>();
+
   private final List<Runnable> checks = new ArrayList<>();
   private long resultsChecked;
 
@@ -129,6 +135,17 @@ public final class ViewChecker {
     } else if (answer instanceof Answer.ViewResults found) {
       if (found.status() != Status.PROVISIONAL) {
         checks.add(() -> judge(query, found, now, what));
+      }
+      if (found.status() == Status.INCOMPLETE && query instanceof Query.Alerts alerts) {
+        long until =
+            found.next().endMicros()
+                + (found.next().after() == null
+                    ? 0
+                    : requireNonNull(outlines.get(query.view())).stepMicros());
+        incompleteEnds.merge(
+            new Share(query.view(), query.partition()),
+            Ranges.of(alerts.from().endMicros(), until),
+            Ranges::with);
       }
       if (!found.isFinal()) {
         found
@@ -184,17 +201,39 @@ public final class ViewChecker {
   /** All that a subscriber got between two places, and the ends that it was told are incomplete. */
   public void followed(
       long view, AlertPosition from, AlertPosition to, Ranges incomplete, List<ViewResult> got) {
-    checks.add(
-        () ->
-            requireAlerts(
-                Promise.GAPLESS_SUBSCRIPTIONS,
-                view,
-                from,
-                to,
-                key -> true,
-                incomplete,
-                got,
-                "a subscriber"));
+    checks.add(() -> judgeSubscriber(view, from, to, incomplete, got));
+  }
+
+  /**
+   * A subscriber is told of an end at which any partition is incomplete. If the view groups by
+   * {@code key}, the other partitions are final there, and owe it each of their alerts.
+   */
+  private void judgeSubscriber(
+      long id, AlertPosition from, AlertPosition to, Ranges announced, List<ViewResult> got) {
+    Promise promise = Promise.GAPLESS_SUBSCRIPTIONS;
+    String what = "a subscriber";
+    ViewOutline view = requireNonNull(outlines.get(id));
+    if (announced.isEmpty() || !view.followsEvents()) {
+      requireAlerts(promise, id, from, to, key -> true, announced, got, what);
+      return;
+    }
+    List<AlertPosition> places = got.stream().map(AlertPosition::behind).toList();
+    promise.require(
+        places.equals(places.stream().sorted().toList()), "%s got alerts out of order", what);
+    int partitions = world.layout().partitions();
+    Ranges unfounded = announced;
+    for (int partition : view.partitions(partitions)) {
+      Predicate<ViewKey> isHere = key -> view.partitionOf(key, partitions) == partition;
+      Ranges said = incompleteEnds.getOrDefault(new Share(id, partition), Ranges.NONE);
+      List<ViewResult> own = got.stream().filter(alert -> isHere.test(alert.key())).toList();
+      requireAlerts(promise, id, from, to, isHere, announced.within(said), own, what);
+      unfounded = unfounded.without(said);
+    }
+    promise.require(
+        unfounded.isEmpty(),
+        "%s was told that the ends %s are incomplete, but no owner said so",
+        what,
+        unfounded);
   }
 
   private void judgeRemoval(Query.OfView query, long askedAtMicros, Answer removed, String what) {
