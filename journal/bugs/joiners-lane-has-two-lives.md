@@ -14,3 +14,7 @@ At first it also waited `away_after` for each other joining node that had not be
 In `--disasters` seed 52000149 every disk was lost, and only the nodes' own layouts had it joining again.
 The check now keeps each life apart, and lets only an entry without events begin one. An entry that differs from the present life's, and is in no earlier one, still fails.
 So does one from an earlier life if either has events. Once a node has joined, its lane may begin again only while no running node knows that.
+
+**A fourth false alarm.** In seed 4101248 at bac896f7, every disk was emptied just after a node had joined, and its lane rightly began again, without events. Then all nodes got their backups, with the first life.
+The check knew only the entries that had been read since the first loss, so it took the second life for the first, and the first for a conflict. All answers were right.
+It now remembers the entries from before the loss too. That also closes a gap: a lane that had joined could have used such an entry's term and number again unnoticed.

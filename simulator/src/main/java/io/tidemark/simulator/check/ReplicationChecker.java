@@ -533,6 +533,7 @@ public final class ReplicationChecker {
               history.rewritten.read(
                   lane, number, entry, () -> mayBeginAgain(lane), world.nowMicros());
             } else if (history.read(host.self(), number, entry)) {
+              history.rewritten.readBeforeLoss(lane, number, entry);
               requireSynced(lane.id(), number, entry);
               requireTimely(lane, entry);
             }

@@ -25,6 +25,9 @@ final class RewrittenHistory {
 
   private final Map<EntryId, byte[]> entries = new HashMap<>();
 
+  /** What the lane had before anything was lost, until it is begun again. */
+  private final Map<EntryId, byte[]> beforeLoss = new HashMap<>();
+
   /** What the lane had each time that it was begun again. A backup may bring one back. */
   private final List<Map<EntryId, byte[]>> earlierLives = new ArrayList<>();
 
@@ -44,6 +47,12 @@ final class RewrittenHistory {
     }
   }
 
+  void readBeforeLoss(Lane copy, long number, LaneEntry entry) {
+    if (copy.termAt(number) != Lane.NO_TERM) {
+      beforeLoss.put(new EntryId(copy.termAt(number), number), entry.bytes().clone());
+    }
+  }
+
   /** The lane of a joining node has no events, and may be begun again with the same numbers. */
   void read(
       Lane copy, long number, LaneEntry entry, BooleanSupplier mayBeginAgain, long nowMicros) {
@@ -57,12 +66,15 @@ final class RewrittenHistory {
         }
       }
       promised(entry.frontier());
-      if (first == null || isHarmlessRelic(id, entry, new LaneEntry(first))) {
+      byte[] known = first != null ? first : beforeLoss.getOrDefault(id, entry.bytes());
+      if (Arrays.equals(known, entry.bytes()) || isHarmlessRelic(id, entry, new LaneEntry(known))) {
         return;
       }
       if (LaneHistory.eventsOf(entry).isEmpty() && mayBeginAgain.getAsBoolean()) {
         earlierLives.add(Map.copyOf(entries));
+        earlierLives.add(Map.copyOf(beforeLoss));
         entries.clear();
+        beforeLoss.clear();
         entries.put(id, entry.bytes().clone());
       } else if (id.term() != Lane.NO_TERM) {
         conflicts.add("lane %d has two entries %s".formatted(copy.id(), id));

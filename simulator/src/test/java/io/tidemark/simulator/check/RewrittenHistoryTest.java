@@ -51,6 +51,25 @@ class RewrittenHistoryTest {
     assertThatThrownBy(history::requireNoConflict).hasMessageStartingWith("LOGS_AGREE");
   }
 
+  @Test
+  void aBackupMayBringBackTheLifeFromBeforeTheFirstLoss() {
+    var whole = new RewrittenHistory();
+    whole.readBeforeLoss(lane, 1, entry(1));
+    whole.read(lane, 1, entry(11), () -> true, 0);
+    whole.read(lane, 1, entry(1), () -> false, 0);
+
+    assertThatCode(whole::requireNoConflict).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aLaneThatHasJoinedMayNotReplaceAnEntryFromBeforeTheFirstLoss() {
+    var whole = new RewrittenHistory();
+    whole.readBeforeLoss(lane, 1, entry(1));
+    whole.read(lane, 1, entry(11), () -> false, 0);
+
+    assertThatThrownBy(whole::requireNoConflict).hasMessageStartingWith("LOGS_AGREE");
+  }
+
   private void read(long number, LaneEntry entry, boolean isJoining) {
     history.read(lane, number, entry, () -> isJoining, 0);
   }
