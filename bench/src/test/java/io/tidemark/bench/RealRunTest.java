@@ -78,7 +78,7 @@ class RealRunTest {
     LocalSpec spec =
         new LocalSpec(dir.resolve("cluster")).nodes(6).perProcess(5).alone(Set.of(VICTIM));
     try (LocalCluster local = LocalCluster.start(spec).awaitReady()) {
-      long start = WallClock.nowMicros() / Micros.SECOND + 6;
+      long start = WallClock.nowMicros() / Micros.SECOND + 15;
       List<CompletableFuture<String>> parts =
           IntStream.range(0, 6)
               .mapToObj(

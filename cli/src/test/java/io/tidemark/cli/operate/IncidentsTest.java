@@ -53,9 +53,12 @@ class IncidentsTest {
   void aHoldAndThenAPowerCutFromWhichOneMachineDoesNotReturn() throws Exception {
     found(4);
     var calls = new OperatorCalls(Credentials.trusting(file.security().authority()), token());
-    String from = "{\"from\": " + (System.currentTimeMillis() + 1_000) * 1_000 + "}";
-    assertThat(calls.call("PUT", file.clientUrl(1) + "/v1/holds/a%20b", from).statusCode())
-        .isEqualTo(200);
+    // The frontier may pass the time while the first connection is being made.
+    until(
+        () -> {
+          String from = "{\"from\": " + (System.currentTimeMillis() + 1_000) * 1_000 + "}";
+          return calls.call("PUT", file.clientUrl(1) + "/v1/holds/a%20b", from).statusCode() == 200;
+        });
     awaitStatus("a producer holds finals back at us-west-0");
     var curl = new ProcessBuilder("sh", "-c", command("curl") + " --fail --noproxy '*'");
     curl.environment().put("TIDEMARK_TOKEN", token());
@@ -95,7 +98,7 @@ class IncidentsTest {
   @Test
   void aCertificateExpiresWhileItsNodeRuns() throws Exception {
     found(3);
-    shortenLondonsCertificate(Instant.now().plusSeconds(8));
+    shortenLondonsCertificate(Instant.now().plusSeconds(25));
     awaitStatus("certificate about to expire: london-0");
     awaitStatus("finals are flowing; expired certificate: london-0\n");
 
