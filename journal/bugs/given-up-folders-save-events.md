@@ -26,6 +26,13 @@ and a restarted quorum led its lane after 600 ms, however few members had answer
 
 We first asked for a strict majority. `HolderChangesTest.standInsGoOnAfterAPowerCutOfAll` then failed: three of six nodes die in turn, and the rest lose power. So half will do where the lane's own holders show such earlier failures.
 
+**Two faults of that fix,** found by reading it:
+
+- It let as many regions be silent as `survive` names. In a cluster of one region that is every member, so the rule never applied, nor mostly in one of two. Three old folders of seven then confirmed hundreds of events.
+  No cluster survives half of its regions, so the silent ones must now be fewer than that.
+- Such folders could not be emptied one at a time, as the manual has operators do. An emptied node is in their epoch until it hears of the record. It took the lost statement from them, and asked to be emptied again.
+  A node that has missed a record now sends no changes, and no peer takes the layout in its greeting. A process that is just starting still offers that, which costs one more emptying.
+
 **Why some remainder is impossible to remove.** Take folders G that never heard of the loss, and the other members S. In one run, G loses power and S dies. In another, G loses power, S accepts its loss and goes on,
 and G is started where nothing from S arrives. G has the same disks, clocks and messages in both, so it acts alike. If S is one node or one region, Progress demands receipts in the first run, and so they are given in the second.
 S can't count those events later: its finals for their windows are out. If S is empty, no rule at all helps. For an S between a region and half of the members it is our choice, by the table.

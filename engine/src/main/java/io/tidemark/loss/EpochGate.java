@@ -45,9 +45,15 @@ public final class EpochGate implements Network {
 
   @Override
   public void send(int to, Slices message, int payloadBytes) {
-    if (!store.isFrozen() || OPEN_WHILE_FROZEN.contains(MessageTopic.of(message.firstByte()))) {
+    if (!store.isFrozen() || maySendWhileFrozen(MessageTopic.of(message.firstByte()))) {
       host.network().send(to, message, payloadBytes);
     }
+  }
+
+  /** A folder that was given up must not hand a lost change to a node that has been emptied. */
+  private boolean maySendWhileFrozen(MessageTopic topic) {
+    return OPEN_WHILE_FROZEN.contains(topic)
+        && (topic != MessageTopic.CHANGES || store.missed().isEmpty());
   }
 
   @Override

@@ -71,9 +71,12 @@ public final class LossAgreement {
     return new Remains(host.layout(), records(), all, ColdReport.NONE, named);
   }
 
-  /** How many records are in force, without those of format 8. */
+  /**
+   * How many records are in force, without those of format 8. It is -1 for a folder that was given
+   * up, so that not even an empty node takes its layout.
+   */
   public int lossCount() {
-    return store.newestCount();
+    return store.missed().isPresent() ? -1 : store.newestCount();
   }
 
   /**

@@ -117,6 +117,30 @@ class ReturningHoldersTest {
     assertAllRefused(receiptsWhereNoSurvivorIsHeard());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norInAClusterOfTooFewRegionsToSurviveOne(int secondRegion) {
+    boot(0, secondRegion, 0, 0, 0, 0, 0);
+    assertAllRefused(receiptsWhereNoSurvivorIsHeard());
+  }
+
+  @Test
+  void theyCanBeEmptiedOneAtATime() {
+    boot(0, 1, 2, 3);
+    List<SimulatedDisk> givenUp = loseAStatement();
+    acceptTheLoss();
+    bringBack(lost, givenUp);
+    cluster.await("the notices", () -> lost.stream().allMatch(this::asksToBeEmptied));
+
+    for (int node : lost) {
+      cluster.empty(Set.of(node));
+      world.runFor(5 * SECOND);
+    }
+
+    assertThat(lost).noneMatch(this::asksToBeEmptied);
+    assertThat(lost).map(node -> cluster.node(node).lossCount()).containsOnly(1);
+  }
+
   /** To them, this is a power cut after which one node stays dead. */
   @Test
   void norIfTheyAreMostMembers() {

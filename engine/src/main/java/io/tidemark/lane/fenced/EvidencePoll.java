@@ -79,8 +79,9 @@ final class EvidencePoll {
   }
 
   /**
-   * Most members have answered, or all but as many regions as the cluster must survive. Half will
-   * do if the lane had replaced a silent one, since they were failing before this start.
+   * Most members have answered, or all but as many regions as the cluster must survive, which are
+   * never half of them. Half of the members will do if the lane had replaced a silent one, since
+   * they were failing before this start.
    */
   boolean hasHeardMost() {
     Layout layout = host.layout();
@@ -91,8 +92,12 @@ final class EvidencePoll {
             .anyMatch(node -> !answered.get(node) && !holders.configuration().hasVoter(node));
     return heard > silent.length
         || (heard == silent.length && hasReplacedOne)
-        || IntStream.of(silent).map(layout.cluster()::region).distinct().count()
-            <= layout.placement().survive().regions();
+        || (regionsOf(silent) <= layout.placement().survive().regions()
+            && 2 * regionsOf(silent) < regionsOf(layout.members()));
+  }
+
+  private long regionsOf(int[] nodes) {
+    return IntStream.of(nodes).map(host.layout().cluster()::region).distinct().count();
   }
 
   /** One that is joining may never have been started. */
