@@ -53,6 +53,11 @@ public final class LossStore {
     return LossState.savedOn(disk, settings).stage() instanceof LossState.Installing;
   }
 
+  /** Whether that folder takes part in a record that is not yet in force. It blocks. */
+  public static boolean awaitsRecord(Disk disk, Settings settings) throws IOException {
+    return LossState.savedOn(disk, settings).stage() instanceof LossState.Frozen;
+  }
+
   /** No peer could give them back, and the incomplete windows would pass for final. */
   private static void requireRecordsIfAlone(Host host) throws IOException {
     String path = LossState.FILE.path();

@@ -226,7 +226,10 @@ public final class MembersClient {
     return outcome;
   }
 
-  /** Calls all these nodes at once. Those that can't be reached are left out of the answers. */
+  /**
+   * Calls all these nodes at once. Those that can't be reached are left out of the answers. So are
+   * those that lack a name which another knows, as all but one may while a loss is recorded.
+   */
   List<JsonNode> postToAll(List<String> nodeUrls, String path, JsonNode body) {
     List<CompletableFuture<HttpResponse<String>>> calls =
         nodeUrls.stream()
@@ -237,9 +240,14 @@ public final class MembersClient {
                             HttpResponse.BodyHandlers.ofString())
                         .exceptionally(failure -> null))
             .toList();
-    return calls.stream()
-        .map(CompletableFuture::join)
-        .filter(response -> response != null && response.statusCode() < 500)
+    List<HttpResponse<String>> answers =
+        calls.stream()
+            .map(CompletableFuture::join)
+            .filter(response -> response != null && response.statusCode() < 500)
+            .toList();
+    boolean noneKnows = answers.stream().allMatch(answer -> answer.statusCode() == 404);
+    return answers.stream()
+        .filter(answer -> noneKnows || answer.statusCode() != 404)
         .map(MembersClient::bodyOf)
         .toList();
   }

@@ -111,6 +111,41 @@ class ColdRestoreTest {
     assertThatTheAuditPasses(restored, url, 3);
   }
 
+  /**
+   * Only the coordinator learns of it, from the store. A frozen node takes no change from a peer.
+   */
+  @Test
+  void aNodeThatWasAddedAfterTheBackupsCanBeDeclaredGone() throws Exception {
+    LocalCluster cluster = start(3, "file:" + root.resolve("store"));
+    Path dir = cluster.dir();
+    cluster.nodes().forEach(cluster::kill);
+    Folders.copy(dir, root.resolve("backup"));
+    cluster.nodes().forEach(cluster::startNode);
+    cluster.awaitReady();
+    succeed("members", "add", "--dir", dir);
+    cluster.reload();
+    uploadAll(cluster);
+    cluster.stop();
+    Folders.delete(dir);
+    Folders.copy(root.resolve("backup"), dir);
+    LocalCluster restored = LocalCluster.start(new LocalSpec(dir));
+    String first = restored.address(0);
+    until(
+        () -> {
+          calls.call("POST", first + "/v1/members/gone", "{\"nodes\": [], \"accept_loss\": true}");
+          return calls.get(first + "/v1/members").path("nodes").size() == 4;
+        });
+
+    restored.kill(1);
+    restored.startNode(1);
+    String members = restored.address(1) + "/v1/members";
+    until(() -> calls.get(members).at("/nodes/0/answered").asBoolean());
+    assertThat(calls.get(members).path("nodes")).hasSize(3);
+
+    succeed("members", "remove", "--gone", "--accept-loss", "--dir", dir, "frankfurt-0");
+    saveAFinal(first, "after");
+  }
+
   private LocalCluster start(int nodes, String url) {
     var settings = Map.of("cold", url, "horizon", "2s", "window", "100ms");
     return LocalCluster.start(new LocalSpec(root.resolve("lost")).nodes(nodes).settings(settings))

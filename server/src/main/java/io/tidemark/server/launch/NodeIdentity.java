@@ -2,6 +2,7 @@ package io.tidemark.server.launch;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
 import io.tidemark.history.ColdStore;
 import io.tidemark.host.ColdStoreException;
 import io.tidemark.host.Disk;
@@ -11,6 +12,7 @@ import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.loss.LossRecords;
+import io.tidemark.loss.LossStore;
 import io.tidemark.membership.SavedChanges;
 import io.tidemark.node.BadSectors;
 import io.tidemark.node.ClusterDescription;
@@ -56,8 +58,11 @@ import org.slf4j.LoggerFactory;
  *
  * @param cluster the identity of the cluster whose layout that is, or {@link SavedIdentity#NONE}
  * @param losses how many accepted losses that layout has come through
+ * @param isFrozen whether it stopped while a loss was being recorded. A peer may then have a change
+ *     that the record calls lost
  */
-record NodeIdentity(Layout layout, int cluster, int losses, int self, NodeEntry entry) {
+record NodeIdentity(
+    Layout layout, int cluster, int losses, boolean isFrozen, int self, NodeEntry entry) {
   private static final Logger LOG = LoggerFactory.getLogger("Node");
   private static final int ASKED_AT_ONCE = 8;
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
@@ -66,6 +71,8 @@ record NodeIdentity(Layout layout, int cluster, int losses, int self, NodeEntry 
 
   /** A name that neither the file nor the cluster knows after this long is taken as a mistake. */
   private static final Duration UNLISTED_TIMEOUT = Duration.ofSeconds(20);
+
+  private record SavedLosses(int count, boolean isFrozen) {}
 
   /** Blocks until the node is known to be a member. Fails by {@link SetupException}. */
   static NodeIdentity find(ProcessContext shared, String name) {
@@ -77,9 +84,8 @@ record NodeIdentity(Layout layout, int cluster, int losses, int self, NodeEntry 
     boolean listed = file.entry(name).isPresent();
     Optional<Layout> saved = saved(file, shared.founding(), name);
     Layout layout = saved.orElse(shared.founding());
-    var known =
-        new Shown(
-            layout, savedIdentity(file, name), saved.isPresent() ? savedLosses(file, name) : 0);
+    SavedLosses losses = saved.isPresent() ? savedLosses(file, name) : new SavedLosses(0, false);
+    var known = new Shown(layout, savedIdentity(file, name), losses.count());
     if (layout.cluster().numberOf(name) < 0) {
       LOG.info("{}: Asking its peers for its place in the cluster.", name);
       known = awaitMembership(shared, name, known, listed);
@@ -94,7 +100,10 @@ record NodeIdentity(Layout layout, int cluster, int losses, int self, NodeEntry 
       known = awaitChangedLayout(shared, name, known, listing, Layout::isRearranged);
     } else if (layout.cluster().size() < file.nodes().size()) {
       // The peers that this layout names may all have left, so those in the file are asked too.
-      known = askPeers(shared, name, known).orElse(known);
+      known =
+          askPeers(shared, name, known)
+              .filter(newer -> !losses.isFrozen() || newer.losses() > losses.count())
+              .orElse(known);
     }
     layout = known.layout();
     int self = layout.cluster().numberOf(name);
@@ -103,6 +112,7 @@ record NodeIdentity(Layout layout, int cluster, int losses, int self, NodeEntry 
         layout,
         known.identity(),
         known.losses(),
+        losses.isFrozen(),
         self,
         listed ? file.entry(name).orElseThrow() : unlistedEntry(file, name, layout.details(self)));
   }
@@ -153,12 +163,14 @@ record NodeIdentity(Layout layout, int cluster, int losses, int self, NodeEntry 
     }
   }
 
-  private static int savedLosses(ClusterFile file, String name) {
+  private static SavedLosses savedLosses(ClusterFile file, String name) {
     Path folder = file.dataFolderFor(name);
     try {
-      return LossRecords.savedOn(FolderDisk.forReading(folder), file.cluster().settings())
-          .agreed()
-          .size();
+      Disk disk = FolderDisk.forReading(folder);
+      Settings settings = file.cluster().settings();
+      return new SavedLosses(
+          LossRecords.savedOn(disk, settings).agreed().size(),
+          LossStore.awaitsRecord(disk, settings));
     } catch (DiskUnavailableException e) {
       mendForNextStart(folder, file.cluster());
       throw failedStart(folder, e);
