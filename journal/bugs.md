@@ -506,6 +506,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [rot-and-backup-lose-event](bugs/rot-and-backup-lose-event.md): Rot on one holder and a restored backup on the other lost a saved event
 - [rot-in-last-write-loses-event](bugs/rot-in-last-write-loses-event.md): Damage to the last write before a power cut lost a saved event
 - [salvage-skips-owner-without-frontier](bugs/salvage-skips-owner-without-frontier.md): The salvage left out an owner that had started during the stall
+- [second-ballot-brings-back-a-lost-statement](bugs/second-ballot-brings-back-a-lost-statement.md): A second ballot could bring back a statement that its record called lost
 - [second-force-keeps-too-much](bugs/second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again
 - [second-loss-of-whole-lane-looks-rolled-back](bugs/second-loss-of-whole-lane-looks-rolled-back.md): A lane that was forced before and then loses all its holders is taken for rolled back
 - [send-counts-distant-repeat-twice](bugs/send-counts-distant-repeat-twice.md): `send` counted a repeated row twice if the file took over two horizons
@@ -618,6 +619,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [status-promises-survival-in-a-stall](bugs/status-promises-survival-in-a-stall.md): Status said `survives: two-nodes` while a lane had no majority
 - [stopped-nodes-stay-full](bugs/stopped-nodes-stay-full.md): Full nodes that had been stopped made all others refuse events for good
 - [stored-pairs-listed-without-lost-signal](bugs/stored-pairs-listed-without-lost-signal.md): After an accepted loss, a stored window's pairs were listed without their lost signal
+- [status-shows-equal-clocks-apart](bugs/status-shows-equal-clocks-apart.md): `status` showed equal clocks 44 ms apart
 - [stranger-writes-log-lines](bugs/stranger-writes-log-lines.md): A stranger could write a line in the log with each connection
 - [stream-behind-with-long-within](bugs/stream-behind-with-long-within.md): With a long `within`, healthy nodes ended their streams with `behind`
 - [stream-ends-as-too-large](bugs/stream-ends-as-too-large.md): A stream with a slow reader ended with `too-large`

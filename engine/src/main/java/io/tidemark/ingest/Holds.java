@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 public final class Holds {
   private static final Logger LOG = LoggerFactory.getLogger(Holds.class);
 
+  /** Stands for the token's name in a cluster that has none. */
+  public static final String NO_TOKEN = "(no token)";
+
   static final int MAX = 4_096;
   static final int MAX_BY_TOKEN = 1_024;
 
@@ -227,6 +230,11 @@ public final class Holds {
     return count + change == 0 ? null : count + change;
   }
 
+  /** The subject of a sentence. */
+  public static String describeCaller(String token) {
+    return token.equals(NO_TOKEN) ? "A client" : "The token '" + token + "'";
+  }
+
   private void log(String token, String deed) {
     if (loop.nowMicros() >= logLinesResetAtMicros) {
       logLinesResetAtMicros = loop.nowMicros() + horizonMicros;
@@ -234,9 +242,10 @@ public final class Holds {
     }
     int lines = logLines.merge(token, 1, Integer::sum);
     if (lines < MAX_LOG_LINES_BY_TOKEN) {
-      LOG.info("{}: The token '{}' {}.", node, token, deed);
+      LOG.info("{}: {} {}.", node, describeCaller(token), deed);
     } else if (lines == MAX_LOG_LINES_BY_TOKEN) {
-      LOG.warn("{}: The token '{}' changes too many holds to log. See /v1/status.", node, token);
+      LOG.warn(
+          "{}: {} changes too many holds to log. See /v1/status.", node, describeCaller(token));
     }
   }
 

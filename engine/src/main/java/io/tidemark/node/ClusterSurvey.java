@@ -141,7 +141,8 @@ final class ClusterSurvey {
     long id = in.int64();
     long now = host.loop().nowMicros();
     if (type == ASK_NODE) {
-      answer(from, id, now, List.of(shifted(self.get(), -now)));
+      PeerStatus own = self.get();
+      answer(from, id, now, List.of(shifted(own, -host.loop().nowMicros())));
     } else if (type == ASK_ROW) {
       int own = host.layout().rowOf(host.self());
       int[] row = own < 0 ? new int[] {host.self()} : host.layout().row(own);

@@ -173,6 +173,8 @@ final class NodeHealth {
 
   PeerStatus peerStatus(List<Symptom> warnings) {
     Counters counters = host.counters();
+    // This may take long, and the caller takes the clock to have been read as the call ends.
+    ReplicaStatus copies = copies(warnings);
     Clock.Reading now = clock.read();
     return new PeerStatus(
         host.self(),
@@ -181,7 +183,7 @@ final class NodeHealth {
         now == null ? null : now.narrowed(),
         counters.get(Counter.EVENTS_SAVED),
         Arrays.stream(Refusal.values()).mapToLong(counters::get).sum(),
-        copies(warnings),
+        copies,
         failureDetector.gone());
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.history.History;
 import io.tidemark.host.Host;
 import io.tidemark.host.LinkHealth;
 import io.tidemark.host.Timing;
+import io.tidemark.ingest.Holds;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.Frontier;
 import io.tidemark.liveview.ViewOwner;
@@ -66,11 +67,11 @@ record Warnings(
         .map(
             hold ->
                 Kind.HOLD.of(
-                    "The hold '%s' keeps its frontier %d s back. The token '%s' placed it."
+                    "The hold '%s' keeps its frontier %d s back. %s placed it."
                         .formatted(
                             hold.getKey(),
                             (clock.estimateMicros() - hold.getValue().fromMicros()) / Micros.SECOND,
-                            hold.getValue().token()),
+                            Holds.describeCaller(hold.getValue().token())),
                     hold.getKey()));
   }
 

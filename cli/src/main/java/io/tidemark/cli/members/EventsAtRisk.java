@@ -17,7 +17,15 @@ import java.util.stream.Stream;
 
 /** The saved events that may be on lost disks alone, from answers to {@code /v1/members/gone}. */
 final class EventsAtRisk {
-  private record Span(String lane, long fromMicros, long untilMicros) {}
+  private record Span(String lane, long fromMicros, long untilMicros) {
+    /**
+     * It ends with the lane's latest event up to there, which may be earlier, or none. A closed
+     * lane's begins after all times.
+     */
+    boolean mayHaveEvents() {
+      return untilMicros != 0 && untilMicros >= fromMicros && fromMicros < Micros.NEVER;
+    }
+  }
 
   /** The end of a span that reaches up to the present. */
   private static final long OPEN = Long.MAX_VALUE;
@@ -111,9 +119,15 @@ final class EventsAtRisk {
     return tails.keySet();
   }
 
-  /** A line for each lane and span of time, each after a line break. */
+  /** If not, only entries without events are lost. That still takes a record. */
+  boolean hasEvents() {
+    return all().anyMatch(Span::mayHaveEvents);
+  }
+
+  /** A line for each lane and span of time that may have events, each after a line break. */
   String describe() {
     return all()
+        .filter(Span::mayHaveEvents)
         .map(span -> "%n  the lane of %s, %s".formatted(span.lane(), times(span)))
         .distinct()
         .collect(Collectors.joining());
@@ -123,13 +137,7 @@ final class EventsAtRisk {
     return micros == 0 ? "the beginning" : time(micros).toString();
   }
 
-  /** A span ends with the lane's latest event up to there, which may be earlier, or none. */
   private static String times(Span span) {
-    if (span.untilMicros() == 0 || span.untilMicros() < span.fromMicros()) {
-      return "some older entries that had no events";
-    } else if (span.fromMicros() >= Micros.NEVER) {
-      return "only entries after it was closed, which had no events";
-    }
     return "from %s %s"
         .formatted(
             span.fromMicros() == 0 ? "its beginning" : time(span.fromMicros()),

@@ -44,7 +44,7 @@ public final class RemoveGoneMembers {
   public ObjectNode dryRun() {
     MembersResponse members = list();
     EventsAtRisk risk = requireAllowed(members);
-    if (!risk.isEmpty()) {
+    if (risk.hasEvents()) {
       waiting.say("These saved events may be lost:" + risk.describe());
     }
     List<String> removable = removable(members);
@@ -63,7 +63,7 @@ public final class RemoveGoneMembers {
   public ObjectNode declare() {
     EventsAtRisk lost = requireAllowed(list());
     int lossesBefore = lost.losses();
-    if (!lost.isEmpty()) {
+    if (lost.hasEvents()) {
       String doubt =
           client.status().hasNonNull("cold")
               ? "unless the cold store has them"
@@ -127,6 +127,9 @@ public final class RemoveGoneMembers {
     }
     if (risk.isEmpty() || lossAccepted) {
       return risk;
+    } else if (!risk.hasEvents()) {
+      throw new SetupException(
+          "No saved event is at stake, but those disks alone have some entries without events. To go on without them, run this again with --accept-loss.");
     }
     List<String> unheard = unheard(members);
     throw new SetupException(

@@ -62,7 +62,10 @@ record PagedList(
         .err()
         .printf(
             "%s %s, %s%s.%n",
-            TextFormats.count(listed), name, status.text(), next == null ? "" : "; there are more");
+            TextFormats.count(listed),
+            listed == 1 ? name.replaceFirst("s$", "") : name,
+            status.text(),
+            next == null ? "" : "; there are more");
     return ExitCodes.of(status);
   }
 

@@ -90,9 +90,10 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private void printNodes(List<JsonNode> nodes) {
-    if (!nodes.isEmpty()) {
-      options.out().printf("%n" + ROW, "NODE", "STATE", "CLOCK", "SAVED", "REFUSED", "ADDRESS");
+    if (nodes.isEmpty()) {
+      return;
     }
+    options.out().printf("%n" + ROW, "NODE", "STATE", "CLOCK", "SAVED", "REFUSED", "ADDRESS");
     for (JsonNode node : nodes) {
       options
           .out()
@@ -105,6 +106,9 @@ public final class StatusCommand implements Callable<Integer> {
               node.has("refused") ? TextFormats.count(node.get("refused").asLong()) : "",
               node.get("http").asText());
     }
+    options
+        .out()
+        .println("CLOCK is measured against the median node's, to within half a round trip.");
   }
 
   private static String waitedFor(JsonNode status) {

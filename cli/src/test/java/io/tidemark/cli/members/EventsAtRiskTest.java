@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class EventsAtRiskTest {
   @Test
-  void entriesWithoutEventsAreGivenNoTimes() throws IOException {
+  void entriesWithoutEventsAreNotListed() throws IOException {
     String answer =
         """
         {"unheard": [], "at_risk": [
@@ -21,10 +21,7 @@ class EventsAtRiskTest {
     var risk = EventsAtRisk.of(List.of(MembersClient.JSON.readTree(answer)));
 
     assertThat(risk.describe().strip().lines().map(String::strip))
-        .containsExactly(
-            "the lane of a, some older entries that had no events",
-            "the lane of b, some older entries that had no events",
-            "the lane of c, from its beginning until 2027-01-15T08:00:01Z");
+        .containsExactly("the lane of c, from its beginning until 2027-01-15T08:00:01Z");
   }
 
   @Test
@@ -49,14 +46,14 @@ class EventsAtRiskTest {
   }
 
   @Test
-  void aClosedLaneIsGivenNoTime() throws IOException {
+  void aClosedLaneNeedsARecordButHasNoEventsAtRisk() throws IOException {
     String answer =
         "{\"unheard\": [], \"at_risk\": [{\"lane\": \"a\", \"from\": " + Micros.NEVER + "}]}";
 
     var risk = EventsAtRisk.of(List.of(MembersClient.JSON.readTree(answer)));
 
-    assertThat(risk.describe().strip())
-        .isEqualTo("the lane of a, only entries after it was closed, which had no events");
+    assertThat(risk.isEmpty()).isFalse();
+    assertThat(risk.hasEvents()).isFalse();
     assertThat(risk.lanesWithoutMajority()).containsExactly("a");
   }
 }

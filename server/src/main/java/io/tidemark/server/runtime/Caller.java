@@ -1,5 +1,6 @@
 package io.tidemark.server.runtime;
 
+import io.tidemark.ingest.Holds;
 import java.util.Set;
 
 /**
@@ -12,7 +13,7 @@ public record Caller(String name, Set<Permission> permissions) {
   public static final Caller ANONYMOUS = new Caller("(anonymous)", Set.of());
 
   /** Every caller of a cluster that runs without credentials. */
-  public static final Caller ANYONE = new Caller("(no token)", Set.of(Permission.values()));
+  public static final Caller ANYONE = new Caller(Holds.NO_TOKEN, Set.of(Permission.values()));
 
   public boolean may(Permission permission) {
     return permissions.contains(permission);
