@@ -594,6 +594,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [slow-query-pins-evicted-pages](bugs/slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
 - [sluggish-node-kept-full-ones-at-work](bugs/sluggish-node-kept-full-ones-at-work.md): One sluggish node kept six full ones at work
 - [snapshot-computes-lost-windows](bugs/snapshot-computes-lost-windows.md): An owner that started from a snapshot stored lost windows as final zeros
+- [snapshot-never-catches-a-hot-partition](bugs/snapshot-never-catches-a-hot-partition.md): A snapshot never caught up with a hot partition
 - [snapshot-repeats-an-adoption](bugs/snapshot-repeats-an-adoption.md): A snapshot of a folder that had just been adopted passed for current, despite `mark_dir`
 - [snapshot-writes-to-shared-pages](bugs/snapshot-writes-to-shared-pages.md): A snapshot's job wrote to the pages that it read
 - [sniffer-releases-buffer-twice](bugs/sniffer-releases-buffer-twice.md): A client's first bytes were released twice if its connection was closed on its way to an HTTP loop

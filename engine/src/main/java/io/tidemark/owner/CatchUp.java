@@ -47,6 +47,8 @@ final class CatchUp implements ShardGroup.State {
     ALONE,
     /** Other nodes give them, but none gave a snapshot. */
     REFUSED,
+    /** A snapshot came too slowly for the rate of the partition. */
+    OUTRUN,
     /** The shard may have been given wrong events, and must be made again. */
     MISMATCH
   }
@@ -141,6 +143,9 @@ final class CatchUp implements ShardGroup.State {
           partition,
           (host.loop().nowMicros() - startedAtMicros) / Micros.MILLI);
       return Outcome.INSTALLED;
+    } else if (fetch(partition).orElseThrow().isOutrun()) {
+      LOG.info("Partition {} grows too fast for its snapshot, so it replays the lanes.", partition);
+      return Outcome.OUTRUN;
     } else if (others.anyCaughtUp(partition)) {
       LOG.warn("No node gave a snapshot of partition {}, so it replays the lanes.", partition);
       return Outcome.REFUSED;

@@ -57,7 +57,7 @@ final class PartitionGroup extends ShardGroup {
   private Frontier frontierLastSecond = Frontier.UNKNOWN;
   private boolean stoodStill;
 
-  /** In how many seconds its frontier has moved since it was last level with the cluster's. */
+  /** In how many seconds it has worked, or been full, since it was last level with the cluster. */
   private int trailingSeconds;
 
   /**
@@ -111,6 +111,7 @@ final class PartitionGroup extends ShardGroup {
     snapshotBackoffMicros =
         switch (outcome) {
           case INSTALLED, ALONE -> 0;
+          case OUTRUN -> Timing.BACKGROUND_MICROS;
           case REFUSED, MISMATCH -> Math.max(Feeds.BACKLOG_MICROS, 2 * snapshotBackoffMicros);
         };
     snapshotDueAtMicros = host.loop().nowMicros() + snapshotBackoffMicros;
@@ -224,7 +225,9 @@ final class PartitionGroup extends ShardGroup {
     noteWhatIsOwed();
     stoodStill = frontier().equals(frontierLastSecond);
     frontierLastSecond = frontier();
-    if (!caughtUp()
+    if (feeds().isPresent() && backlogBytes() >= Feeds.queueLimitBytes(host)) {
+      trailingSeconds++;
+    } else if (!caughtUp()
         || frontier().hasReached(context.progress().frontier() - settings.paced(LEVEL_MICROS))) {
       trailingSeconds = 0;
     } else if (!stoodStill) {

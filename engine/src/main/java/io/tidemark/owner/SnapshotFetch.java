@@ -46,7 +46,12 @@ final class SnapshotFetch {
   /** Chunks grow until the copy is this many times as fast as the partition's events come in. */
   private static final int MIN_SPEED = 4;
 
-  /** They shrink by at most an eighth each time, or every lull would waste a round trip. */
+  private static final int MAX_GROWTH = 32;
+
+  /** The copy is given up after so many large chunks in a row with under half of that speed. */
+  private static final int SLOW_CHUNKS = 2;
+
+  /** Chunks shrink by at most an eighth each time, or every lull would waste a round trip. */
   private static final int DECAY = 8;
 
   enum State {
@@ -71,6 +76,7 @@ final class SnapshotFetch {
   private SnapshotCursor cursor;
   private long checkedBeforeMicros;
   private int chunkBytes;
+  private int slowChunks;
 
   /** How long the chunks that have come took in all. Requests that got no answer do not count. */
   private long copyingMicros;
@@ -107,6 +113,14 @@ final class SnapshotFetch {
 
   State state() {
     return state;
+  }
+
+  /**
+   * Whether the copy gains too little on the partition's new events. It has one connection, often
+   * across an ocean, and feeds have many that are near.
+   */
+  boolean isOutrun() {
+    return slowChunks >= SLOW_CHUNKS;
   }
 
   /** Where the shard's feeds must start. */
@@ -170,7 +184,7 @@ final class SnapshotFetch {
     if (sources.isEmpty()) {
       sources = candidates(sourceFailures, LAST_SOURCE_ATTEMPTS);
     }
-    if (!sources.isEmpty()) {
+    if (!sources.isEmpty() && !isOutrun()) {
       chunkAsked = asked(sources.contains(source) ? source : sources.get(0));
       host.network()
           .send(
@@ -198,11 +212,15 @@ final class SnapshotFetch {
     SnapshotChunk chunk = reply.chunk().get();
     long grownBytes = node == source ? reply.fedBytes() - sourceFedBytes : 0;
     long wantedBytes = Math.max(MIN_SPEED * grownBytes, chunkBytes - chunkBytes / DECAY);
-    chunkBytes =
-        (int)
-            Math.max(
-                host.tuning().get(SizeLimit.SNAPSHOT_CHUNK_BYTES),
-                Math.min(SnapshotMessages.MAX_CHUNK_BYTES, wantedBytes));
+    long leastBytes = host.tuning().get(SizeLimit.SNAPSHOT_CHUNK_BYTES);
+    long mostBytes = Math.min(SnapshotMessages.MAX_CHUNK_BYTES, MAX_GROWTH * leastBytes);
+    boolean isSlow =
+        state == State.COPYING
+            && !chunk.isLast()
+            && chunkBytes >= mostBytes / 2
+            && chunk.events().sizeBytes() < MIN_SPEED / 2 * grownBytes;
+    slowChunks = isSlow ? slowChunks + 1 : 0;
+    chunkBytes = (int) Math.max(leastBytes, Math.min(mostBytes, wantedBytes));
     source = node;
     sourceFedBytes = reply.fedBytes();
     sourceFailures.remove(node);

@@ -292,6 +292,21 @@ class SnapshotTest {
   }
 
   @Test
+  void aCopyThatCannotKeepUpWithItsPartitionGivesWayToTheLanes() {
+    boot(3, Map.of("away_after", "30s", "window", "100ms", "partitions", "1"), 10 * Micros.MILLI);
+    world.runFor(5 * SECOND);
+    loseArchives(owners[0]);
+    shrink(SizeLimit.SNAPSHOT_CHUNK_BYTES, 1);
+    world.network().slowSending(owners[0], 100 * Micros.MILLI);
+
+    assertThat(microsToRestart(owners[0])).isLessThan(10 * SECOND);
+    assertThat(count(owners[0], Counter.SNAPSHOT_BYTES_COPIED)).isPositive();
+    assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED)).isZero();
+    world.network().heal();
+    checkResults();
+  }
+
+  @Test
   void aSourceSendsNoChunkThatWouldComeTooLateToBeTaken() {
     boot(6, Map.of("away_after", "30s"));
     world.runFor(10 * SECOND);

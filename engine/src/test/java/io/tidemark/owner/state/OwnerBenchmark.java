@@ -40,7 +40,10 @@ import java.util.stream.Stream;
  * Each argument is {@code name=value}, for one of the {@link #DEFAULTS}.
  */
 final class OwnerBenchmark {
-  /** {@code run} is the events to a stamp, and {@code padding} makes keys longer. */
+  /**
+   * {@code run} is the events to a stamp, {@code bound} the worst clock in ms, and {@code padding}
+   * makes keys longer.
+   */
   private static final Map<String, String> DEFAULTS =
       Map.of(
           "rate",
@@ -55,6 +58,8 @@ final class OwnerBenchmark {
           "0.001",
           "ids",
           "text",
+          "bound",
+          "60",
           "padding",
           "0",
           "match_device",
@@ -194,6 +199,7 @@ final class OwnerBenchmark {
   private List<SavedBatch> deliveries(int second) {
     double resends = Double.parseDouble(options.get("resends"));
     int run = number("run");
+    long worstMicros = number("bound") * Micros.MILLI;
     List<Event> earlier = List.copyOf(lastSecond);
     lastSecond.clear();
     List<SavedBatch> deliveries = new ArrayList<>();
@@ -203,7 +209,7 @@ final class OwnerBenchmark {
     for (int i = 0; i < rate; i++) {
       if (i % run == 0) {
         long now = second * Micros.SECOND + i * Micros.SECOND / rate + 100 * Micros.MILLI;
-        long bound = random.nextLong(10 * Micros.MILLI, 60 * Micros.MILLI);
+        long bound = random.nextLong(worstMicros / 6, worstMicros);
         stamp = new Stamp(now - bound, now + bound);
       }
       key = i % 2 == 1 && random.nextInt(5) > 0 ? key : key();
