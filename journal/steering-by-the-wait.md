@@ -117,6 +117,11 @@ The client's backlog then keeps the cluster full for 10 to 25 s more. One run ea
 Capacity moved with the machine's other load and was not measured apart, so these runs do not prove the 90%. In the last, the nodes used 2.8 of their 3 cores and saved 91% of what the old loop did, which left much of its events uncomputed.
 The load was only about twice its capacity. A rise from 50,000 to 450,000 within a second logged no refusal, and totals took at most 120 ms.
 
+## Brief queues
+
+On 30 machines under faults, nodes in the hubs refused events 35 times because of the wait into the node, often just as a peer had failed. That was up to 0.5% of a node's events, and about a third of a second's worth each time.
+That wait now limits a node's own intake only once it has stood for a second. As a part of an owner's wait it still counts at once.
+
 ## What is left
 
 - One full partition slows all keys. To refuse only its events, the client would have to keep a line and a window for each partition.

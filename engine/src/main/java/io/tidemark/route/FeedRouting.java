@@ -73,7 +73,7 @@ public final class FeedRouting implements Feeds.Opener {
     this.host = host;
     this.backpressure = new BackpressureSignal(host);
     this.streams = new StreamMultiplexer(host, failureDetector, this::serve);
-    streams.allowFor(() -> congestion().waitMicros());
+    streams.allowFor(() -> Math.max(backpressure.waitMicros(), streams.inboundWaitMicros()));
     this.context =
         new Context(
             host,
@@ -160,7 +160,7 @@ public final class FeedRouting implements Feeds.Opener {
     return new Congestion("Some keys' owners can't keep up", backpressure.waitMicros())
         .orWorse(
             new Congestion(
-                "This node's processor or link can't keep up", streams.inboundWaitMicros()));
+                "This node's processor or link can't keep up", streams.lastingInboundWaitMicros()));
   }
 
   /** The relays share half of the caches. The journal has the other half. */

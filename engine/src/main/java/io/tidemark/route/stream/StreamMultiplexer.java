@@ -159,6 +159,11 @@ public final class StreamMultiplexer {
     return inbound.micros();
   }
 
+  /** As {@link InboundWait#lastingMicros}. */
+  public long lastingInboundWaitMicros() {
+    return inbound.lastingMicros();
+  }
+
   InboundWait inbound() {
     return inbound;
   }
