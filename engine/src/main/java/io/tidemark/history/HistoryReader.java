@@ -42,7 +42,17 @@ public final class HistoryReader implements Closeable {
 
   /** The block that covers a position. It may also have earlier records, or none at all. */
   public Block block(long position) throws IOException {
-    return block(position, StoredBlock::decode);
+    Block block = block(position, StoredBlock::decode);
+    // The store's block may go on into a window that this disk has too, with other attachments.
+    return remote.isPresent() && catalog.id().kind().positionsAreTimes()
+        ? catalog
+            .coverage()
+            .coldAt(position)
+            .map(
+                cold ->
+                    block.within(new Range(block.span().start().position(), cold.end().position())))
+            .orElse(block)
+        : block;
   }
 
   <T> T block(long position, Function<StoredBlock, T> decoder) throws IOException {

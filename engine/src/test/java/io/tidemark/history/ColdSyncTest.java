@@ -368,6 +368,25 @@ class ColdSyncTest {
   }
 
   @Test
+  void aColdBlockEndsWhereTheDisksOwnWindowsBegin() throws IOException {
+    for (int node : cluster.proper) {
+      Catalog archive = cluster.node(node).archive();
+      appendWindows(archive, node, 0, 4, PAGE_BYTES);
+      if (node == 1) {
+        archive.closeFile();
+      }
+      appendWindows(archive, node, 4, 10, PAGE_BYTES);
+    }
+    keepLocalFrom(5);
+    cluster.runSeconds(30);
+    Catalog archive = cluster.node(1).archive();
+    assertThat(archive.coverage().cold().end()).isEqualTo(4 * SECOND);
+    assertThat(stored(ARCHIVE).reader().block(3 * SECOND).records()).isNotEmpty();
+
+    assertThat(archive.coldReader().block(3 * SECOND).records()).isEmpty();
+  }
+
+  @Test
   void aWindowNeedsTwoAuthorsThatAgree() throws IOException {
     // From 20 on, all copies are by one owner. From 40 on, the first owner alone is wrong.
     for (int node : cluster.proper) {
