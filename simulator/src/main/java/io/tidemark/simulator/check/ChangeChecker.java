@@ -9,11 +9,12 @@ import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
  * All nodes must accept one list of changes. Only the record of a loss may shorten it, and only by
- * statements. {@link LossChecker} requires that no survivor knew those.
+ * statements, or by the end of a move. {@link LossChecker} requires that no survivor knew those.
  */
 public final class ChangeChecker {
   /** A list as it was before a loss, how many changes were kept, and when the lost time ends. */
@@ -22,6 +23,9 @@ public final class ChangeChecker {
   private final World world;
   private final Set<Long> records = new HashSet<>();
   private final List<Lost> lost = new ArrayList<>();
+
+  /** A list whose last change, the end of a move, a record lacks. Its lane may still have that. */
+  private Optional<Lost> perhapsLost = Optional.empty();
 
   ChangeChecker(World world) {
     this.world = world;
@@ -46,6 +50,10 @@ public final class ChangeChecker {
     if (isGivenUp(layout)) {
       return false;
     }
+    if (perhapsLost.isPresent() && layout.version() > perhapsLost.get().kept()) {
+      perhapsLost.filter(one -> !one.layout().fits(layout.history())).ifPresent(this::giveUp);
+      perhapsLost = Optional.empty();
+    }
     Promise.MEMBERS_AGREE.require(
         world.layout().fits(layout.history()),
         "node %d accepted %s, and another %s",
@@ -59,7 +67,7 @@ public final class ChangeChecker {
   void started(int node, LossRecords inForce, Layout layout) {
     for (LossRecord record : inForce.agreed()) {
       if (records.add(record.id())) {
-        giveUpBy(record);
+        giveUpBy(record, layout);
       }
     }
     Promise.MEMBERS_AGREE.require(
@@ -68,7 +76,7 @@ public final class ChangeChecker {
         node);
   }
 
-  private void giveUpBy(LossRecord record) {
+  private void giveUpBy(LossRecord record, Layout ofFirstToStart) {
     Layout before = world.layout();
     int kept = keptOf(before, record);
     if (kept < before.version()) {
@@ -78,9 +86,23 @@ public final class ChangeChecker {
           "a change to the members was lost: only %d of %s are kept",
           kept,
           history);
-      lost.add(new Lost(before, kept, record.lostStatements().end()));
-      world.goOnWith(new Layout(before.founding()).upTo(history.subList(0, kept)));
+      giveUp(new Lost(before, kept, record.lostStatements().end()));
     }
+    if (kept == record.changes().accepted().size() + 1 && ofFirstToStart.version() < kept) {
+      Proposal last = before.history().get(kept - 1);
+      if (last.change() instanceof MemberChange.Settle
+          && record.lostStatements().contains(last.timeMicros())
+          && !record.changes().undecided().contains(last)) {
+        perhapsLost =
+            Optional.of(new Lost(world.layout(), kept - 1, record.lostStatements().end()));
+      }
+    }
+  }
+
+  private void giveUp(Lost one) {
+    lost.add(one);
+    Layout before = one.layout();
+    world.goOnWith(new Layout(before.founding()).upTo(before.history().subList(0, one.kept())));
   }
 
   private static int keptOf(Layout layout, LossRecord record) {
