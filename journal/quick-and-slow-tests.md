@@ -25,3 +25,6 @@ rules this out. The first plant's original story also failed without any plant, 
 After the fixes since b356b388, the search for every plant, and nine long simulated stories, moved to the slow group unchanged.
 Ten more followed, also unchanged, when the quick group again took nearly 11 minutes on two busy cores.
 Sixteen classes followed whole, and unchanged, when it took nearly 15 minutes there. Each had taken between 13 and 62 s.
+
+At 10 minutes 24 s, eight more classes and five cases followed, and the quick group kept four seeds. That saved about 1 minute 50 s. Maven's own JVM then lost its optimising compiler, with which three modules had taken 27 s to compile,
+against 15 without. `mvn -B verify` then took 7 minutes 10 s on two cores of a busy machine, with all dependencies fetched.

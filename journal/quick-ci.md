@@ -34,6 +34,12 @@ On two busy cores, `mvn -B verify` alone took 9 minutes 45 s at 43a943f9, which 
 **What went wrong first.** Two tests failed in the first run, both through the new arrangement. With only 250 ports, a random choice gave a broker and a cluster the same ones before either
 had bound them, so `Ports` now goes round its range. And a JVM that was used for several classes stopped the shared clusters after the first, so each class now gets a new JVM.
 
+## Fewer at once
+
+A failure that came of starving, or might have ([tests-and-luck.md](tests-and-luck.md#a-failure-without-a-name)), cost more than any minute that was saved. The jobs with real clocks had ended after 4 to 8 minutes, and the stories after 12.
+So those jobs now start 11 test JVMs in place of 18. Each job has a session of its own, since Linux shares the cores out among sessions, and every node has one. Simulated jobs run as `SCHED_IDLE`.
+One Maven fetches what the jobs share before they start, and the output ends with the failures' names. What each of these changes gains was not measured.
+
 ## Planted bugs
 
 A plant named one seed, which someone had to replace after each change to the engine, and one file, which a refactoring could move. Now the search tries the last eight seeds that

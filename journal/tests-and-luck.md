@@ -420,5 +420,6 @@ So a slow browser failed the test. It begins about 165 s into the job, which fit
 
 **Found by reading.** Four tests took one answer to `POST /v1/sql` as the last, though a 503 tells the caller to ask again. The browser's driver chose any port, also one of a stopped node.
 `LocalCluster.kill` would wait a minute for a new thread that had been given the dead node's pid. `DashboardTest` gave Prometheus 45 s, and now gives it 120.
+In other jobs, `IncidentsTest` had one second to place a hold, and eight to notice a certificate; `RealRunTest` had six to connect; and `BackupsTest` copied a running node's folder with `cp`, which fails if a file is renamed meanwhile.
 
 **Wrong guesses.** We suspected a 60 s wait in `RemovedTokenTest`, and classes that could not be loaded while `ReloadTest` lets its node open no file. Neither could be made to fail.

@@ -77,7 +77,8 @@ class BackupsTest {
   @Test
   void aClusterOfOneIsRestoredFromABackupWhoseMarkWasReadAfterItsJournal() throws Exception {
     String before = startAndSave(1);
-    run("cp -a $D/data $B");
+    // The node may rename a file between its being listed and copied.
+    run("until cp -a $D/data $B; do rm -r $B; done");
     String lost = saveUntilFinal("lost", 1_200);
     run("cd $D/data; cp -a --parents */lanes/synced $B");
     run("./tidemark down --dir $D; rm -r $D/data; cp -a $B $D/data");
