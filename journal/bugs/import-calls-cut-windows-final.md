@@ -8,6 +8,7 @@ Records don't say what is missing. So windows of an accepted loss, those cut by 
 | Always call the first two horizons and the last windows incomplete | It would spoil every whole export, and miss losses |
 | **A file beside the export** | Chosen. It names times and not windows, so it holds under other settings. It also shows an audit that failed or was killed, and an export that was cut off |
 
-The import stores the windows as a first record of a loss, as folders of format 8 get one. Old releases write no such file, and a file can be left behind.
-At first the import took such an export for whole, and printed a note. That default could call a loss final. Refusing it would break a command that the contract names.
-So all its windows are `incomplete`, with the same numbers, unless `--whole` or `--lacking` gives an operator's word. `ImportTest` covers it.
+The import stores the windows as a first record of a loss, as folders of format 8 get one. Old releases write no such file, and a file can be left behind. The import then says so, and only `--lacking` can tell it. `ImportTest` covers it.
+
+**A design that lost** (c445c44e) called every window of such an export `incomplete`, unless the operator vouched for it. That would have taken every final from the users of older releases, for whom the import exists.
+An import makes a new cluster, whose events are by definition those of the file, so its finals are right for those events. What remains: whoever imports an old export that was cut must say so.

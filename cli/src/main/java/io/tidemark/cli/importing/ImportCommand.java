@@ -66,7 +66,7 @@ import picocli.CommandLine.Spec;
     },
     footer = {
       "%nExamples:",
-      "  tidemark import --records saved.ndjson --cold file:/mnt/history --set window=10s --whole",
+      "  tidemark import --records saved.ndjson --cold file:/mnt/history --set window=10s",
       "  tidemark import --records saved.ndjson --cold s3://payments/tidemark --dir prod"
     })
 public final class ImportCommand implements Callable<Integer> {
@@ -126,12 +126,6 @@ public final class ImportCommand implements Callable<Integer> {
   private List<String> lacking = new ArrayList<>();
 
   @Option(
-      names = "--whole",
-      description =
-          "Your word that an export without FILE.coverage has every saved event. With neither this nor --lacking, all its windows become incomplete.")
-  private boolean whole;
-
-  @Option(
       names = "--scratch",
       paramLabel = "FOLDER",
       description = "Needs about as much room as the export. Default: the temporary folder.")
@@ -157,15 +151,8 @@ public final class ImportCommand implements Callable<Integer> {
               ? "--scratch " + scratch + " is not a folder."
               : "Can't read " + records + ".");
     }
+    Ranges named = namedTimes();
     Optional<RecordsCoverage> coverage = RecordsCoverage.beside(records);
-    boolean mayLackAny = coverage.isEmpty() && lacking.isEmpty() && !whole;
-    Ranges named = mayLackAny ? Ranges.of(Micros.BEGINNING, Micros.NEVER) : namedTimes();
-    if (mayLackAny) {
-      spec.commandLine()
-          .getOut()
-          .println(
-              "The export does not say what it lacks, so all its windows will be incomplete. To have finals, run this with --whole if it has every saved event, or else with --lacking.");
-    }
     List<Integer> others = ColdStore.identitiesIn(objects);
     try (var folder = new ScratchFolder(scratch, "tidemark-import");
         InputStream in = input.open()) {
@@ -189,6 +176,12 @@ public final class ImportCommand implements Callable<Integer> {
               definedAt.apply(endMicros - 1),
               losses);
       writeAll(sorted, endMicros, folder.path(), store, cluster);
+      if (coverage.isEmpty() && lacking.isEmpty()) {
+        spec.commandLine()
+            .getOut()
+            .println(
+                "The export does not say what it lacks, so it was taken to have every saved event. See --lacking.");
+      }
       incomplete
           .spans()
           .forEach(

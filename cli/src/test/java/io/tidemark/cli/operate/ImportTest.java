@@ -38,7 +38,7 @@ class ImportTest {
   @ParameterizedTest
   @CsvSource({"b356b388, 3", "926ea8bf, 1"})
   void aRestoredImportGivesTheOldClustersFinals(String commit, int nodes) throws Exception {
-    succeed("import", "--records", recordsOf(commit), "--cold", url(), "--nodes", nodes, "--whole");
+    succeed("import", "--records", recordsOf(commit), "--cold", url(), "--nodes", nodes);
     var audit = tidemark("audit", "--cold", url(), "--records", root.resolve("again"));
     assertThat(audit.exit()).as(audit.out() + audit.err()).isZero();
     assertThat(Files.readAllLines(root.resolve("again")))
@@ -57,31 +57,6 @@ class ImportTest {
       assertThat(given).hasSizeGreaterThan(50).containsExactlyInAnyOrderElementsOf(expected);
       until(() -> calls.get(node + "/v1/status").path("whole").asBoolean());
       calls.awaitSum(node, calls.save(node, "new", 5), "incomplete", 5);
-    } finally {
-      tidemark("down", "--dir", dir);
-    }
-  }
-
-  @Test
-  void anExportThatDoesNotSayWhatItLacksGivesNoFinal() throws Exception {
-    Path records =
-        Files.writeString(
-            root.resolve("records"),
-            """
-        {"id": "a", "key": "m", "kind": "authorization", "amount": 7, "earliest": 1700000000000000, "latest": 1700000000000900}
-        """);
-    assertThat(tidemark("import", "--records", records, "--cold", url(), "--nodes", 1).out())
-        .contains("--whole", "Imported 1 records");
-
-    succeed("audit", "--cold", url());
-    Path dir = root.resolve("new");
-    try {
-      succeed("restore", "--cold", url(), "--dir", dir);
-      calls.awaitSum(
-          LocalCluster.open(dir).address(0),
-          "/v1/windows/1700000000000000/keys/m",
-          "incomplete",
-          7);
     } finally {
       tidemark("down", "--dir", dir);
     }
@@ -177,7 +152,7 @@ class ImportTest {
 
   @Test
   void aSecondRunFinishesAnInterruptedOne() throws Exception {
-    succeed("import", "--records", recordsOf("b356b388"), "--cold", url(), "--whole");
+    succeed("import", "--records", recordsOf("b356b388"), "--cold", url());
     try (Stream<Path> clusters = Files.list(root.resolve("store"))) {
       for (Path cluster : clusters.toList()) {
         Folders.delete(cluster.resolve("lane-1"));
@@ -185,7 +160,7 @@ class ImportTest {
       }
     }
 
-    succeed("import", "--records", recordsOf("b356b388"), "--cold", url(), "--whole");
+    succeed("import", "--records", recordsOf("b356b388"), "--cold", url());
 
     assertThat(tidemark("audit", "--cold", url()).out())
         .contains("270 saved copies", "All 62 stored finals match");
