@@ -51,7 +51,7 @@ public final class Join {
   /** {@code hash} stands for all that matters to a pair, apart from the stamp. */
   public void addAuthorization(int key, int group, long earliest, long latest, long hash) {
     digestAuthorization(key, earliest, latest, hash);
-    pairAuthorization(key, group, earliest, latest);
+    pairAuthorizations(key, group, earliest, latest, 1);
   }
 
   public void digestAuthorization(int key, long earliest, long latest, long hash) {
@@ -61,20 +61,21 @@ public final class Join {
     spans[at + DIGEST] += mix(hash, earliest, latest);
   }
 
-  public void pairAuthorization(int key, int group, long earliest, long latest) {
+  /** Adds so many with one stamp. */
+  public void pairAuthorizations(int key, int group, long earliest, long latest, int count) {
     int number = counter.authorizations.size;
     if (number == keyOfAuthorization.length) {
       keyOfAuthorization = Arrays.copyOf(keyOfAuthorization, 2 * number);
     }
     keyOfAuthorization[number] = key;
-    counter.authorizations.add(group, earliest, latest);
+    counter.authorizations.add(group, earliest, latest, count);
   }
 
   /** Ignores a signal that is out of reach of all the key's authorizations. */
   public void addSignal(int key, int group, long earliest, long latest, long hash) {
     if (reaches(key, earliest, latest)) {
       digestSignal(key, earliest, latest, hash);
-      pairSignal(group, earliest, latest);
+      pairSignals(group, earliest, latest, 1);
     }
   }
 
@@ -106,8 +107,18 @@ public final class Join {
     spans[key * WIDTH + DIGEST] += mix(hash, earliest, latest);
   }
 
-  public void pairSignal(int group, long earliest, long latest) {
-    counter.signals.add(group, earliest, latest);
+  /** Digests the chosen events, which differ only in their hashes from one that has been. */
+  public void digestAlike(
+      int key, long earliest, long latest, long[] hashes, int[] chosen, int from, int to) {
+    long digest = 0;
+    for (int n = from; n < to; n++) {
+      digest += mix(hashes[chosen[n]], earliest, latest);
+    }
+    spans[key * WIDTH + DIGEST] += digest;
+  }
+
+  public void pairSignals(int group, long earliest, long latest, int count) {
+    counter.signals.add(group, earliest, latest, count);
   }
 
   /**
@@ -118,7 +129,9 @@ public final class Join {
   public void countCertain(int[] signalsByGroup) {
     for (int a = 0; a < counter.authorizations.size; a++) {
       int at = keyOfAuthorization[a] * WIDTH;
-      int signals = signalsByGroup[counter.authorizations.groups[a]];
+      long signals =
+          (long) counter.authorizations.weights[a]
+              * signalsByGroup[counter.authorizations.groups[a]];
       sums[at] += signals;
       sums[at + 1] += signals;
       sums[at + 2] += signals;
@@ -150,9 +163,10 @@ public final class Join {
     int[] possible = counter.counts(Grade.POSSIBLE);
     for (int a = 0; a < counter.authorizations.size; a++) {
       int at = keyOfAuthorization[a] * WIDTH;
-      sums[at] += certain[a];
-      sums[at + 1] += likely[a];
-      sums[at + 2] += possible[a];
+      long weight = counter.authorizations.weights[a];
+      sums[at] += weight * certain[a];
+      sums[at + 1] += weight * likely[a];
+      sums[at + 2] += weight * possible[a];
     }
   }
 

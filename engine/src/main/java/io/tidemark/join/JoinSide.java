@@ -7,7 +7,7 @@ import java.util.Arrays;
 /**
  * The authorizations or the signals of a join. Only events of the same group can pair. A node
  * stamps a whole batch at once, so neighbours with one stamp form a run, and only runs are ever
- * sorted.
+ * sorted. Neighbours that also share a group, as those of a hot key do, may be added as one.
  */
 final class JoinSide {
   final RadixSort byEarliest = new RadixSort();
@@ -17,19 +17,24 @@ final class JoinSide {
   int size;
   int[] groups = new int[8];
 
+  /** How many events each stands for. */
+  int[] weights = new int[8];
+
   private int runs;
   private int[] starts = new int[8];
   private long[] earliest = new long[8];
   private long[] latest = new long[8];
   private long narrowestMicros = Micros.NEVER;
 
-  void add(int group, long fromMicros, long toMicros) {
+  void add(int group, long fromMicros, long toMicros, int weight) {
     if (runs == 0 || earliest[runs - 1] != fromMicros || latest[runs - 1] != toMicros) {
       startRun(fromMicros, toMicros);
     }
     if (size == groups.length) {
       groups = Arrays.copyOf(groups, 2 * size);
+      weights = Arrays.copyOf(weights, 2 * size);
     }
+    weights[size] = weight;
     groups[size++] = group;
   }
 
@@ -70,7 +75,7 @@ final class JoinSide {
 
   /** With what sorting and counting add, and the arrays' room to grow. */
   long memoryBytes() {
-    return 32L * size + 130L * runs;
+    return 40L * size + 130L * runs;
   }
 
   void clear() {

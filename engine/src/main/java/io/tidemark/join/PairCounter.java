@@ -2,7 +2,6 @@ package io.tidemark.join;
 
 import io.tidemark.result.Grade;
 import java.util.Arrays;
-import java.util.function.IntConsumer;
 
 /**
  * Counts each authorization's pairs without ever forming one, for all groups at once.
@@ -54,21 +53,20 @@ final class PairCounter {
     seen = zeroed(seen, groups);
     int[] passed = seen;
     int[] signalGroups = signals.groups;
+    int[] weights = signals.weights;
     int[] authorizationGroups = authorizations.groups;
-    sweep(
-        ofAuthorizations,
-        ofSignals,
-        slackMicros,
-        run -> {
-          for (int s = signals.start(run), end = signals.end(run); s < end; s++) {
-            passed[signalGroups[s]]++;
-          }
-        },
-        run -> {
-          for (int a = authorizations.start(run), end = authorizations.end(run); a < end; a++) {
-            out[a] += sign * passed[authorizationGroups[a]];
-          }
-        });
+    for (int i = 0, next = 0; i < ofAuthorizations.size; i++) {
+      for (; ofSignals.isAtMost(next, ofAuthorizations.keys[i] + slackMicros); next++) {
+        int run = ofSignals.items[next];
+        for (int s = signals.start(run), end = signals.end(run); s < end; s++) {
+          passed[signalGroups[s]] += weights[s];
+        }
+      }
+      int run = ofAuthorizations.items[i];
+      for (int a = authorizations.start(run), end = authorizations.end(run); a < end; a++) {
+        out[a] += sign * passed[authorizationGroups[a]];
+      }
+    }
   }
 
   /**
@@ -79,25 +77,33 @@ final class PairCounter {
     int[] tooEarly = counts(Grade.CERTAIN);
     seen = zeroed(seen, groups);
     ranks = zeroed(ranks, signals.size);
-    sweep(
-        authorizations.byLatest,
-        signals.byEarliest,
-        -withinMicros - 1,
-        run -> {
-          for (int s = signals.start(run), end = endIfNarrow(signals, run); s < end; s++) {
-            ranks[s] = ++seen[signals.groups[s]];
-          }
-        },
-        run -> {
-          int end = endIfNarrow(authorizations, run);
-          for (int a = authorizations.start(run); a < end; a++) {
-            tooEarly[a] = seen[authorizations.groups[a]];
-          }
-        });
+    RadixSort byLatest = authorizations.byLatest;
+    int next = 0;
+    for (int i = 0; i < byLatest.size; i++) {
+      next = rankUpTo(next, byLatest.keys[i] - withinMicros - 1);
+      int run = byLatest.items[i];
+      for (int a = authorizations.start(run), end = endIfNarrow(authorizations, run);
+          a < end;
+          a++) {
+        tooEarly[a] = seen[authorizations.groups[a]];
+      }
+    }
+    rankUpTo(next, Long.MAX_VALUE);
     treeStarts = zeroed(treeStarts, groups + 1);
     for (int group = 0; group < groups; group++) {
       treeStarts[group + 1] = treeStarts[group] + seen[group];
     }
+  }
+
+  /** Goes on from that place in the order, and returns where it has stopped. */
+  private int rankUpTo(int next, long earliestMicros) {
+    for (; signals.byEarliest.isAtMost(next, earliestMicros); next++) {
+      int run = signals.byEarliest.items[next];
+      for (int s = signals.start(run), end = endIfNarrow(signals, run); s < end; s++) {
+        ranks[s] = ++seen[signals.groups[s]];
+      }
+    }
+    return next;
   }
 
   /** Of the signals that end early enough, counts those that do not start too early. */
@@ -105,28 +111,28 @@ final class PairCounter {
     int[] out = counts(Grade.CERTAIN);
     seen = zeroed(seen, groups);
     trees = zeroed(trees, treeStarts[groups] + 1);
-    sweep(
-        authorizations.byEarliest,
-        signals.byLatest,
-        withinMicros,
-        run -> {
-          for (int s = signals.start(run), end = endIfNarrow(signals, run); s < end; s++) {
-            insert(signals.groups[s], ranks[s]);
-          }
-        },
-        run -> {
-          int end = endIfNarrow(authorizations, run);
-          for (int a = authorizations.start(run); a < end; a++) {
-            out[a] = insertedAbove(authorizations.groups[a], out[a]);
-          }
-        });
+    RadixSort byEarliest = authorizations.byEarliest;
+    for (int i = 0, next = 0; i < byEarliest.size; i++) {
+      for (; signals.byLatest.isAtMost(next, byEarliest.keys[i] + withinMicros); next++) {
+        int run = signals.byLatest.items[next];
+        for (int s = signals.start(run), end = endIfNarrow(signals, run); s < end; s++) {
+          insert(signals.groups[s], ranks[s], signals.weights[s]);
+        }
+      }
+      int run = byEarliest.items[i];
+      for (int a = authorizations.start(run), end = endIfNarrow(authorizations, run);
+          a < end;
+          a++) {
+        out[a] = insertedAbove(authorizations.groups[a], out[a]);
+      }
+    }
   }
 
-  private void insert(int group, int rank) {
-    seen[group]++;
+  private void insert(int group, int rank, int weight) {
+    seen[group] += weight;
     int base = treeStarts[group];
     for (int i = rank, size = treeStarts[group + 1] - base; i <= size; i += i & -i) {
-      trees[base + i]++;
+      trees[base + i] += weight;
     }
   }
 
@@ -141,26 +147,6 @@ final class PairCounter {
   /** A run whose stamp is too wide for any certain pair ends where it starts. */
   private int endIfNarrow(JoinSide side, int run) {
     return side.uncertaintyMicros(run) <= 2 * withinMicros ? side.end(run) : side.start(run);
-  }
-
-  /** Visits every run: each authorization after just the signals up to its time plus the slack. */
-  private static void sweep(
-      RadixSort authorizations,
-      RadixSort signals,
-      long slackMicros,
-      IntConsumer onSignals,
-      IntConsumer onAuthorizations) {
-    int next = 0;
-    for (int i = 0; i < authorizations.size; i++) {
-      long limit = authorizations.keys[i] + slackMicros;
-      while (next < signals.size && signals.keys[next] <= limit) {
-        onSignals.accept(signals.items[next++]);
-      }
-      onAuthorizations.accept(authorizations.items[i]);
-    }
-    while (next < signals.size) {
-      onSignals.accept(signals.items[next++]);
-    }
   }
 
   private static int[] zeroed(int[] array, int size) {

@@ -56,6 +56,11 @@ public final class RadixSort {
     return items[place];
   }
 
+  /** Whether there is such a place in the order, and its key is no higher. */
+  boolean isAtMost(int place, long key) {
+    return place < size && keys[place] <= key;
+  }
+
   private void fillKeys(IntToLongFunction keyOfItem) {
     for (int i = 0; i < size; i++) {
       keys[i] = keyOfItem.applyAsLong(items[i]);

@@ -26,6 +26,8 @@ public final class WindowJoin {
   /** About the most that an event takes, with a stamp and a device of its own. */
   private static final long MAX_EVENT_BYTES = 400;
 
+  private static final int SAMPLED_EVENTS = 16;
+
   private final Settings settings;
   private final TableHash hash;
 
@@ -220,7 +222,9 @@ public final class WindowJoin {
     findRows(totals, view, page, count);
     long from = Micros.NEVER;
     long to = Micros.BEGINNING;
-    for (int n = 0; n < count; n++) {
+    boolean isHot = isHot(count);
+    for (int n = 0, end; n < count; n = end) {
+      end = isHot ? endOfAlike(earliest, latest, n, count) : n + 1;
       int i = chosen[n];
       int row = rows[n];
       if (row >= 0) {
@@ -228,9 +232,11 @@ public final class WindowJoin {
         to = Math.max(to, latest[i] + within);
         if (digests) {
           join.digestAuthorization(row, earliest[i], latest[i], devices.hash(page, i));
+          digestAlike(page, n, end);
         }
         if (pairs) {
-          join.pairAuthorization(row, devices.group(row, page, i), earliest[i], latest[i]);
+          join.pairAuthorizations(
+              row, devices.group(row, page, i), earliest[i], latest[i], end - n);
         }
       }
     }
@@ -250,22 +256,55 @@ public final class WindowJoin {
     int count = chooseSignals(view, page, reach);
     findRows(totals, view, page, count);
     count = join.keepInReach(earliest, latest, chosen, rows, count);
-    for (int n = 0; n < count; n++) {
+    boolean isHot = isHot(count);
+    for (int n = 0, end; n < count; n = end) {
+      end = isHot ? endOfAlike(earliest, latest, n, count) : n + 1;
       int i = chosen[n];
       if (digests) {
         join.digestSignal(rows[n], earliest[i], latest[i], devices.hash(page, i));
+        digestAlike(page, n, end);
       }
       int group = ofSlice.touches(earliest[i], latest[i]) ? devices.find(rows[n], page, i) : -1;
       if (group >= 0 && isCertainToAll(earliest[i], latest[i])) {
         if (certainToAll == null) {
           certainToAll = new int[devices.groups(totals.keys().size())];
         }
-        certainToAll[group]++;
+        certainToAll[group] += end - n;
       } else if (group >= 0) {
-        join.pairSignal(group, earliest[i], latest[i]);
+        join.pairSignals(group, earliest[i], latest[i], end - n);
       }
     }
     return count > 0;
+  }
+
+  /** Whether most of the first chosen ones have their neighbour's key, and pair by key alone. */
+  private boolean isHot(int count) {
+    int balance = 0;
+    for (int n = 1; n < Math.min(count, SAMPLED_EVENTS); n++) {
+      balance += rows[n] == rows[n - 1] ? 1 : -1;
+    }
+    return balance > 0 && !settings.matchDevice();
+  }
+
+  /** Where the chosen ones end that follow this one, and have the same pairs by key and stamp. */
+  private int endOfAlike(long[] earliest, long[] latest, int first, int count) {
+    int end = first + 1;
+    while (end < count
+        && rows[end] == rows[first]
+        && earliest[chosen[end]] == earliest[chosen[first]]
+        && latest[chosen[end]] == latest[chosen[first]]) {
+      end++;
+    }
+    return end;
+  }
+
+  /** For those that follow the first. */
+  private void digestAlike(EventPage page, int first, int end) {
+    if (end > first + 1) {
+      int i = chosen[first];
+      join.digestAlike(
+          rows[first], page.earliest(i), page.latest(i), page.identities(), chosen, first + 1, end);
+    }
   }
 
   private boolean isCertainToAll(long earliest, long latest) {

@@ -1,5 +1,7 @@
 package io.tidemark.owner.state;
 
+import java.util.Collections;
+import java.util.Random;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,6 +53,29 @@ class SlicedCountTest {
     WindowJoin join = new WindowJoin(state.settings, hash);
 
     assertThat(count(state, join, 0)).isEqualTo(count(state, join, Long.MAX_VALUE));
+  }
+
+  @Test
+  void neighboursWithOneKeyAndStampCountAsTheyDoApart() throws IOException {
+    Random draws = new Random(1);
+    List<Event> events = new ArrayList<>();
+    for (int batch = 0; batch < 300; batch++) {
+      long from = draws.nextLong(30_000);
+      Stamp stamp = new Stamp(from, from + draws.nextLong(batch % 9 == 0 ? 25_000 : 4_000));
+      for (int i = draws.nextInt(40); i >= 0; i--) {
+        String id = "e" + events.size();
+        String key = !events.isEmpty() && draws.nextInt(20) == 0 ? "rare" : "hot";
+        events.add((batch % 2 == 0 ? Event.signal(id, key) : Event.authorization(id, key, i)).withStamp(stamp));
+      }
+    }
+    PartitionState together = new TestPartition(Settings.DEFAULTS, hash).take(events).state;
+    Collections.shuffle(events.subList(1, events.size()), draws);
+    PartitionState apart = new TestPartition(Settings.DEFAULTS, hash).take(events).state;
+    WindowJoin join = new WindowJoin(Settings.DEFAULTS, hash);
+
+    byte[] expected = count(apart, join, Long.MAX_VALUE);
+    assertThat(count(together, join, Long.MAX_VALUE)).isEqualTo(expected);
+    assertThat(count(together, join, 1)).isEqualTo(expected);
   }
 
   @Test
