@@ -1,7 +1,5 @@
 package io.tidemark.owner.state;
 
-import java.util.Collections;
-import java.util.Random;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,8 +19,10 @@ import io.tidemark.window.IndexedResults;
 import io.tidemark.window.WindowTotals;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -65,7 +65,9 @@ class SlicedCountTest {
       for (int i = draws.nextInt(40); i >= 0; i--) {
         String id = "e" + events.size();
         String key = !events.isEmpty() && draws.nextInt(20) == 0 ? "rare" : "hot";
-        events.add((batch % 2 == 0 ? Event.signal(id, key) : Event.authorization(id, key, i)).withStamp(stamp));
+        events.add(
+            (batch % 2 == 0 ? Event.signal(id, key) : Event.authorization(id, key, i))
+                .withStamp(stamp));
       }
     }
     PartitionState together = new TestPartition(Settings.DEFAULTS, hash).take(events).state;

@@ -75,6 +75,9 @@ public final class NodeProcess {
     var process = new NodeProcess(config);
     Runtime.getRuntime().addShutdownHook(new Thread(process::shutDown, "shutdown"));
     ignoreHangUps();
+    if (Boolean.getBoolean("tidemark.touch")) {
+      FirstHeap.touch();
+    }
     try {
       process.start(names, insecure);
     } catch (RuntimeException e) {

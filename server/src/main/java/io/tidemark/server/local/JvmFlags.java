@@ -66,12 +66,14 @@ public final class JvmFlags {
       // for hundreds of milliseconds.
       long share = processes == 1 ? heap / 4 : heap / 16;
       long start = Math.max(START_MIB * nodes, Math.min(MAX_START_MIB, share));
-      flags.addAll(followingLiveData(chosen.startMib().orElse(Math.min(heap, start))));
+      flags.addAll(followingLiveData(chosen.startMib().orElse(Math.min(heap, start)), heap));
       flags.add("-XX:G1HeapRegionSize=" + regionMib(heap) + "m");
       if (processes == 1 || 2 * processes <= Runtime.getRuntime().availableProcessors()) {
-        // A virtual machine is slow to give memory that is touched for the first time, and that
-        // should not happen in a collector's pause. On a crowded machine, memory matters more.
-        flags.add("-XX:+AlwaysPreTouch");
+        // On a crowded machine, memory matters more than the time of its first touch.
+        flags.add(
+            chosen.startMib().isPresent() || start >= heap
+                ? "-XX:+AlwaysPreTouch"
+                : "-Dtidemark.touch=true");
       }
     }
     if (processes > CROWD || processes >= 3 * Runtime.getRuntime().availableProcessors()) {
@@ -109,11 +111,14 @@ public final class JvmFlags {
 
   /**
    * Left to itself, G1 lets garbage fill the heap before it marks, and then grows the heap because
-   * it is full. It also grows it after slow pauses, which new memory only makes slower.
+   * it is full. It also grows it after slow pauses, which new memory only makes slower. And it
+   * answers a slow pause with a small young generation, which gives more pauses and no shorter
+   * ones.
    */
-  private static List<String> followingLiveData(long startMib) {
+  private static List<String> followingLiveData(long startMib, long heapMib) {
     return List.of(
         "-Xms" + startMib + "m",
+        "-XX:NewSize=" + Math.max(1, Math.min(startMib * 2 / 5, heapMib / 12)) + "m",
         "-XX:-G1UseAdaptiveIHOP",
         "-XX:InitiatingHeapOccupancyPercent=55",
         "-XX:GCTimeRatio=1");
@@ -140,6 +145,8 @@ public final class JvmFlags {
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=10",
                 "-XX:MetaspaceSize=128m",
+                // Looking for unused code takes the longest pauses, and a node makes little of it.
+                "-XX:SweeperThreshold=50",
                 // Less compiling, which every node process pays for in its first minutes. The code
                 // is no slower: see journal/after-the-columns.md.
                 "-XX:MaxInlineLevel=8",
