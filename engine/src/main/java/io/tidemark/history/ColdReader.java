@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +22,15 @@ final class ColdReader {
 
   /** A parsed index takes so many times its stored size. */
   private static final int INDEX_GROWTH = 8;
+
+  private static final int MOST_STRETCHES_AHEAD = 6;
+
+  /** The bytes of one request. */
+  private record Stretch(String name, int from, int length) {
+    String key() {
+      return name + " " + from + " " + length;
+    }
+  }
 
   private final ColdStore store;
   private final Manifest manifest;
@@ -118,6 +126,9 @@ final class ColdReader {
 
   private StoredBlock read(ColdRef ref, Location block, boolean readsAlong) {
     long offset = block.offset();
+    if (readsAlong) {
+      readAheadOf(ref, offset);
+    }
     int length = block.header().storedBytes();
     for (ColdPiece.Part part : piece(ref).earlier()) {
       if (offset + length <= part.bytes()) {
@@ -125,8 +136,46 @@ final class ColdReader {
       }
       offset -= part.bytes();
     }
-    return read(
-        new ColdPiece.Part(ref.name(), ref.offset()), (int) offset, block.header(), readsAlong);
+    return read(lastPart(ref), (int) offset, block.header(), readsAlong);
+  }
+
+  /**
+   * Begins to read the stretches of a piece that start after that offset, as far as there is room.
+   */
+  private void readAheadOf(ColdRef ref, long offset) {
+    long left =
+        Math.min(
+            MOST_STRETCHES_AHEAD, store.aheadBytes(manifest.series().kind()) / STRETCH_BYTES - 1);
+    List<ColdPiece.Part> earlier = piece(ref).earlier();
+    long partStart = 0;
+    for (int number = 0; number <= earlier.size() && left > 0; number++) {
+      ColdPiece.Part part = number < earlier.size() ? earlier.get(number) : lastPart(ref);
+      for (int from = 0; from < part.bytes() && left > 0; from += STRETCH_BYTES) {
+        if (partStart + from > offset) {
+          Stretch next = stretchAt(part, from);
+          store.readAhead(next.key(), next.length(), () -> fetch(next));
+          left--;
+        }
+      }
+      partStart += part.bytes();
+    }
+  }
+
+  private static ColdPiece.Part lastPart(ColdRef ref) {
+    return new ColdPiece.Part(ref.name(), ref.offset());
+  }
+
+  /** It reaches a little into the next, so that most blocks lie within one. */
+  private Stretch stretchAt(ColdPiece.Part part, int offset) {
+    int from = offset - offset % STRETCH_BYTES;
+    return new Stretch(
+        manifest.folder() + part.name(),
+        from,
+        Math.min(part.bytes() - from, STRETCH_BYTES * 9 / 8));
+  }
+
+  private byte[] fetch(Stretch stretch) {
+    return store.read(stretch.name(), stretch.from(), stretch.length());
   }
 
   private StoredBlock read(
@@ -135,19 +184,15 @@ final class ColdReader {
     if (end == offset) {
       return new StoredBlock(header, ByteBuffer.allocate(0));
     }
-    // A stretch reaches a little into the next, so that most blocks lie within one.
-    int stretchFrom = offset - offset % STRETCH_BYTES;
-    int stretchEnd = (int) Math.min(part.bytes(), stretchFrom + STRETCH_BYTES * 9L / 8);
-    boolean isInStretch = readsAlong && end <= stretchEnd;
-    int from = isInStretch ? stretchFrom : offset;
-    int length = (isInStretch ? stretchEnd : end) - from;
-    String name = manifest.folder() + part.name();
-    String key = name + " " + from + " " + length;
-    Supplier<byte[]> request = () -> store.read(name, from, length);
+    Stretch around = stretchAt(part, offset);
+    boolean isInStretch = readsAlong && end <= around.from() + around.length();
+    Stretch wanted = isInStretch ? around : new Stretch(around.name(), offset, end - offset);
+    int from = wanted.from();
+    int length = wanted.length();
     byte[] bytes =
         isInStretch || length < STRETCH_BYTES
-            ? store.cached(key, byte[].class, length, request)
-            : request.get();
+            ? store.cached(wanted.key(), byte[].class, length, () -> fetch(wanted))
+            : fetch(wanted);
     try {
       if (bytes.length < length) {
         throw new MalformedException("It is cut short.");
@@ -155,8 +200,8 @@ final class ColdReader {
       byte[] stored = Arrays.copyOfRange(bytes, offset - from, end - from);
       return new StoredBlock(header, ByteBuffer.wrap(stored)).checked();
     } catch (MalformedException e) {
-      store.forget(key);
-      throw store.damage(name, "is damaged");
+      store.forget(wanted.key());
+      throw store.damage(wanted.name(), "is damaged");
     }
   }
 }

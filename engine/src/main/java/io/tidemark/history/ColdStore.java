@@ -18,8 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * One cluster's objects in an {@link ObjectStore}. Any thread may use it, and its calls block. They
@@ -65,6 +69,11 @@ public final class ColdStore {
   /** The one that was used last comes last. */
   private final Map<String, Cached> cache = new LinkedHashMap<>(16, 0.75f, true);
 
+  /** What is being read ahead into the cache. */
+  private final Map<String, CompletableFuture<Void>> coming = new ConcurrentHashMap<>();
+
+  private Executor ahead = Runnable::run;
+  private ToIntFunction<SeriesKind> readers = kind -> Integer.MAX_VALUE;
   private long cachedBytes;
   private volatile String root = "";
   private volatile ClusterTimes clusterTimes = ClusterTimes.UNKNOWN;
@@ -102,6 +111,38 @@ public final class ColdStore {
   public ColdStore enter(int identity) {
     root = folderOf(identity);
     return this;
+  }
+
+  /**
+   * Before its first use, by a process that reads whole series in order. A node does not.
+   *
+   * @param seriesAtOnce how many of a kind are read side by side, and so share the cache
+   */
+  public ColdStore readingAhead(Executor threads, ToIntFunction<SeriesKind> seriesAtOnce) {
+    ahead = threads;
+    readers = seriesAtOnce;
+    return this;
+  }
+
+  /** How much of the cache one series may fill with what its reader needs now and next. */
+  long aheadBytes(SeriesKind kind) {
+    return cacheBytes / 2 / readers.applyAsInt(kind);
+  }
+
+  /** If this fails, the reader that needs those bytes asks again. */
+  void readAhead(String key, long bytes, Supplier<byte[]> reading) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    synchronized (cache) {
+      if (cache.containsKey(key) || coming.putIfAbsent(key, done) != null) {
+        return;
+      }
+    }
+    CompletableFuture.runAsync(() -> remember(key, reading.get(), bytes), ahead)
+        .whenComplete(
+            (read, failure) -> {
+              coming.remove(key);
+              done.complete(null);
+            });
   }
 
   /** Uploads that begin from now on put this into their manifests. */
@@ -257,6 +298,7 @@ public final class ColdStore {
 
   /** What was read under that key a short while ago, or else what is read now. */
   <T> T cached(String key, Class<T> type, long bytes, Supplier<T> reading) {
+    Optional.ofNullable(coming.get(key)).ifPresent(CompletableFuture::join);
     synchronized (cache) {
       Cached known = cache.get(key);
       if (known != null) {
@@ -264,13 +306,17 @@ public final class ColdStore {
       }
     }
     T value = reading.get();
+    remember(key, value, bytes);
+    return value;
+  }
+
+  private void remember(String key, Object value, long bytes) {
     synchronized (cache) {
       cachedBytes += cache.put(key, new Cached(value, bytes)) == null ? bytes : 0;
       while (cachedBytes > cacheBytes && cache.size() > MIN_CACHED) {
         forget(cache.keySet().iterator().next());
       }
     }
-    return value;
   }
 
   void forget(String key) {

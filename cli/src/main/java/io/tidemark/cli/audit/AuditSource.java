@@ -43,6 +43,11 @@ public abstract sealed class AuditSource permits DataFolders, ColdHistory, Runni
   /** How long after another one series may come here, without any fault. */
   abstract long lagMicros();
 
+  /** Of how many lanes the ends are best read side by side. */
+  int laneEndsAtOnce() {
+    return ParallelJobs.THREADS;
+  }
+
   /** Says in a finding that something is not here, such as "no data folder has". */
   abstract String lacks();
 

@@ -34,7 +34,7 @@ final class CheckpointMaker {
 
   /** Empty if it has met damage. The findings then say what. */
   Optional<Checkpoint> make() throws IOException {
-    try (ParallelJobs jobs = new ParallelJobs(() -> {})) {
+    try (ParallelJobs jobs = new ParallelJobs(source.laneEndsAtOnce(), () -> {})) {
       var all =
           List.copyOf(
               source.openCountedLanes(jobs, lane -> source.openLane(lane, findings)).entrySet());

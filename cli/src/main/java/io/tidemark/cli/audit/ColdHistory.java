@@ -4,6 +4,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.history.Catalogs;
 import io.tidemark.history.ColdStore;
 import io.tidemark.history.MissingHistoryException;
+import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Counters;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.loss.LossRecords;
@@ -37,9 +38,13 @@ public final class ColdHistory extends AuditSource {
   /** As {@link StoredCluster#find}. */
   public static ColdHistory find(ObjectStore objects, OptionalInt identity) throws IOException {
     StoredCluster found = StoredCluster.find(objects, identity);
-    return new ColdHistory(
-        new ColdStore(objects, new Counters(), CACHE_BYTES).enter(found.identity()),
-        found.description());
+    int lanes = found.description().layout().members().length;
+    ColdStore store =
+        new ColdStore(objects, new Counters(), CACHE_BYTES)
+            .enter(found.identity())
+            .readingAhead(
+                ParallelJobs.CALLS, kind -> kind == SeriesKind.LANE ? lanes : ParallelJobs.THREADS);
+    return new ColdHistory(store, found.description());
   }
 
   private static ClusterDescription describe(ColdStore store) throws IOException {

@@ -128,8 +128,10 @@ public final class HistoryReplay {
                     partition,
                     new AuditReplay(
                         settings, source::fieldsOf, scratch, ParallelJobs.BUDGET_BYTES)));
-    try (ParallelJobs jobs = new ParallelJobs(this::sayProgress)) {
+    try (ParallelJobs jobs = new ParallelJobs(source.laneEndsAtOnce(), this::sayProgress)) {
       lanes = List.copyOf(source.openCountedLanes(jobs, this::open).values());
+    }
+    try (ParallelJobs jobs = new ParallelJobs(this::sayProgress)) {
       withoutAllEvents = source.incomplete().with(new IncompleteWindows(notInLogs(), Map.of()));
       for (long fromMicros = span.fromMicros(); fromMicros < span.toMicros(); ) {
         WindowSpan windows = new WindowSpan(fromMicros, readRound(fromMicros, jobs));

@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -29,15 +30,29 @@ final class ParallelJobs implements AutoCloseable {
   /** What one job may hold. */
   static final long BUDGET_BYTES = Math.min(512 << 20, HEAP_BYTES / 4 / THREADS);
 
+  /** For requests that a job makes ahead of its need. They only wait, so they need no core. */
+  static final Executor CALLS =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new Thread(task, "history-call");
+            thread.setDaemon(true);
+            return thread;
+          });
+
   interface Job<T> {
     T run(int number) throws IOException;
   }
 
-  private final ExecutorService pool = Executors.newFixedThreadPool(THREADS);
+  private final ExecutorService pool;
   private final Runnable sayProgress;
   private long lineAtNanos = System.nanoTime() + NANOS_BETWEEN_LINES;
 
   ParallelJobs(Runnable sayProgress) {
+    this(THREADS, sayProgress);
+  }
+
+  ParallelJobs(int threads, Runnable sayProgress) {
+    pool = Executors.newFixedThreadPool(threads);
     this.sayProgress = sayProgress;
   }
 

@@ -27,6 +27,8 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class RunningCluster extends AuditSource {
   private static final String MENDING = " The node replaces it by itself.";
 
+  private static final int MOST_LANE_ENDS = 128;
+
   private final NodeHttp http;
   private final HistorySummary first;
 
@@ -96,6 +98,12 @@ public final class RunningCluster extends AuditSource {
   @Override
   long lagMicros() {
     return 0;
+  }
+
+  /** Each takes some tens of round trips, and little else. */
+  @Override
+  int laneEndsAtOnce() {
+    return MOST_LANE_ENDS;
   }
 
   @Override

@@ -12,8 +12,6 @@ import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -31,14 +29,6 @@ final class ServingNode implements HistoryRequest.Sender {
   private static final int TRIES = 3;
   private static final int TRIES_WHILE_BUSY = 240;
   private static final long PAUSE_MILLIS = 250;
-
-  private static final Executor CALLS =
-      Executors.newCachedThreadPool(
-          task -> {
-            Thread thread = new Thread(task, "history-call");
-            thread.setDaemon(true);
-            return thread;
-          });
 
   private final NodeHttp cluster;
   private final String address;
@@ -68,12 +58,13 @@ final class ServingNode implements HistoryRequest.Sender {
           }
           return Optional.empty();
         },
-        CALLS);
+        ParallelJobs.CALLS);
   }
 
   @Override
   public CompletableFuture<byte[]> send(HistoryRequest request) {
-    return CompletableFuture.supplyAsync(() -> get(pathOf(request), WAIT_MICROS, TRIES), CALLS);
+    return CompletableFuture.supplyAsync(
+        () -> get(pathOf(request), WAIT_MICROS, TRIES), ParallelJobs.CALLS);
   }
 
   private static String pathOf(HistoryRequest request) {
