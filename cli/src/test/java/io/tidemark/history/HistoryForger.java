@@ -74,7 +74,7 @@ public final class HistoryForger {
 
   /** Deletes the files before that time, which must have been uploaded. */
   public static void leaveToColdStore(Catalog catalog, long beforeMicros) throws IOException {
-    catalog.leaveFilesToColdStore(catalog.coverage().range(), beforeMicros);
+    catalog.removal().leaveFilesToColdStore(catalog.coverage().range(), beforeMicros);
     catalog.tidy();
   }
 }

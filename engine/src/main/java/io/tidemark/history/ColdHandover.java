@@ -46,7 +46,7 @@ final class ColdHandover {
     }
     Ranges absent = absent(manifest, localFromMicros);
     for (Range range : manifest.ranges().without(absent).list()) {
-      while (catalog.leaveFilesToColdStore(range, localFromMicros)) {
+      while (catalog.removal().leaveFilesToColdStore(range, localFromMicros)) {
         // Each call takes a few files, since appends wait for it.
       }
     }

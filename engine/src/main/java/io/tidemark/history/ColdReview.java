@@ -116,15 +116,17 @@ record ColdReview(
               .formatted(catalog.id(), unexplained.list().get(0)));
     }
     for (Range range : gone.list()) {
-      catalog.takeBackFromColdStore(
-          new Span(edgeAt(manifest, range.from()), edgeAt(manifest, range.until())));
+      catalog
+          .removal()
+          .takeBackFromColdStore(
+              new Span(edgeAt(manifest, range.from()), edgeAt(manifest, range.until())));
     }
   }
 
   private void leaveToStore(Manifest manifest, Range range) {
     ColdReader cold = new ColdReader(series.store(), manifest);
     Span span = new Span(cold.boundaryAt(range.from()), cold.boundaryAt(range.until()));
-    if (!catalog.leaveGapToColdStore(span)
+    if (!catalog.removal().leaveGapToColdStore(span)
         && Ranges.of(range).without(catalog.coverage().gaps()).isEmpty()) {
       throw otherEntries(range.until());
     }

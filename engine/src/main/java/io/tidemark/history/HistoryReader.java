@@ -275,7 +275,7 @@ public final class HistoryReader implements Closeable {
     try {
       return call.make();
     } catch (DiskUnavailableException e) {
-      catalog.noteUnreadable(range);
+      catalog.suspects().noteUnreadable(range);
       throw e;
     }
   }

@@ -114,7 +114,7 @@ final class Series {
       return Optional.empty();
     }
     String folder = catalog.id().folder();
-    if (catalog.isReleaseDue()) {
+    if (catalog.removal().isReleaseDue()) {
       return Optional.of(
           "It had decided to delete %s before it needed that again, and waits for its disk."
               .formatted(folder));
@@ -131,7 +131,7 @@ final class Series {
               .formatted(
                   folder, new Range(unreadable.firstFrom(Micros.BEGINNING), unreadable.end())));
     }
-    return catalog.isListed()
+    return catalog.repair().isListed()
         ? Optional.empty()
         : Optional.of(
             "It has yet to list the files of %s, to see that none is missing.".formatted(folder));
@@ -208,13 +208,13 @@ final class Series {
   private List<Chore> dueChores() {
     List<Chore> chores = new ArrayList<>();
     long keptFromMicros = policy.keptFromMicros();
-    if (catalog.mayExpire(keptFromMicros)) {
-      chores.add(() -> catalog.expire(keptFromMicros));
+    if (catalog.removal().mayExpire(keptFromMicros)) {
+      chores.add(() -> catalog.removal().expire(keptFromMicros));
     }
     Optional<Ranges> releasable = policy.releasable(sources);
     if (releasable.isPresent()) {
-      long claimsSeen = catalog.claims();
-      catalog.setReleaseDue(true);
+      long claimsSeen = catalog.removal().claims();
+      catalog.removal().setReleaseDue(true);
       chores.add(() -> release(releasable.get(), claimsSeen));
     }
     Optional<Boundary> removal =
@@ -229,7 +229,7 @@ final class Series {
       chores.add(this::mend);
       nextRecoveryAtMicros = Micros.BEGINNING;
     } else if (catalog.hasSetAsideFiles() && context.nowMicros() >= nextRecoveryAtMicros) {
-      chores.add(catalog::recoverSetAside);
+      chores.add(catalog.repair()::recoverSetAside);
       nextRecoveryAtMicros = context.nowMicros() + Timing.EXPIRY_MICROS;
     }
     return chores.isEmpty() && catalog.needsTidying() ? List.of(() -> {}) : chores;
@@ -249,7 +249,7 @@ final class Series {
               return tryTo(catalog::tidy) && failed == 0;
             },
             succeeded -> {
-              catalog.setReleaseDue(false);
+              catalog.removal().setReleaseDue(false);
               nextChoreAtMicros = context.nowMicros() + (succeeded ? 0 : Worker.RETRY_MICROS);
               advance();
             });
@@ -268,7 +268,7 @@ final class Series {
   }
 
   private void release(Ranges safeElsewhere, long claimsSeen) throws IOException {
-    catalog.release(safeElsewhere, claimsSeen);
+    catalog.removal().release(safeElsewhere, claimsSeen);
     if (!catalog.hasFiles()) {
       LOG.info("This node has deleted its files of {}, which it no longer needs.", catalog.id());
     }
@@ -284,7 +284,7 @@ final class Series {
 
   private void setAside() throws IOException {
     Ranges givenUp = catalog.givenUp();
-    catalog.setAsideUnreadable();
+    catalog.repair().setAsideUnreadable();
     LOG.warn(
         "The disk keeps refusing to read {} at the positions {}. Those files are set aside until they have been replaced.",
         catalog.id().folder(),
@@ -293,7 +293,7 @@ final class Series {
 
   private void mend() throws IOException {
     Ranges damaged = catalog.damaged();
-    if (catalog.mend()) {
+    if (catalog.repair().mend()) {
       LOG.warn(
           "A file of {} was damaged or missing at the positions {}. What it lost is fetched again.",
           catalog.id().folder(),

@@ -157,7 +157,7 @@ class CatalogTest {
     List<Step> steps = new ArrayList<>(LIFE);
     steps.add(lane -> lane.truncate(boundary(43)));
     steps.add(lane -> appendEntries(lane, 61));
-    steps.add(lane -> lane.expire(25 * SECOND));
+    steps.add(lane -> lane.removal().expire(25 * SECOND));
     steps.add(Catalog::tidy);
     int refusals = 0;
     for (int call = 1; call < 500; call++) {
@@ -219,7 +219,7 @@ class CatalogTest {
     appendEntries(lane, 10);
     disk.delete(paths(disk, ".open").get(0));
     appendEntries(lane, 25);
-    lane.mend();
+    lane.repair().mend();
 
     assertThat(lane.coverage().gapSpans()).containsExactly(new Span(boundary(0), boundary(20)));
   }
@@ -342,7 +342,7 @@ class CatalogTest {
   void keepRemovesWholeFilesEvenFromAFullDiskAndLeavesTheirHash() throws IOException {
     appendEntries(lane, 65);
     disk.fill(0);
-    lane.expire(50 * SECOND);
+    lane.removal().expire(50 * SECOND);
     lane.tidy();
     assertThat(paths(disk, ".history")).hasSize(1);
 
@@ -354,7 +354,7 @@ class CatalogTest {
   @Test
   void expiredFilesAreDeletedThoughThereIsNoRoomToRecordTheirRemoval() throws IOException {
     appendEntries(lane, 65);
-    lane.expire(50 * SECOND);
+    lane.removal().expire(50 * SECOND);
     assertThat(paths(disk, ".history")).hasSize(3);
     disk.fill(0);
 
@@ -366,7 +366,7 @@ class CatalogTest {
   @Test
   void aReleaseSparesASeriesThatHasGrownSinceItWasJudged() throws IOException {
     appendEntries(lane, 10);
-    lane.release(Ranges.of(0, 5), lane.claims());
+    lane.removal().release(Ranges.of(0, 5), lane.removal().claims());
     assertThat(lane.coverage().present()).isEqualTo(Ranges.of(0, 10));
   }
 
@@ -394,8 +394,8 @@ class CatalogTest {
     Catalog started = Catalog.open(disk, LANE);
 
     for (int turn = 0; turn < 3; turn++) {
-      started.listNextFolder();
-      started.mend();
+      started.repair().listNextFolder();
+      started.repair().mend();
     }
 
     assertThat(started.damaged()).isEqualTo(Ranges.NONE);
@@ -424,14 +424,14 @@ class CatalogTest {
   void aListOfSuspectsThatWasNeverFinishedIsDeleted(boolean restarts) throws IOException {
     appendEntries(lane, 20);
     lane.tidy();
-    lane.noteUnreadable(new Range(0, 20));
+    lane.suspects().noteUnreadable(new Range(0, 20));
     disk.fill(0);
     assertThatThrownBy(lane::tidy).hasMessageContaining("No space");
     assertThat(disk.paths()).contains(LANE.folder() + "/suspect.new");
 
     disk.repair();
     Catalog later = restarts ? Catalog.open(disk, LANE) : lane;
-    later.noteRead(new Range(0, 20));
+    later.suspects().noteRead(new Range(0, 20));
     assertThat(later.needsTidying()).isTrue();
     later.tidy();
 
@@ -484,7 +484,7 @@ class CatalogTest {
       try (HistoryReader reader = catalog.reader()) {
         position = reader.block(position).span().end().position();
       } catch (MissingHistoryException e) {
-        catalog.mend();
+        catalog.repair().mend();
         position = catalog.coverage().gaps().skip(position);
       }
     }
