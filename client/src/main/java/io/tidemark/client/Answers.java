@@ -19,19 +19,16 @@ final class Answers {
   }
 
   private static Stream<@Nullable String> nameFaults(Query query) {
-    if (query instanceof Query.FindEvent find) {
-      return Stream.of(Names.keyFault("key", find.key()), Names.idFault("id", find.id()));
-    } else if (query instanceof Query.Pairs pairs) {
-      String id = pairs.authorization();
-      return Stream.of(
-          Names.keyFault("key", pairs.key()),
-          id == null ? null : Names.idFault("authorization", id));
-    } else if (query instanceof Query.Events events) {
-      return Stream.ofNullable(Names.keyFault("key", events.key()));
+    if (!(query instanceof Query.OfKey one)) {
+      return Stream.empty();
     }
-    return query instanceof Query.KeyResult result
-        ? Stream.ofNullable(Names.keyFault("key", result.key()))
-        : Stream.empty();
+    String idFault = null;
+    if (query instanceof Query.FindEvent find) {
+      idFault = Names.idFault("id", find.id());
+    } else if (query instanceof Query.Pairs pairs && pairs.authorization() != null) {
+      idFault = Names.idFault("authorization", pairs.authorization());
+    }
+    return Stream.of(Names.keyFault("key", one.key()), idFault);
   }
 
   static <T extends Answer> T expect(Class<T> type, Answer answer) {

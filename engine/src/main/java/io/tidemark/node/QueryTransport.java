@@ -408,20 +408,7 @@ public final class QueryTransport implements QuerySender {
     if (shuttingDown) {
       return replySoon(reply, SHUTTING_DOWN);
     }
-    if (query.partition() >= host.layout().partitions()) {
-      return replySoon(
-          reply, new Answer.Invalid("There is no partition " + query.partition() + "."));
-    }
-    if (query instanceof Query.OfKey one) {
-      int partition = host.layout().partitionOf(one.key());
-      if (partition != query.partition()) {
-        return replySoon(
-            reply,
-            new Answer.Invalid(
-                "The key is in partition %d, not in %d.".formatted(partition, query.partition())));
-      }
-    }
-    String fault = query instanceof Query.RecentTotals totals ? totals.fault(host.layout()) : null;
+    String fault = query.fault(host.layout());
     if (fault != null) {
       return replySoon(reply, new Answer.Invalid(fault));
     }

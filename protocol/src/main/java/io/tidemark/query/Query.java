@@ -22,6 +22,18 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Query {
   int partition();
 
+  /** Why no node of that cluster could answer it, or null. */
+  default @Nullable String fault(Layout layout) {
+    return partition() < layout.partitions() ? null : "There is no partition " + partition() + ".";
+  }
+
+  private static @Nullable String keyFault(String key, int partition, Layout layout) {
+    int its = layout.partitionOf(key);
+    return its == partition
+        ? null
+        : "The key is in partition %d, not in %d.".formatted(its, partition);
+  }
+
   /** A question about one window, which is named by its start. */
   sealed interface OfWindow extends Query {
     long window();
@@ -40,9 +52,13 @@ public sealed interface Query {
     Optional<Chained> after(Answer answer);
 
     /** Grows along the chain, as far as its queries {@linkplain #isComparableTo compare}. */
-    long place();
+    default long place() {
+      return position();
+    }
 
-    boolean isComparableTo(Chained other);
+    default boolean isComparableTo(Chained other) {
+      return true;
+    }
 
     /** After this long without news, a follower is told that there is none. */
     long quietMicros();
@@ -51,6 +67,11 @@ public sealed interface Query {
   /** A question about one key, which only that key's partition can answer. */
   sealed interface OfKey extends Query {
     String key();
+
+    @Override
+    default @Nullable String fault(Layout layout) {
+      return keyFault(key(), partition(), layout);
+    }
   }
 
   /**
@@ -73,16 +94,6 @@ public sealed interface Query {
       return answer instanceof Answer.Blocks blocks
           ? Optional.of(with(blocks.nextMicros(), keys))
           : Optional.empty();
-    }
-
-    @Override
-    public long place() {
-      return fromMicros;
-    }
-
-    @Override
-    public boolean isComparableTo(Chained other) {
-      return true;
     }
 
     @Override
@@ -185,12 +196,12 @@ public sealed interface Query {
           : null;
     }
 
-    /** What is wrong with it, or null. */
+    @Override
     public @Nullable String fault(Layout layout) {
       for (String key : keys) {
-        if (layout.partitionOf(key) != partition) {
-          return "A key is in partition %d, not in %d."
-              .formatted(layout.partitionOf(key), partition);
+        String misplaced = keyFault(key, partition, layout);
+        if (misplaced != null) {
+          return misplaced;
         }
       }
       String fault = keysFault(keys.size());

@@ -167,10 +167,8 @@ public final class QueryCodec {
 
   /** The most that a query's keys, ids and cursor take in memory. */
   public static long nameBytes(Query query) {
-    if (query instanceof Query.Finals finals) {
-      return bytesOf(finals.keys());
-    } else if (query instanceof Query.Changes changes) {
-      return bytesOf(changes.keys());
+    if (query instanceof Query.Chained chained) {
+      return bytesOf(chained.keys());
     } else if (query instanceof Query.Page page) {
       return bytesOf(page.keys()) + bytesOf(page.after());
     } else if (query instanceof Query.RecentTotals totals) {
