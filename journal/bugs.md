@@ -472,6 +472,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [reads-of-open-window-exhaust-heap](bugs/reads-of-open-window-exhaust-heap.md): Eight reads at once of an open window ran an owner out of memory
 - [ready-before-finals-are-counted](bugs/ready-before-finals-are-counted.md): A restarted node said `ready` and `whole` while it counted a final again, for minutes
 - [ready-owner-refuses-empty-finals-under-hold](bugs/ready-owner-refuses-empty-finals-under-hold.md): After a restart under a hold, a ready owner refused old empty finals
+- [recomputations-throw-work-away](bugs/recomputations-throw-work-away.md): Owners that computed the same gap threw each other's work away
 - [refusal-omits-withheld-times](bugs/refusal-omits-withheld-times.md): `--gone` did not name the earlier times that an accepted loss withholds
 - [relay-spins-at-contradicting-holder](bugs/relay-spins-at-contradicting-holder.md): A relay asked a holder again and again, as fast as the network allowed
 - [relay-spins-at-holders-gap](bugs/relay-spins-at-holders-gap.md): A relay asked one holder for ever for what it lacked

@@ -151,10 +151,15 @@ final class GapFiller {
     }
   }
 
+  /** A copy of windows that it has not come to does not count: its own work would be lost. */
   private boolean hasDelivered(Recomputation recomputation) {
     return recomputation.gaps().entrySet().stream()
         .anyMatch(
-            gap -> !gaps(gap.getKey()).within(gap.getValue()).equals(Ranges.of(gap.getValue())));
+            gap ->
+                !Ranges.of(gap.getValue())
+                    .without(Ranges.of(recomputation.unfinished(gap.getKey())))
+                    .without(gaps(gap.getKey()))
+                    .isEmpty());
   }
 
   private boolean isKeptWaiting(int partition, Recomputation recomputation) {

@@ -218,7 +218,7 @@ public final class ArchiveWriter {
   private boolean endsSegment(Range stored) {
     boolean passesBorder =
         Math.floorDiv(stored.from(), segmentMicros) != Math.floorDiv(stored.until(), segmentMicros);
-    return stored.until() == sink.untilMicros()
+    return sink.mustEndAt(stored.until())
         || (sink.bytes() > 0 && passesBorder)
         || sink.bytes() >= tuning.get(SizeLimit.ARCHIVE_SEGMENT_BYTES);
   }

@@ -5,6 +5,7 @@ import io.tidemark.history.Boundary;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.HistoryWriter;
 import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -33,6 +34,11 @@ public interface SegmentSink {
 
   /** How much the segment that is being written has. */
   long bytes();
+
+  /** Whether the segment would be of no use if it went on beyond that time. */
+  default boolean mustEndAt(long timeMicros) {
+    return false;
+  }
 
   void closeSegment() throws IOException;
 
@@ -130,6 +136,14 @@ public interface SegmentSink {
     @Override
     public long bytes() {
       return draft.bytes();
+    }
+
+    /** Copies may have filled some of the gap since. */
+    @Override
+    public boolean mustEndAt(long timeMicros) {
+      Ranges gaps = catalog.coverage().gaps();
+      return timeMicros == gap.until()
+          || gaps.contains(timeMicros - 1) != gaps.contains(timeMicros);
     }
 
     /** The archive refuses a draft whose windows have meanwhile come from another node. */
