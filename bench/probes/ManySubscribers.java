@@ -1,3 +1,5 @@
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.cluster.KeyHash;
@@ -12,19 +14,28 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.result.ResultCursor;
 import io.tidemark.result.Stage;
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.lang.ProcessBuilder.Redirect;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -32,46 +43,83 @@ import java.util.stream.Stream;
 
 /**
  * Sends events to a running cluster with windows of a second, adds subscribers phase by phase, and
- * prints when the last of them had each window. It checks what each one got against plain reads.
+ * prints when the last of them had a window: the least, the median and the most. It checks what
+ * each one got against plain reads.
  *
- * <p>Arguments: the nodes' URLs with commas, events a second, seconds for each phase, and phases
- * such as keys:1000:6 (kind, subscribers, Java clients). The kinds are keys (32 each), shares,
- * provisional (32 keys, with changes), http (32 keys, finals with pairs) and http1. Clients take the
- * regions in turn. -Dwan=true delays them as {@code up --wan} does the nodes, and -Dpids=1,2 names
- * the processes whose CPU is counted. It exits with 1 if a window was missed or wrong.
+ * <p>A thousand clients in one JVM wait for each other's threads, as they would not on their own
+ * machines. So a few <i>witnesses</i> subscribe after them, from another process. Nodes serve those
+ * last, and so their times show what the crowd costs the cluster.
+ *
+ * <p>{@code subscribers} starts it. A phase such as keys:1000:6 has a kind, a number of subscribers,
+ * and one of Java clients. The kinds are keys (32 each), shares, provisional (32 keys, with
+ * changes), http (32 keys, finals with pairs) and http1. Clients take the regions in turn, and
+ * -Dwan=true delays them as {@code up --wan} does the nodes. It exits with 1 if a window was missed
+ * or wrong.
  */
 public final class ManySubscribers {
   private static final long SECOND = 1_000_000;
   private static final int MERCHANTS = 100_000;
   private static final int KEYS_EACH = 32;
+  private static final String WITNESSES = "keys:6:6";
   private static final Pattern RESULT =
       Pattern.compile("data: \\{\"key\":\"(\\w+)\",\"window\":(\\d+),.*?\"sum\":(\\d+)");
 
-  private static List<String> urls;
+  private static final List<String> urls = new ArrayList<>();
+  private static final Set<Long> pids = new HashSet<>();
   private static int seconds;
   private static volatile long firstWindow;
 
-  /** For each measured window, when its last subscriber had it, in ms after its end. */
-  private static AtomicLongArray lastMillis;
+  /** For each measured window, when its last subscriber had it, in µs after its end. */
+  private static AtomicLongArray lastMicros;
 
   public static void main(String[] args) throws Exception {
-    urls = List.of(args[0].split(","));
+    for (JsonNode node : new ObjectMapper().readTree(new File(args[0], "nodes.json"))) {
+      urls.add(node.get("http").asText());
+      pids.add(node.get("pid").asLong());
+    }
     seconds = Integer.parseInt(args[2]);
-    TidemarkClient producer = TidemarkClient.connect(new ClientConfig(urls));
-    start(() -> produce(producer, Integer.parseInt(args[1])));
+    TidemarkClient client = TidemarkClient.connect(new ClientConfig(urls));
     long faults = 0;
-    for (String phase : List.of(args).subList(3, args.length)) {
-      faults += run(phase, producer);
+    if (args[1].equals("witnesses")) {
+      for (Scanner starts = new Scanner(System.in); starts.hasNextLong(); ) {
+        faults += run(WITNESSES, "  its witnesses", client, starts::nextLong);
+      }
+    } else {
+      start(() -> produce(client, Integer.parseInt(args[1])));
+      Process witnesses = startWitnesses(args[0]);
+      try (PrintStream starts = new PrintStream(witnesses.getOutputStream(), true)) {
+        for (String phase : List.of(args).subList(3, args.length)) {
+          faults += run(phase, phase, client, () -> announceFirstWindow(starts));
+        }
+      }
+      faults += witnesses.waitFor();
     }
     System.exit(faults == 0 ? 0 : 1);
   }
 
-  private static long run(String phase, TidemarkClient checker) throws Exception {
+  private static Process startWitnesses(String folder) throws IOException {
+    String java = System.getProperty("apart", "") + " java -Xmx512m -XX:+UseZGC";
+    List<String> command = new ArrayList<>(List.of(java.strip().split(" ")));
+    command.add("-Dwan=" + Boolean.getBoolean("wan"));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), "ManySubscribers"));
+    command.addAll(List.of(folder, "witnesses", String.valueOf(seconds)));
+    return new ProcessBuilder(command).inheritIO().redirectInput(Redirect.PIPE).start();
+  }
+
+  private static long announceFirstWindow(PrintStream toWitnesses) {
+    long window = (now() / SECOND + 4) * SECOND;
+    toWitnesses.println(window);
+    return window;
+  }
+
+  /** {@code start} gives the first window to time, once all have subscribed. */
+  private static long run(String phase, String name, TidemarkClient checker, LongSupplier start)
+      throws Exception {
     String[] parts = phase.split(":");
     int count = Integer.parseInt(parts[1]);
     int each = parts[0].equals("http1") ? 1 : KEYS_EACH;
     firstWindow = Long.MAX_VALUE;
-    lastMillis = new AtomicLongArray(seconds);
+    lastMicros = new AtomicLongArray(seconds);
     List<String> regions = checker.layout().cluster().regions().names();
     List<TidemarkClient> clients = new ArrayList<>();
     while (parts.length > 2 && clients.size() < Integer.parseInt(parts[2])) {
@@ -96,7 +144,7 @@ public final class ManySubscribers {
         clients.get(i % clients.size()).subscribe(interest, Position.at(now()), subscriber);
       }
     }
-    firstWindow = (now() / SECOND + 4) * SECOND;
+    firstWindow = start.getAsLong();
     sleepUntil(firstWindow + SECOND);
     long cpuBefore = cpuMillis();
     sleepUntil(firstWindow + (seconds + 1) * SECOND);
@@ -109,10 +157,16 @@ public final class ManySubscribers {
     for (int window = 0; window < seconds; window++) {
       faults += countFaults(checker, subscribers, window);
     }
-    long[] times = IntStream.range(0, seconds).mapToLong(lastMillis::get).sorted().toArray();
+    long[] times = IntStream.range(0, seconds).mapToLong(lastMicros::get).sorted().toArray();
     System.out.printf(
-        "%s: last subscriber after %d / %d / %d ms (least, median, most), nodes' CPU %d ms/s, %d of %d windows missed or wrong%n",
-        phase, times[0], times[seconds / 2], times[seconds - 1], cpu, faults, count * seconds);
+        "%-16s last after %.1f / %.1f / %.1f ms, nodes' CPU %d ms/s, %d of %d windows missed or wrong%n",
+        name,
+        times[0] / 1e3,
+        times[seconds / 2] / 1e3,
+        times[seconds - 1] / 1e3,
+        cpu,
+        faults,
+        count * seconds);
     return faults;
   }
 
@@ -169,9 +223,8 @@ public final class ManySubscribers {
   }
 
   private static long cpuMillis() {
-    return Stream.of(System.getProperty("pids", "").split(","))
-        .filter(pid -> !pid.isEmpty())
-        .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream())
+    return pids.stream()
+        .flatMap(pid -> ProcessHandle.of(pid).stream())
         .mapToLong(process -> process.info().totalCpuDuration().orElseThrow().toMillis())
         .sum();
   }
@@ -187,7 +240,7 @@ public final class ManySubscribers {
   }
 
   private static long now() {
-    return System.currentTimeMillis() * 1_000;
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 
   private static final class Subscriber implements Subscription.Listener {
@@ -222,7 +275,7 @@ public final class ManySubscribers {
       long index = (window - firstWindow) / SECOND;
       if (index >= 0 && index < seconds) {
         checksums.addAndGet((int) index, checksum);
-        lastMillis.accumulateAndGet((int) index, (now() - window - SECOND) / 1_000, Math::max);
+        lastMicros.accumulateAndGet((int) index, now() - window - SECOND, Math::max);
       }
     }
 
