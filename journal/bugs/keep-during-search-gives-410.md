@@ -7,7 +7,7 @@ The event lay in a later file, and in a window that was kept. It takes an event 
 
 **Cause.** A job that came to a removed window was always answered as removed. That is right for a read of one window. But a search reads a horizon each way from `sent`, and a walk back from a repeat reads up to two.
 
-**Fix.** Such a query starts again from what is left (`PendingQueries.metRemoved`). It is answered as removed if it comes to a window that was already gone by then.
+**Fix.** Such a query starts again from what is left (`QueryJobs.metRemoved`). It is answered as removed if it comes to a window that was already gone by then.
 
 **Test.** `LookUpsTest.aFileThatKeepDeletesDuringTheSearchDoesNotHideAnEventThatIsKept`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Each query copied the window's table of totals before its job was queued, and no limit counted the copies. Polls for changes with pairs did the same.
 
-**Fix.** A read says what it will hold before it copies anything (`PendingQueries.putOffIfLong`). If that does not fit the room for short reads, it waits, holding nothing,
+**Fix.** A read says what it will hold before it copies anything (`QueryJobs.putOffIfLong`). If that does not fit the room for short reads, it waits, holding nothing,
 for its token's `LongTurn` and for a claim on the node's `ReadMemory`. The copy is now only the encoded rows that are wanted, and `WindowRecount.withPairs` adds their pairs for as many keys at a time as fit.
 Pages of pairs and of events are charged in the same way.
 

@@ -38,15 +38,25 @@ final class ChangeAnswers {
   private static final int TICK_SHIFT = 11;
   private static final int TICK_MASK = 0xFFF;
 
-  private final PendingQueries pendingQueries;
+  private final QueryWaits waits;
+  private final QueryJobs jobs;
+  private final QueryLimits limits;
   private final PartitionView state;
   private final Loop loop;
   private final int self;
   private final long incarnation;
 
   ChangeAnswers(
-      PendingQueries pendingQueries, PartitionView state, Loop loop, int self, long incarnation) {
-    this.pendingQueries = pendingQueries;
+      QueryWaits waits,
+      QueryJobs jobs,
+      QueryLimits limits,
+      PartitionView state,
+      Loop loop,
+      int self,
+      long incarnation) {
+    this.waits = waits;
+    this.jobs = jobs;
+    this.limits = limits;
     this.state = state;
     this.loop = loop;
     this.self = self;
@@ -67,7 +77,7 @@ final class ChangeAnswers {
     if (!pending.ownerIsCurrent) {
       pending.answer(PendingQueries.CATCHING_UP);
     } else if (pause > 0 && !pending.waitIsOver) {
-      pendingQueries.sleepFor(pending, pause);
+      waits.sleepFor(pending, pause);
     } else if (!haveTotals) {
       fromPages(pending, query, changed);
     } else if (query.withPairs()) {
@@ -81,7 +91,8 @@ final class ChangeAnswers {
   private void fromPages(PendingQuery pending, Query.Changes query, List<WindowView> changed) {
     long token = token();
     ListsFromPages.list(
-        pendingQueries,
+        jobs,
+        limits,
         pending,
         state,
         changed.stream().map(WindowView::startMicros).toList(),
@@ -135,7 +146,7 @@ final class ChangeAnswers {
     record Snapshot(ResultBlock totals, PageScope scope) {}
     long bytes =
         changed.stream().mapToLong(window -> WindowAnswers.bytesToAnswer(window, keys)).sum();
-    if (pendingQueries.putOffIfLong(pending, bytes, 0)) {
+    if (jobs.putOffIfLong(pending, bytes, 0)) {
       return;
     }
     long rows = rowsRead(changed, keys);
@@ -151,11 +162,11 @@ final class ChangeAnswers {
     }
     // One pass for the authorizations, and one for the signals.
     long events = 2 * snapshots.stream().mapToLong(window -> window.scope().knownEvents()).sum();
-    if (pendingQueries.putOffIfLong(pending, bytes, events)) {
+    if (jobs.putOffIfLong(pending, bytes, events)) {
       return;
     }
-    long joinBytes = pendingQueries.joinBytes(pending);
-    pendingQueries.read(
+    long joinBytes = jobs.joinBytes(pending);
+    jobs.read(
         pending,
         bytes,
         snapshots.stream().flatMap(window -> window.scope().known().stream()).toList(),
@@ -175,7 +186,7 @@ final class ChangeAnswers {
 
   private void finish(PendingQuery pending, Answer.Changes answer, long version, long rows) {
     if (answer.blocks().isEmpty() && !pending.waitIsOver) {
-      pendingQueries.sleepIdle(pending, rows, pendingQueries.version, version);
+      waits.sleepIdle(pending, rows, waits.version, version);
     } else {
       pending.answer(answer);
     }

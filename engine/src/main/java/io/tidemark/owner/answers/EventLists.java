@@ -52,7 +52,9 @@ final class EventLists {
 
   private record Scanned(Answer page, @Nullable ReadAhead ahead) {}
 
-  private final PendingQueries pendingQueries;
+  private final QueryWaits waits;
+  private final QueryJobs jobs;
+  private final QueryLimits limits;
   private final PartitionView state;
   private final Settings settings;
   private final Loop loop;
@@ -65,8 +67,10 @@ final class EventLists {
 
   private long keptBytes;
 
-  EventLists(PendingQueries pendingQueries, PartitionView state, Loop loop) {
-    this.pendingQueries = pendingQueries;
+  EventLists(QueryWaits waits, QueryJobs jobs, QueryLimits limits, PartitionView state, Loop loop) {
+    this.waits = waits;
+    this.jobs = jobs;
+    this.limits = limits;
     this.state = state;
     this.settings = state.settings();
     this.loop = loop;
@@ -86,7 +90,7 @@ final class EventLists {
     }
     long end = query.window() + settings.windowMicros();
     boolean isFinal = state.frontier() >= end || !state.isExactFor(query.window());
-    if (!isFinal && pendingQueries.putOffUntil(pending, pendingQueries.frontier, end)) {
+    if (!isFinal && waits.putOffUntil(pending, waits.frontier, end)) {
       return;
     }
     int wanted = limitOf(query) + 1;
@@ -106,7 +110,7 @@ final class EventLists {
     }
     around.forEach(this::forget);
     long fitting =
-        Math.min(roomBytes() / KEPT_EVENT_BYTES, pendingQueries.longReadBytes() / 2 / eventBytes());
+        Math.min(roomBytes() / KEPT_EVENT_BYTES, limits.longReadBytes() / 2 / eventBytes());
     scan(
         pending,
         query,
@@ -118,11 +122,11 @@ final class EventLists {
   private void answerFrom(
       Kept ahead, PendingQuery pending, Query.Events query, EventListPosition last) {
     long bytes = limitOf(query) * eventBytes();
-    if (pendingQueries.putOffIfLong(pending, bytes, 0)) {
+    if (jobs.putOffIfLong(pending, bytes, 0)) {
       return;
     }
     keep(ahead);
-    pendingQueries.read(
+    jobs.read(
         pending,
         bytes,
         List.of(),
@@ -146,12 +150,12 @@ final class EventLists {
       int count,
       boolean isFinal) {
     long bytes = count * eventBytes();
-    if (pendingQueries.putOffIfLong(pending, bytes, 0)) {
+    if (jobs.putOffIfLong(pending, bytes, 0)) {
       return;
     }
     PageScope scope = scopeOf(query.window());
     long roomBytes = roomBytes();
-    pendingQueries.read(
+    jobs.read(
         pending,
         bytes,
         scope.known(),
@@ -180,7 +184,7 @@ final class EventLists {
   }
 
   private long roomBytes() {
-    return kept.size() < MAX_KEPT ? pendingQueries.readAheadBytes() - keptBytes : 0;
+    return kept.size() < MAX_KEPT ? limits.readAheadBytes() - keptBytes : 0;
   }
 
   private void keep(Kept ahead) {
@@ -213,7 +217,7 @@ final class EventLists {
   }
 
   private long eventBytes() {
-    return EVENT_BYTES + pendingQueries.fieldsBytes();
+    return EVENT_BYTES + limits.fieldsBytes();
   }
 
   private static ListName nameOf(Query.Events query) {

@@ -27,7 +27,8 @@ final class ListsFromPages {
 
   /** Gives {@code done} a block for each window, unless it answers or puts off the query. */
   static void list(
-      PendingQueries pendingQueries,
+      QueryJobs jobs,
+      QueryLimits limits,
       PendingQuery pending,
       PartitionView state,
       List<Long> starts,
@@ -42,14 +43,13 @@ final class ListsFromPages {
             ? (long) wanted.keys().keys().size() * starts.size()
             : knowsAll ? events : Integer.MAX_VALUE;
     long mostBytes =
-        Math.min(
-            rows * MOST_ROW_BYTES, Math.max(MIN_ANSWER_BYTES, pendingQueries.longReadBytes() / 4));
+        Math.min(rows * MOST_ROW_BYTES, Math.max(MIN_ANSWER_BYTES, limits.longReadBytes() / 4));
     // The parts of a block are copied once more, into one array.
-    if (pendingQueries.putOffIfLong(pending, 2 * mostBytes, events)) {
+    if (jobs.putOffIfLong(pending, 2 * mostBytes, events)) {
       return;
     }
-    long joinBytes = pendingQueries.joinBytes(pending);
-    pendingQueries.<Optional<List<ResultBlock>>>read(
+    long joinBytes = jobs.joinBytes(pending);
+    jobs.<Optional<List<ResultBlock>>>read(
         pending,
         2 * mostBytes,
         scopes.stream().flatMap(scope -> scope.known().stream()).toList(),

@@ -88,6 +88,15 @@ public final class PendingQuery {
     return requireNonNull(queue);
   }
 
+  void stopSleeping() {
+    if (sleep != null) {
+      sleep.cancel();
+      sleep = null;
+      queue().recheckRoundMicros -= recheckMicros;
+      recheckMicros = 0;
+    }
+  }
+
   public void answer(Answer answer) {
     if (!ended) {
       end();

@@ -60,13 +60,15 @@ final class SharedCounts {
     }
   }
 
-  private final PendingQueries pendingQueries;
+  private final QueryTurns turns;
+  private final QueryJobs jobs;
   private final PartitionView state;
   private final Loop loop;
   private final Map<Subject, Readers> bySubject = new HashMap<>();
 
-  SharedCounts(PendingQueries pendingQueries, PartitionView state, Loop loop) {
-    this.pendingQueries = pendingQueries;
+  SharedCounts(QueryTurns turns, QueryJobs jobs, PartitionView state, Loop loop) {
+    this.turns = turns;
+    this.jobs = jobs;
     this.state = state;
     this.loop = loop;
   }
@@ -114,7 +116,7 @@ final class SharedCounts {
     }
     PageScope scope = state.scopeOf(window);
     long bytes = (places.size() - 1) * KEY_BYTES;
-    if (pendingQueries.putOffIfLong(leader, bytes, scope.knownEvents())) {
+    if (jobs.putOffIfLong(leader, bytes, scope.knownEvents())) {
       return;
     }
     List<String> keys = List.copyOf(places.keySet());
@@ -123,9 +125,9 @@ final class SharedCounts {
             ? null
             : keys.stream().map(requireNonNull(state.windows().get(window)).totals()::of).toList();
     long frontier = state.frontier();
-    long joinBytes = pendingQueries.joinBytes(leader);
+    long joinBytes = jobs.joinBytes(leader);
     long beganMicros = loop.nowMicros();
-    pendingQueries.read(
+    jobs.read(
         leader,
         bytes,
         scope.known(),
@@ -145,7 +147,7 @@ final class SharedCounts {
           for (PendingQuery other : sharing) {
             if (readers.sleeping.contains(other)) {
               other.counted = at.apply(requireNonNull(places.get(keyOf(other))));
-              pendingQueries.enqueue(other);
+              turns.enqueue(other);
             }
           }
           done.accept(at.apply(0));
@@ -164,7 +166,7 @@ final class SharedCounts {
             .reduce((one, later) -> one.waitMicros > later.waitMicros ? one : later);
     if (next.isPresent()) {
       appoint(readers, next.get());
-      pendingQueries.enqueue(next.get());
+      turns.enqueue(next.get());
     } else {
       bySubject.remove(readers.subject);
     }

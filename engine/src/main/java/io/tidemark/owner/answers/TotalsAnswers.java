@@ -42,15 +42,18 @@ final class TotalsAnswers {
       @Nullable PageScope scope,
       ShardJobs.Reading<WindowFinals> finals) {}
 
-  private final PendingQueries pendingQueries;
+  private final QueryTurns turns;
+  private final QueryJobs jobs;
   private final PartitionView state;
   private final Settings settings;
   private final FinalTables tables;
 
   private final int self;
 
-  TotalsAnswers(PendingQueries pendingQueries, PartitionView state, FinalTables tables, int self) {
-    this.pendingQueries = pendingQueries;
+  TotalsAnswers(
+      QueryTurns turns, QueryJobs jobs, PartitionView state, FinalTables tables, int self) {
+    this.turns = turns;
+    this.jobs = jobs;
     this.state = state;
     this.settings = state.settings();
     this.tables = tables;
@@ -60,8 +63,9 @@ final class TotalsAnswers {
 
   void answer(PendingQuery pending, Query.RecentTotals query) {
     long first = query.firstWindow(settings);
-    if (pendingQueries.rejects(pending, first)
-        || pendingQueries.lacks(pending, Math.min(query.window(), state.gaps().firstFrom(first)))) {
+    if (AbsentWindows.rejects(state, pending, first)
+        || AbsentWindows.lacks(
+            state, pending, Math.min(query.window(), state.gaps().firstFrom(first)))) {
       return;
     } else if (!pending.ownerIsCurrent && stageOf(query.window()) == Stage.PROVISIONAL) {
       pending.answer(PendingQueries.CATCHING_UP);
@@ -84,7 +88,7 @@ final class TotalsAnswers {
     }
     if (unread.isEmpty()) {
       finish(pending, blocks);
-    } else if (!pendingQueries.putOffToJob(pending)) {
+    } else if (!turns.putOffToJob(pending)) {
       read(pending, query, keys, unread, blocks);
     }
   }
@@ -119,12 +123,12 @@ final class TotalsAnswers {
     }
     long bytes =
         query.last() * query.keys().stream().mapToLong(key -> RESULT_BYTES + key.length()).sum();
-    if (pendingQueries.putOffIfLong(pending, bytes, events)) {
+    if (jobs.putOffIfLong(pending, bytes, events)) {
       return;
     }
     FinalTables.Maker maker = tables.maker(query.window(), query.keys());
-    long joinBytes = pendingQueries.joinBytes(pending);
-    pendingQueries.read(
+    long joinBytes = jobs.joinBytes(pending);
+    jobs.read(
         pending,
         bytes,
         pages,

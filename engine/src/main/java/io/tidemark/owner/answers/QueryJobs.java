@@ -1,0 +1,314 @@
+package io.tidemark.owner.answers;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.history.Ranges;
+import io.tidemark.host.ColdStoreException;
+import io.tidemark.host.Timing;
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.state.PartitionView;
+import io.tidemark.owner.state.ShardContext;
+import io.tidemark.owner.state.ShardJobs;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.time.Micros;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Runs the reads that questions need on workers, and answers a question whose read fails.
+ *
+ * <p>A read is first tried as a short job, with little memory and a limit on its steps. One that
+ * needs more holds nothing until it gets its token's {@link LongTurn}, and then starts again on a
+ * worker of its own. Any job stops when its reader has gone.
+ */
+final class QueryJobs {
+  /** A short job looks at no more events than this. */
+  private static final long SHORT_JOB_EVENTS = 1 << 19;
+
+  /** No reader waits this long for a job, though the news that it has gone may have been lost. */
+  private static final long LONG_JOB_MICROS = 80 * Micros.SECOND;
+
+  private static final Answer TOOK_TOO_LONG =
+      new Answer.Unavailable("This owner has worked on the query for too long. Ask for less.");
+
+  private final ShardContext context;
+  private final PartitionView state;
+  private final ShardJobs jobs;
+  private final QueryTurns turns;
+  private final QueryLimits limits;
+  private final Consumer<PendingQuery> attempt;
+  private final Consumer<DamagedException> onDamage;
+
+  /** What the short jobs hold in copies and answers. */
+  private long shortJobBytes;
+
+  QueryJobs(
+      ShardContext context,
+      PartitionView state,
+      ShardJobs jobs,
+      QueryTurns turns,
+      QueryLimits limits,
+      Consumer<PendingQuery> attempt,
+      Consumer<DamagedException> onDamage) {
+    this.context = context;
+    this.state = state;
+    this.jobs = jobs;
+    this.turns = turns;
+    this.limits = limits;
+    this.attempt = attempt;
+    this.onDamage = onDamage;
+  }
+
+  /** What the job that this question starts in its present turn may take for joining. */
+  long joinBytes(PendingQuery pending) {
+    return isInLongTurn(pending, LongTurn.Stage.BEGINNING)
+        ? limits.longJoinBytes()
+        : limits.shortJobsRoomBytes();
+  }
+
+  /**
+   * To be called before anything is copied for a job. Returns true, having queued the question for
+   * a long turn, if the job can't begin in this one.
+   *
+   * @param bytes what it will hold in copies and in its answer
+   * @param events at least so many will it look at
+   */
+  boolean putOffIfLong(PendingQuery pending, long bytes, long events) {
+    boolean fits =
+        isInLongTurn(pending, LongTurn.Stage.BEGINNING)
+            ? bytes <= requireNonNull(pending.turn).bytes
+            : shortJobBytes + bytes <= limits.shortJobsRoomBytes() && events <= SHORT_JOB_EVENTS;
+    if (!fits) {
+      putOffAsLong(pending, new PendingQuery.LongRead(bytes, () -> attempt.accept(pending)));
+    }
+    return !fits;
+  }
+
+  private void putOffAsLong(PendingQuery pending, PendingQuery.LongRead read) {
+    if (!pending.hasEnded()) {
+      pending.longRead = read;
+      turns.enqueue(pending);
+    }
+  }
+
+  void beginLongTurn(PendingQuery pending, PendingQuery.LongRead read) {
+    // An open window goes on growing.
+    LongTurn turn = new LongTurn(pending.queue(), read.bytes() + read.bytes() / 4);
+    turn.queue.turn = turn;
+    pending.turn = turn;
+    pending.longRead = null;
+    turn.deadline = context.loop.schedule(LONG_JOB_MICROS, () -> pending.answer(TOOK_TOO_LONG));
+    Runnable begin =
+        () -> {
+          if (turn.stage == LongTurn.Stage.WAITING_FOR_MEMORY) {
+            turn.stage = LongTurn.Stage.BEGINNING;
+            read.again().run();
+            if (turn.stage == LongTurn.Stage.BEGINNING) {
+              endLongTurn(turn);
+            }
+          }
+        };
+    turn.claim =
+        context.readMemory.claim(
+            pending.token,
+            turn.bytes + limits.longJoinBytes() + limits.longEvictedBytes(),
+            limits.longReadBytes(),
+            () -> context.loop.execute(begin));
+  }
+
+  private void endLongTurn(LongTurn turn) {
+    turn.stage = LongTurn.Stage.OVER;
+    turn.claim.cancel();
+    turn.deadline.cancel();
+    turn.nextCheck.cancel();
+    turn.queue.turn = null;
+    turns.offerTurn(turn.queue);
+  }
+
+  /** A job keeps its pages on the heap. Once many were evicted, it starts again, from the disk. */
+  private void watchPages(LongTurn turn, List<PageView> pages, StepLimit steps) {
+    if (state.evictedBytes(pages) > limits.longEvictedBytes()) {
+      steps.stop();
+    } else {
+      turn.nextCheck =
+          context.loop.schedule(Timing.HEARTBEAT_MICROS, () -> watchPages(turn, pages, steps));
+    }
+  }
+
+  private static boolean isInLongTurn(PendingQuery pending, LongTurn.Stage stage) {
+    return pending.turn != null && pending.turn.stage == stage;
+  }
+
+  /** For a job that reads no pages. */
+  void answerBy(PendingQuery pending, ShardJobs.Reading<Answer> reading) {
+    read(pending, 0, List.of(), reading, pending::answer);
+  }
+
+  /** Starts a job. Unless {@code bytes} is 0, {@link #putOffIfLong} must have let it pass. */
+  <T> void read(
+      PendingQuery pending,
+      long bytes,
+      List<PageView> pages,
+      ShardJobs.Reading<T> reading,
+      Consumer<T> done) {
+    read(
+        pending,
+        new PendingQuery.LongRead(bytes, () -> attempt.accept(pending)),
+        pages,
+        reading,
+        done);
+  }
+
+  /**
+   * A job that is stopped is not paused, but dropped with all that it holds. {@code pages} are
+   * those that it has from the partition state. {@code done} must start no other job.
+   */
+  <T> void read(
+      PendingQuery pending,
+      PendingQuery.LongRead ifLong,
+      List<PageView> pages,
+      ShardJobs.Reading<T> reading,
+      Consumer<T> done) {
+    boolean isLong = isInLongTurn(pending, LongTurn.Stage.BEGINNING);
+    StepLimit steps =
+        new StepLimit(context.host, List.of(pending), isLong ? StepLimit.NONE : SHORT_JOB_EVENTS);
+    ShardJobs.Reading<Runnable> job =
+        steps.around(reading, done, () -> putOffAsLong(pending, ifLong));
+    if (isLong) {
+      LongTurn turn = requireNonNull(pending.turn);
+      turn.stage = LongTurn.Stage.RUNNING;
+      watchPages(turn, pages, steps);
+      start(pending, ShardJobs.Line.LONG_QUERY, job, () -> endLongTurn(turn));
+    } else {
+      shortJobBytes += ifLong.bytes();
+      start(pending, ShardJobs.Line.QUERY, job, () -> shortJobBytes -= ifLong.bytes());
+    }
+  }
+
+  /** One search for several look-ups of one queue. They are queued again even if it fails. */
+  <T> void prepare(List<PendingQuery> sharing, ShardJobs.Reading<T> reading, Consumer<T> done) {
+    JobQueue queue = sharing.get(0).queue();
+    queue.running++;
+    sharing.forEach(queue.waiting::remove);
+    Runnable again =
+        () -> sharing.stream().filter(each -> !each.hasEnded()).forEach(turns::enqueue);
+    jobs.tryToRead(
+        sharing.get(0).readsCold ? ShardJobs.Line.COLD : ShardJobs.Line.SEARCH,
+        new StepLimit(context.host, sharing, StepLimit.NONE).around(reading, done, () -> {}),
+        turns.ending(
+            queue,
+            outcome -> {
+              outcome.run();
+              again.run();
+            }),
+        turns.ending(queue, damage -> again.run()),
+        turns.ending(queue, error -> again.run()));
+  }
+
+  /** For a job that holds little, and is either a search or sure to be short. */
+  <T> void compute(
+      PendingQuery pending, ShardJobs.Line line, ShardJobs.Reading<T> reading, Consumer<T> done) {
+    start(
+        pending,
+        line,
+        new StepLimit(context.host, List.of(pending), StepLimit.NONE)
+            .around(reading, done, () -> {}),
+        () -> {});
+  }
+
+  /** {@code over} is called last, however the job has ended. */
+  private void start(
+      PendingQuery pending, ShardJobs.Line usual, ShardJobs.Reading<Runnable> job, Runnable over) {
+    ShardJobs.Line line = pending.readsCold ? ShardJobs.Line.COLD : usual;
+    JobQueue queue = turns.queueOf(pending, line);
+    queue.running++;
+    Ranges gaps = state.gaps();
+    jobs.tryToRead(
+        line,
+        pending.token,
+        job,
+        turns.ending(
+            queue,
+            over,
+            outcome -> {
+              if (!pending.hasEnded()) {
+                outcome.run();
+              }
+            }),
+        turns.ending(
+            queue,
+            over,
+            damage -> {
+              if (damage.window() < state.neededFromMicros()) {
+                metRemoved(pending, damage.window());
+              } else if (context.catalog.coverage().cold().contains(damage.window())) {
+                metCold(pending, damage);
+              } else if (gaps.contains(damage.window())) {
+                pending.answer(AbsentWindows.missing(gaps, damage.window()));
+              } else if (state.gaps().contains(damage.window())) {
+                pending.answer(AbsentWindows.missing(state.gaps(), damage.window()));
+              } else {
+                pending.answer(new Answer.Unavailable(damage.getMessage() + " Ask another owner."));
+                onDamage.accept(damage);
+              }
+            }),
+        turns.ending(
+            queue,
+            over,
+            error ->
+                pending.answer(
+                    new Answer.Unavailable(
+                        error instanceof ColdStoreException
+                            ? error.getMessage() + " Ask again."
+                            : "This owner could not read its disk: "
+                                + error.getMessage()
+                                + ". Ask another."))));
+  }
+
+  /**
+   * A job has come to a window that {@code keep} has removed, perhaps while it ran. What a search
+   * looks for may still be kept, so the question starts again from what is left.
+   */
+  private void metRemoved(PendingQuery pending, long window) {
+    if (window < pending.knownRemovedBeforeMicros) {
+      pending.answer(new Answer.Removed(state.oldestMicros()));
+    } else if (!pending.hasEnded()) {
+      pending.knownRemovedBeforeMicros = state.neededFromMicros();
+      turns.enqueue(pending);
+    }
+  }
+
+  /**
+   * A job has come to a window that only the cold store has, so the question starts again where it
+   * may wait for that. Owners have compared such windows already.
+   */
+  private void metCold(PendingQuery pending, DamagedException damage) {
+    if (pending.query instanceof Query.Digest) {
+      pending.answer(AbsentWindows.missing(context.catalog.coverage().cold(), damage.window()));
+    } else if (pending.readsCold) {
+      pending.answer(new Answer.Unavailable(String.valueOf(damage.getMessage())));
+    } else if (!pending.hasEnded()) {
+      pending.readsCold = true;
+      pending.searched = null;
+      turns.enqueue(pending);
+    }
+  }
+
+  /** For a question that has ended. A job that runs notices that by itself. */
+  void withdraw(PendingQuery pending) {
+    if (isInLongTurn(pending, LongTurn.Stage.WAITING_FOR_MEMORY)) {
+      endLongTurn(requireNonNull(pending.turn));
+    }
+  }
+
+  void close() {
+    for (JobQueue queue : turns.queues()) {
+      if (queue.turn != null) {
+        // Its job stops at the next page, and does not report back.
+        endLongTurn(queue.turn);
+      }
+    }
+  }
+}
