@@ -37,3 +37,14 @@ A profile of the folders under the JVM's defaults gave the compiler 26%, the own
 A partition is replayed on one core, so a merchant with a fifth of the events limits a process to about five cores. Parts by time get round that.
 
 **Not measured:** the latency of finals while `audit --url` runs, a history of hours at full rate, and links with real round trips.
+
+## Waiting for a slow source
+
+On separate machines, `audit --cold` of 78 million copies took 204 s on three cores, of which 120 s were waits for one read of 2 MB after another. `checkpoint --url` took 85 s for 30 lanes.
+Both had been timed only on loopback and local folders, where a thread for each core is enough.
+
+| Change | Gain |
+|---|---|
+| A reader of the cold store has up to six stretches of its piece on their way, as far as a sixth of the heap has room. Nodes don't read ahead | 22.7 s to 13.3 s for 7 million copies, with the same 409 requests. One run each, on four busy cores, against a mock of S3 with 30 ms and 20 MB/s for each request |
+| With `--url`, up to 128 lanes' ends are read side by side | Not timed with delays. A lane's copies are still asked in turn |
+| The views' pass drops signals as it reads them, if no view takes any | Not timed by itself. With it, `workloads/rules.sql` over those copies took 31 CPU s |

@@ -133,7 +133,7 @@ public final class ColdStore {
   void readAhead(String key, long bytes, Supplier<byte[]> reading) {
     CompletableFuture<Void> done = new CompletableFuture<>();
     synchronized (cache) {
-      if (cache.containsKey(key) || coming.putIfAbsent(key, done) != null) {
+      if (cache.get(key) != null || coming.putIfAbsent(key, done) != null) {
         return;
       }
     }

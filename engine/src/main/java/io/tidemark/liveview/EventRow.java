@@ -16,7 +16,6 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,30 +52,10 @@ final class EventRow implements Partial.Values {
     objects = new Object[ViewCatalog.FIRST_FIELD + AddedFields.MAX_FIELDS];
     computed =
         IntStream.of(view.computedColumns()).filter(column -> column != ViewCatalog.KIND).toArray();
-    otherConditions =
-        conjuncts(view.where()).filter(part -> !isAboutKind(part)).toArray(Condition[]::new);
+    otherConditions = view.conditionsBeyondKind().toArray(Condition[]::new);
     for (int signal = 0; signal < takesKind.length; signal++) {
-      objects[ViewCatalog.KIND] = kindOf(signal);
-      takesKind[signal] =
-          conjuncts(view.where())
-              .filter(EventRow::isAboutKind)
-              .allMatch(part -> part.accepts(objects));
+      takesKind[signal] = view.mayTake(kindOf(signal));
     }
-  }
-
-  private static Stream<Condition> conjuncts(Condition condition) {
-    return condition instanceof Condition.Junction and && and.decisive() == Condition.Truth.FALSE
-        ? and.parts().stream().flatMap(EventRow::conjuncts)
-        : Stream.of(condition);
-  }
-
-  private static boolean isAboutKind(Condition condition) {
-    return condition
-        .operands()
-        .allMatch(
-            operand ->
-                !(operand instanceof Condition.Column column)
-                    || column.index() == ViewCatalog.KIND);
   }
 
   private String kindOf(int signal) {

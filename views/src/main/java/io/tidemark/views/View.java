@@ -38,6 +38,33 @@ public record View(
     return where.accepts(row);
   }
 
+  /** Whether the parts of WHERE hold that are only about the kind. */
+  public boolean mayTake(String kind) {
+    @Nullable Object[] row = new Object[ViewCatalog.FIRST_FIELD];
+    row[ViewCatalog.KIND] = kind;
+    return conjuncts(where).filter(View::isAboutKind).allMatch(part -> part.accepts(row));
+  }
+
+  /** The other parts of WHERE. */
+  public Stream<Condition> conditionsBeyondKind() {
+    return conjuncts(where).filter(part -> !isAboutKind(part));
+  }
+
+  private static Stream<Condition> conjuncts(Condition condition) {
+    return condition instanceof Condition.Junction and && and.decisive() == Condition.Truth.FALSE
+        ? and.parts().stream().flatMap(View::conjuncts)
+        : Stream.of(condition);
+  }
+
+  private static boolean isAboutKind(Condition condition) {
+    return condition
+        .operands()
+        .allMatch(
+            operand ->
+                !(operand instanceof Condition.Column column)
+                    || column.index() == ViewCatalog.KIND);
+  }
+
   /** The columns that it compares or sums. Of any others it only tells values apart. */
   public int[] computedColumns() {
     Stream<Condition.Operand> summed =

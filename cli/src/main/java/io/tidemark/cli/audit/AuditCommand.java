@@ -18,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -121,6 +123,9 @@ public final class AuditCommand implements Callable<Integer> {
       description = "With those two: only this view. It may be repeated.")
   private List<String> views = new ArrayList<>();
 
+  @Option(names = "--only-views", description = "With those two: leaves the finals unchecked.")
+  private boolean onlyViews;
+
   @Option(
       names = "--given-up",
       paramLabel = "FILE",
@@ -176,10 +181,12 @@ public final class AuditCommand implements Callable<Integer> {
           "Conflicting copies: %,d. Each was saved under the id of an event with another amount, device or field, and is in no total. --conflicts FILE lists all.%n",
           report.conflictingCopies());
     }
-    out.printf(
-        "Replayed %,d saved copies of %,d events into %,d results.%n",
-        report.copies(), report.events(), report.results());
     AuditReport.Alerts ofViews = report.alerts();
+    if (ofViews == null || report.copies() > 0) {
+      out.printf(
+          "Replayed %,d saved copies of %,d events into %,d results.%n",
+          report.copies(), report.events(), report.results());
+    }
     if (ofViews != null) {
       out.printf(
           "Views computed again: %,d, with %,d alerts. Received alerts compared: %,d.%n",
@@ -187,7 +194,11 @@ public final class AuditCommand implements Callable<Integer> {
     }
     String whole = report.incomplete().isEmpty() ? "whole" : "whole, but for the accepted loss";
     if (report.ok() && report.finalsCompared() == 0) {
-      out.println("The logs are " + whole + ". There were no finals to compare.");
+      String verdict =
+          ofViews != null && ofViews.compared() > 0
+              ? "The alerts match, and no finals were compared."
+              : "There were no finals to compare.";
+      out.println("The logs are " + whole + ". " + verdict);
     } else if (report.ok()) {
       out.printf(
           "All %,d stored finals match to the cent, and the logs are %s.%n",
@@ -203,8 +214,11 @@ public final class AuditCommand implements Callable<Integer> {
     require(
         givenUp == null || history instanceof DataFolders, "--given-up needs the data folders.");
     require(
-        views.isEmpty() || alerts != null || !received.isEmpty(),
-        "--view goes with --alerts or --check-alerts.");
+        (views.isEmpty() && !onlyViews) || alerts != null || !received.isEmpty(),
+        "--view and --only-views go with --alerts or --check-alerts.");
+    require(
+        !onlyViews || Stream.of(checkpoint, records, results, conflicts).allMatch(Objects::isNull),
+        "--only-views can't go with --checkpoint, --records, --results or --conflicts.");
     AuditPart share = AuditPart.parse(part);
     require(Files.isDirectory(scratch), "--scratch " + scratch + " is not a folder.");
     WindowSpan span = WindowSpan.parse(from, to);
@@ -214,7 +228,7 @@ public final class AuditCommand implements Callable<Integer> {
     return new Audit(history)
         .checkpoint(checkpoint == null ? null : Checkpoint.read(checkpoint))
         .span(span, share)
-        .views(new ViewAudit.Request(views, alerts, received))
+        .views(new ViewAudit.Request(views, alerts, received, onlyViews))
         .records(records)
         .results(results)
         .conflicts(conflicts)

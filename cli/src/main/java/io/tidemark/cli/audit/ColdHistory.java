@@ -21,8 +21,8 @@ import java.util.OptionalInt;
 public final class ColdHistory extends AuditSource {
   static final String NAME = "the cold store";
 
-  /** A few stretches for each of the audit's threads. */
-  static final long CACHE_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
+  /** A few stretches for each lane, and for each of the audit's threads. */
+  static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
   /** Only what every node's {@code keep} had passed is removed there, whatever that is now. */
   private static final long ANY_KEEP_MICROS = 1;

@@ -71,6 +71,7 @@ public final class HistoryReplay {
   private IntPredicate isReplayed = partition -> true;
   private Consumer<String> progress = line -> {};
   private final List<LaneWatchers> watchers = new ArrayList<>();
+  private boolean takesSignals = true;
   private long leastRoundBytes = 256 << 20;
   private long stepMicros = Micros.SECOND;
 
@@ -94,6 +95,12 @@ public final class HistoryReplay {
 
   public HistoryReplay progress(Consumer<String> lines) {
     progress = lines;
+    return this;
+  }
+
+  /** Without signals, only the authorizations that count are right, and no result is. */
+  HistoryReplay takingSignals(boolean takes) {
+    takesSignals = takes;
     return this;
   }
 
@@ -177,7 +184,8 @@ public final class HistoryReplay {
     for (LaneWatchers all : watchers) {
       watching.add(all.of(lane, entries));
     }
-    return new LaneScan(source.layout(), lane, entries, deciding, partitions, watching, findings);
+    return new LaneScan(
+        source.layout(), lane, entries, deciding, takesSignals, partitions, watching, findings);
   }
 
   /** Reads enough for the windows from that time on to be worth a round, and returns their end. */

@@ -34,6 +34,7 @@ final class LaneScan {
 
   private final LaneEntries entries;
   private final WindowSpan wanted;
+  private final boolean takesSignals;
   private final List<HistoryReplay.LaneWatcher> watchers;
   private final AuditFindings findings;
 
@@ -51,11 +52,13 @@ final class LaneScan {
       int lane,
       LaneEntries entries,
       WindowSpan wanted,
+      boolean takesSignals,
       Map<Integer, AuditReplay> replays,
       List<HistoryReplay.LaneWatcher> watchers,
       AuditFindings findings) {
     this.entries = entries;
     this.wanted = wanted;
+    this.takesSignals = takesSignals;
     this.watchers = watchers;
     this.findings = findings;
     name = layout.cluster().name(lane);
@@ -146,7 +149,8 @@ final class LaneScan {
     int partition = -1;
     int taken = 0;
     for (int index = 0; copy.next(); index++) {
-      int next = wanted.contains(copy.earliest()) ? decoder.partition(index) : -1;
+      boolean isWanted = wanted.contains(copy.earliest()) && (takesSignals || !copy.isSignal());
+      int next = isWanted ? decoder.partition(index) : -1;
       if (next != partition) {
         give(partition, copy.bytes(), from, copy.start());
         from = copy.start();

@@ -37,8 +37,9 @@ final class ViewAudit {
    * @param export where their alerts go
    * @param received each has the alerts that one subscriber got
    */
-  record Request(List<String> names, @Nullable Path export, List<Path> received) {
-    static final Request NONE = new Request(List.of(), null, List.of());
+  record Request(
+      List<String> names, @Nullable Path export, List<Path> received, boolean skipsFinals) {
+    static final Request NONE = new Request(List.of(), null, List.of(), false);
   }
 
   private final AuditSource source;
@@ -155,6 +156,8 @@ final class ViewAudit {
                     + marginMicros));
     HistoryReplay logs =
         tuning.apply(new HistoryReplay(source, windows, scratch)).progress(progress);
+    String signal = layout.settings().signalKind();
+    logs.takingSignals(views.stream().anyMatch(view -> view.live().newest().mayTake(signal)));
     logs.run(new Feeding(replay));
     logs.damage().forEach(findings::damage);
     source.readChanges();

@@ -218,7 +218,9 @@ class ViewAuditTest {
         .clock(cluster.world::nowMicros)
         .inShortRounds()
         .span(span, part)
-        .views(new ViewAudit.Request(List.of(), files.resolve("export"), List.of(got)))
+        .views(
+            new ViewAudit.Request(
+                List.of(), files.resolve("export"), List.of(got), part.count() > 1))
         .run();
   }
 }
