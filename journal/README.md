@@ -94,6 +94,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [fleet-with-hubs.md](fleet-with-hubs.md) | What do hubs and columns take on 400 machines, and what gives out first? |
 | [soak.md](soak.md) | Does a cluster with views and a cold store last through half an hour of faults on real machines? |
 | [a-lost-region.md](a-lost-region.md) | What does a lost region cost on 400 machines now, and what is still too slow? |
+| [earlier-benchmarks.md](earlier-benchmarks.md) | What did earlier code measure, and which bars did it meet? |
 | [baseline.md](baseline.md) | How fast was the first whole version, and what has been gained since? |
 | [where-the-cpu-goes.md](where-the-cpu-goes.md) | What does an event cost, and what made it cheaper? |
 | [bytes-per-event.md](bytes-per-event.md) | What limits the rate on one machine, and was it the disk? |
@@ -127,6 +128,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [releases.md](releases.md) | What is in a release, and how does the client live beside another Netty? |
 | [sql-parser.md](sql-parser.md) | Which library parses a view, and how is all that is outside the subset refused? |
 | [view-bounds.md](view-bounds.md) | How does a sliding window keep exact bounds, at a cost that follows its events? |
+| [views-against-flink.md](views-against-flink.md) | Which Flink SQL is a fair peer for views, and what do the two cost? |
 | [live-views.md](live-views.md) | How does a cluster keep exact windows for 20 million cards, through every fault, in a few hundred megabytes? |
 | [copied-view-steps.md](copied-view-steps.md) | How does a restarted owner get its views back, without everybody reading history again? |
 | [replay-speed.md](replay-speed.md) | How does `replay` stay within its memory, and how far is it from the roofline? |

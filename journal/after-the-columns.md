@@ -77,7 +77,7 @@ For short runs the time goes on six sorts and four sweeps. With `match_device`, 
 ## The whole, on a quiet machine
 
 Timed alternately with 926ea8bf, columns and the new owner left CPU where it was: a median of 3.42 s per million against 3.56 at 2 million events a second, before the tuning above,
-and 3.01 against 3.13 at 3 million, after it. Both differences are within the runs' ranges ([the figures](../BENCHMARKS.md#against-release-926ea8bf)). The goal was 1.45.
+and 3.01 against 3.13 at 3 million, after it. Both differences are within the runs' ranges ([the figures](earlier-benchmarks.md#against-release-926ea8bf)). The goal was 1.45.
 Bytes fell by a third or more, and with them went the slow receipts.
 
 The mistake was one of order. The owner was rewritten whole, with its spilling, before its inner loop was timed against the old one's, and the stages' gains were taken from profiles of a busy machine.

@@ -35,4 +35,4 @@ noise: 200 ms of it is the clocks. The price of [batching longer](where-the-cpu-
 receipt 9 ms later, and pairs are about 20 ms later than in the baseline's two better runs.
 
 Later runs at the other sizes were not alternated with the baseline. At 12 nodes CPU was 21.2 s per
-million, and at 48 it was 12.3, with an acknowledgement p99 of 95 ([BENCHMARKS.md](../BENCHMARKS.md)).
+million, and at 48 it was 12.3, with an acknowledgement p99 of 95 ([earlier-benchmarks.md](earlier-benchmarks.md)).

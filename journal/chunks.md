@@ -64,7 +64,7 @@ So the 3% is mostly the hash and the write itself, and archives cost no more tha
 
 ## Timed again, with all the other changes
 
-We then timed the whole restructured engine against e2f38a3. [BENCHMARKS.md](../BENCHMARKS.md#what-restructuring-the-engine-cost) has the commands and all the figures. The bar was 5%.
+We then timed the whole restructured engine against e2f38a3. [earlier-benchmarks.md](earlier-benchmarks.md#what-restructuring-the-engine-cost) has the commands and all the figures. The bar was 5%.
 
 | median, and range | CPU s per million: before | after | acknowledgement p99, ms: before | after | within 5%? |
 |---|---|---|---|---|---|

@@ -42,6 +42,6 @@ nodes are judged [on 400 machines](real-machines.md), at pace 1.
 and the slowest node's took 60 to 90 ms.
 
 **Later,** with [fewer bytes for each event](bytes-per-event.md), 2,000,000 a second was sustained once.
-But a fresh virtual machine's first run falls behind even at 1,000,000 ([the figures](../BENCHMARKS.md#400-nodes-on-one-machine)).
+But a fresh virtual machine's first run falls behind even at 1,000,000 ([the figures](earlier-benchmarks.md#400-nodes-on-one-machine)).
 We guessed at the first touch of memory, and were wrong twice: neither touching the heaps in advance nor
 touching 64 GB before the run helped. The first write to each block of a new disk is the next suspect.

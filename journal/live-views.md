@@ -70,6 +70,34 @@ The 40 ms between the medians are the two workloads' clocks: `everyday.json` wit
 and 17% in merging. So there is much left. A row is still interpreted for each view, a view by `key` is sorted twice, and all partitions do this in the same tenth of a second, which is probably most of the 113 ms.
 A partition makes partials on one thread, so one merchant with a million authorizations a second would leave five views behind.
 
+## With full windows
+
+We had feared that 13 minutes would need 260 GB, and perhaps hid a leak. That took the bytes written for the bytes kept. These are kept, for each event, on twelve nodes:
+
+| | After 50 s at 250,000/s | After 780 s at 50,000/s | Grows with |
+|---|---|---|---|
+| Lanes, five copies | 163 | 162 | history |
+| Archives, three copies | 88 | 92 | history |
+| Views' steps in `spill/` | 113 | 82 | each view's size |
+| Journals | 46 | 5 | nothing |
+| A cold store, one copy of lanes and archives | 62 | | history |
+
+A short `keep` frees nothing here, since `card_day` lengthens it by a day. A cold store with `keep_local=1m` does, and so the full rate fitted a disk of 79 GB.
+
+| | 780 s at 50,000/s, in heaps of 384 MB, at idle priority on a crowded machine | 700 s at 500,000/s, with a cold store in memory |
+|---|---|---|
+| Alerts; of those, checked; wrong | 80,007; 1,556; 0 | 614,501; 2,712; 0 |
+| The largest process, MB, in the first minute and in the last two | 564; 587, 587 | 1,475; 2,108, 2,109 |
+| History on the nodes | grew evenly | 23 to 26 GB from the fourth minute on |
+| `spill/` | 4.3 MB/s, and 3.5 once the ten-minute windows were full | 27 GB at the end |
+| The median window's pairs; alerts, ms | 210; 230 | 183; 383 |
+| The same at p99 | meaningless there | 422; 700 |
+
+We saw no leak, though `spill/` can't level off in such a run, since two views are longer than it. **The goal of 150 ms after the pairs was missed, even at the median.**
+Totals took 279 ms at p99, against 110 without views, and 39,436 copies among 349 million events were refused as `overloaded` and sent again.
+The cores waited 4,027 s for their host, perhaps for the 21 GB of fresh memory that the store took, and uploads ran too. We have not told those causes from the views' own.
+With two views on six nodes and a quiet host, alerts came 50 ms after the pairs ([against Flink](views-against-flink.md)).
+
 ## What went wrong
 
 - The first feed went through idle time a round at a time. Seeds that skip five days did not catch up in 30 s. Sources and shards now jump over empty stretches.

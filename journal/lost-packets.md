@@ -53,7 +53,7 @@ The 62 ms were not traced. Feeds still turn to stand-ins about 20 times a second
 **The next cause** is a lack of processor time: in the late windows that remain, mostly several hubs were late together. Collections took 5 to 7 ms, and at most 30.
 One came before the totals were due in only one of the four windows that were over 30 ms late. Syncs were not measured, as the data was in memory.
 
-On a quiet machine with 48 nodes, three alternating runs later put the cost of that loss at 5 to 21 ms of the slowest totals, run by run ([the figures](../BENCHMARKS.md#idle-work-and-lost-packets)).
+On a quiet machine with 48 nodes, three alternating runs later put the cost of that loss at 5 to 21 ms of the slowest totals, run by run ([the figures](earlier-benchmarks.md#idle-work-and-lost-packets)).
 
 ## Which links need it
 

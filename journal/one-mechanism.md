@@ -55,7 +55,7 @@ stored windows by a protocol of their own, although the copier can now read open
 ## Nor did it keep its speed on few nodes
 
 At 48 nodes, CPU and times are within 3% of before. On six nodes at 2,000,000 events a second, CPU per event rose by 21%, in all six pairs of runs
-([the figures](../BENCHMARKS.md)). We do not yet know why. A trial of writing each entry twice had cost nothing that we could measure, the chunks alone cost 3%, and a profile
+([the figures](earlier-benchmarks.md)). We do not yet know why. A trial of writing each entry twice had cost nothing that we could measure, the chunks alone cost 3%, and a profile
 that left out the collector showed about 3% too. We trusted those, and timed the whole change too late. The cause lies between e2f38a3 and 3fc10e53.
 Next we would read each thread's time, including the collector's, and time the commits that moved the archives (679f9387) and the client (1dbcdc04).
 

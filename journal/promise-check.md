@@ -156,7 +156,7 @@ The worst were [a silent drop in the Kafka sink](bugs/sink-commits-past-failed-d
 The attacks on the fixes found five bugs that the fixes had caused, [one cost that was kept](bugs/replay-after-lost-older-history-withholds-two-horizons.md), and five older bugs. Each has [its file](bugs.md#one-file-for-each-later-bug).
 
 `bench` ran on one busy machine, a few commits before the last, once each and at low rates. `everyday.json` on 400 nodes (100,000 events a second offered, 68,000 saved) and `failures.json` on 48 (100,000) passed.
-`attrition.json` on 48 nodes and eight shared cores (60,000) **failed**: events were shed, and 247,707 got no final receipt. It shed events [before the fixes](../BENCHMARKS.md) too. None of the three had a wrong, lost or doubled answer.
+`attrition.json` on 48 nodes and eight shared cores (60,000) **failed**: events were shed, and 247,707 got no final receipt. It shed events [before the fixes](earlier-benchmarks.md) too. None of the three had a wrong, lost or doubled answer.
 
 Readers who had not written them checked the tests that these fixes changed. One had become weaker, and was restored: the fuzzer's edits of peer messages had cut off the new founding number, so most were dropped unread.
 

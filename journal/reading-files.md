@@ -24,6 +24,9 @@ The price: a file that was cut inside its very last cell is not noticed.
 Only `.0` passes without a scale. With one, three decimals are refused even if they are zeros: `1.200` is twelve hundred in German. Exponents are refused because a spreadsheet
 that writes `1.23E+10` has already dropped digits.
 
+Later, 271 respellings of the examples (as spreadsheets, Windows and people write them) went through `replay` and `send`. None was misread, and none crashed.
+One refusal had no reason: in `1,900.00` the two marks differ, so nothing needs guessing. That is now read.
+
 ## The library
 
 CPU time for each of 5 million rows of 85 bytes and eight cells, on JDK 25. One run each, on a machine with a load of 85 on 32 cores, so only the ratios mean much.

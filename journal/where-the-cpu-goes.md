@@ -48,7 +48,7 @@ it worse, with pauses of up to 332 ms, because the heap still grew, and now touc
 by. With growth held back, a 60 s run at 2 million a second had no pause over 35 ms. Making the id
 tables too large for the collector to copy halved the long pauses, but left one of 426 ms, and was dropped.
 
-[BENCHMARKS.md](../BENCHMARKS.md) has what they come to together.
+[earlier-benchmarks.md](earlier-benchmarks.md) has what they come to together.
 
 **Wrong guesses.** That the consensus library would cost CPU: lanes on MicroRaft and on our own log
 were the same, at 4.06, 4.08 and 5.45 against 4.00, 4.05 and 4.22 (timed alternately; the 5.45 was a
