@@ -55,7 +55,7 @@ public final class Intake {
   // By row.
   private long[] identities = {};
   private int[] keyHashes = {};
-  private int[] firstEmpty = {};
+  private int[] matchCounts = {};
   private boolean[] isInTable = {};
   private boolean[] isOlder = {};
   private byte[] verdicts = {};
@@ -119,7 +119,7 @@ public final class Intake {
       int capacity = count + count / 2;
       identities = new long[capacity];
       keyHashes = new int[capacity];
-      firstEmpty = new int[capacity];
+      matchCounts = new int[capacity];
       isInTable = new boolean[capacity];
       isOlder = new boolean[capacity];
       verdicts = new byte[capacity];
@@ -163,8 +163,9 @@ public final class Intake {
     }
     Arrays.fill(isInTable, 0, count, false);
     Arrays.fill(isOlder, 0, count, false);
-    state.ids.probeOlder(identities, count, Math.max(first, fromMicros), last, firstEmpty, isOlder);
-    state.ids.table().probe(identities, count, firstEmpty, isInTable);
+    state.ids.probeOlder(
+        identities, count, Math.max(first, fromMicros), last, matchCounts, isOlder);
+    state.ids.table().probe(identities, count, matchCounts, isInTable);
   }
 
   /** After a failure most copies are resends, just when there is no time to spare. */
@@ -310,7 +311,7 @@ public final class Intake {
       // The table declines a second copy among these events, and then both must be held against
       // each other.
       if (verdicts[i] == SUSPECT
-          || !table.addProbed(identities[i], firstLocator + index, firstEmpty[i])) {
+          || !table.addProbed(identities[i], firstLocator + index, matchCounts[i])) {
         repeats -= verdicts[i] == REPEAT ? 1 : 0;
         allCount = false;
         verdicts[i] = SUSPECT;

@@ -111,11 +111,14 @@ public final class OwnerMemory {
       return evenShareOf(Math.max(0, -budget.roomBytes(Use.STATE)));
     }
 
+    /** What every shard could hold, and half of the room would still be free. */
+    long easyBytes() {
+      return evenShareOf(budget.ceilingBytes(Use.STATE) / 2);
+    }
+
     /** How far totals that now take so much may grow in one step. */
     long totalsLimitBytes(long totalsBytes) {
-      return Math.max(
-          evenShareOf(budget.ceilingBytes(Use.STATE) / 2),
-          totalsBytes + budget.roomBytes(Use.STATE) / 2);
+      return Math.max(easyBytes(), totalsBytes + budget.roomBytes(Use.STATE) / 2);
     }
 
     public synchronized void close() {

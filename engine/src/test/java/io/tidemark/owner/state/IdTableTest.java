@@ -31,10 +31,11 @@ class IdTableTest {
     PageSlot page = page(second * Micros.SECOND);
     long[] identities =
         random.longs(EventPage.MAX_EVENTS).map(identity -> identity & ~0x1F0L).toArray();
-    int[] firstEmpty = new int[identities.length];
-    table.probe(identities, identities.length, firstEmpty, new boolean[identities.length]);
+    int[] matchCounts = new int[identities.length];
+    table.probe(identities, identities.length, matchCounts, new boolean[identities.length]);
     for (int i = 0; i < identities.length; i++) {
-      assertThat(table.addProbed(identities[i], table.locatorOf(page) + i, firstEmpty[i])).isTrue();
+      assertThat(table.addProbed(identities[i], table.locatorOf(page) + i, matchCounts[i]))
+          .isTrue();
       places.put(identities[i], CopyPlace.in(page, i));
     }
     table.expireBefore(page.window - REMEMBERED);
@@ -74,6 +75,38 @@ class IdTableTest {
   }
 
   @Test
+  void findsAllCopiesOfAnIdThoughTheyFillManyBuckets() {
+    PageSlot page = page(0);
+    IntStream.range(0, 500).forEach(index -> table.add(-1, page, index));
+    IntStream.range(0, 100).forEach(index -> table.remove(-1, CopyPlace.in(page, index)));
+
+    assertThat(find(-1).stream().mapToInt(CopyPlace::index).sorted().toArray())
+        .isEqualTo(IntStream.range(100, 500).toArray());
+  }
+
+  @Test
+  void aRepeatIsDeclinedOnlyForACopyThatItsProbeDidNotSee() {
+    PageSlot page = page(0);
+    table.add(0, page, 0);
+    int[] matchCounts = new int[2];
+    table.probe(new long[2], 2, matchCounts, new boolean[2]);
+
+    assertThat(table.addProbed(0, table.locatorOf(page) + 1, matchCounts[0])).isTrue();
+    assertThat(table.addProbed(0, table.locatorOf(page) + 2, matchCounts[1])).isFalse();
+  }
+
+  @Test
+  void largeStepsStayWithinTheirLimit() {
+    table.limitLeaps(1 << 20);
+    for (int n = 0; n < 50; n++) {
+      PageSlot page = page(0);
+      IntStream.range(0, 1_000).forEach(index -> table.add(random.nextLong(), page, index));
+    }
+
+    assertThat(table.heapBytes()).isBetween(900_000L, 1_120_000L);
+  }
+
+  @Test
   void memoryStaysFlatUnderASteadyLoadAndIsGivenBackAfterIt() {
     IntStream.range(0, 80).forEach(this::fill);
     assertThat(table.heapBytes()).isLessThan(20L * 11 * EventPage.MAX_EVENTS);
@@ -88,11 +121,11 @@ class IdTableTest {
     for (int between = 0; between < 100; between++) {
       long[] identities = random.longs(between + 2).map(identity -> identity << 9).toArray();
       identities[between + 1] = identities[0];
-      int[] firstEmpty = new int[identities.length];
-      table.probe(identities, identities.length, firstEmpty, new boolean[identities.length]);
+      int[] matchCounts = new int[identities.length];
+      table.probe(identities, identities.length, matchCounts, new boolean[identities.length]);
       int first = table.locatorOf(page(0));
       for (int i = 0; i < identities.length; i++) {
-        assertThat(table.addProbed(identities[i], first + i, firstEmpty[i]))
+        assertThat(table.addProbed(identities[i], first + i, matchCounts[i]))
             .isEqualTo(i <= between);
       }
     }

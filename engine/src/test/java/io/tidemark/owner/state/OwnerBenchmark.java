@@ -87,6 +87,7 @@ final class OwnerBenchmark {
         new TestPartition(
             Settings.of(Map.of("match_device", options.get("match_device"))), new TableHash(1));
     state = partition.state;
+    state.ids.table().limitLeaps(320 << 20);
     join = new WindowJoin(state.settings, state.hash);
   }
 
