@@ -15,6 +15,8 @@ import io.tidemark.wire.WireReader;
 public final class BlockReader {
   private static final PartitionRange ONLY = new PartitionRange(0, 1);
 
+  private final ByteColumn listedKeys = new ByteColumn();
+
   /** Of the block's rows and its authorizations: how many precede the wanted ones. */
   private int rowsBefore;
 
@@ -42,7 +44,7 @@ public final class BlockReader {
     int events = in.below(Math.min(BlockWriter.MAX_EVENTS, in.remaining()) + 1);
     int runs = in.below(events + 1);
     int stamps = in.below(runs + 1);
-    int has = in.below((BlockWriter.HAS_DEVICES | BlockWriter.HAS_FIELDS) + 1);
+    int has = in.below((BlockWriter.HAS_DEVICES | BlockWriter.HAS_FIELDS | BlockWriter.HAS_KEY_NUMBERS) + 1);
     Runs table =
         new Runs(
             IntColumn.read(in, stamps),
@@ -58,7 +60,13 @@ public final class BlockReader {
 
     int from = rowsBefore;
     int to = from + wantedRows;
-    into.keys().read(in, events, 1, Event.MAX_KEY_BYTES, from, to);
+    if ((has & BlockWriter.HAS_KEY_NUMBERS) != 0) {
+      listedKeys.truncate(0);
+      listedKeys.read(in, in.below(events + 1), 1, Event.MAX_KEY_BYTES);
+      into.keys().addNumbered(listedKeys, IntColumn.read(in, events), from, to);
+    } else {
+      into.keys().read(in, events, 1, Event.MAX_KEY_BYTES, from, to);
+    }
     into.ids().read(in, events, 2, IdSpelling.MAX_BYTES, from, to);
     if ((has & BlockWriter.HAS_DEVICES) != 0) {
       into.devices().read(in, events, 0, Event.MAX_KEY_BYTES, from, to);

@@ -12,12 +12,13 @@ import java.util.Arrays;
  * earliest:ints  width:ints                 for each stamp
  * side:ints  stamp:ints  events:ints        for each run
  * amount:ints                               for each authorization
- * key:bytes  id:bytes  [device:bytes]  [fields:bytes]
+ * key:bytes                                 or else: keys:varint  key:bytes  number:ints
+ * id:bytes  [device:bytes]  [fields:bytes]
  * </pre>
  *
  * The columns are {@link IntColumn}s and {@link ByteColumn}s. A <i>run</i> is a stretch of events
  * with one stamp and one side. The side is twice the partition, counted from the section's first,
- * plus 1 for signals. Sides never fall. One thread at a time may use an instance. It only reads the
+ * plus 1 for signals. Sides never fall. If a quarter or more repeat, keys are listed once, and each event has its key's number. One thread at a time may use an instance. It only reads the
  * events.
  */
 public final class BlockWriter {
@@ -25,6 +26,7 @@ public final class BlockWriter {
 
   static final int HAS_DEVICES = 1;
   static final int HAS_FIELDS = 2;
+  static final int HAS_KEY_NUMBERS = 4;
 
   private static final int STAMP_SLOT_BITS = 8;
 
@@ -38,6 +40,8 @@ public final class BlockWriter {
   private long[] runStamps = {};
   private long[] runEvents = {};
   private long[] amounts = {};
+  private long[] keyNumbers = {};
+  private DistinctValues keys = new DistinctValues(0);
   private int[] runStarts = {};
   private int runs;
   private int stamps;
@@ -86,8 +90,9 @@ public final class BlockWriter {
       boolean hasDevices = events.devices().hasAny(rows, start, end);
       boolean hasFields = events.fields().hasAny(rows, start, end);
 
+int listedKeys = listKeys(events.keys(), rows, start, end);
       out.varint(end - start).varint(runs).varint(stamps);
-      out.int8((hasDevices ? HAS_DEVICES : 0) | (hasFields ? HAS_FIELDS : 0));
+      out.int8((hasDevices ? HAS_DEVICES : 0) | (hasFields ? HAS_FIELDS : 0) | (listedKeys > 0 ? HAS_KEY_NUMBERS : 0));
       IntColumn.write(earliest, stamps, out);
       IntColumn.write(widths, stamps, out);
       IntColumn.write(runSides, runs, out);
@@ -96,7 +101,12 @@ public final class BlockWriter {
       IntColumn.write(amounts, authorizations, out);
       // Those have been written, so their array is free.
       long[] lengths = amounts;
-      events.keys().write(rows, start, end, lengths, out);
+      if (listedKeys > 0) {
+        events.keys().write(keys.listed, 0, listedKeys, lengths, out.varint(listedKeys));
+        IntColumn.write(keyNumbers, end - start, out);
+      } else {
+        events.keys().write(rows, start, end, lengths, out);
+      }
       events.ids().write(rows, start, end, lengths, out);
       if (hasDevices) {
         events.devices().write(rows, start, end, lengths, out);
@@ -116,8 +126,16 @@ public final class BlockWriter {
       runStamps = new long[capacity];
       runEvents = new long[capacity];
       amounts = new long[capacity];
+keyNumbers = new long[capacity];
+keys = new DistinctValues(capacity);
       runStarts = new int[capacity + 1];
     }
+  }
+
+  /** Returns how many keys it has listed, or 0 if too few repeat to pay for the numbers. */
+  private int listKeys(ByteColumn column, int[] rows, int from, int to) {
+    int listed = keys.number(column, rows, from, to, keyNumbers);
+    return 4 * listed <= 3 * (to - from) ? listed : 0;
   }
 
   /** Gathers the amounts too. Runs may be of any length, so nothing here branches on their ends. */

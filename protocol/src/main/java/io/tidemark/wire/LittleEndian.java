@@ -11,10 +11,14 @@ public final class LittleEndian {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** Masks for the first 0 to 8 bytes of a word. */
-  private static final long[] FIRST_BYTES = {
-    0, -1L >>> 56, -1L >>> 48, -1L >>> 40, -1L >>> 32, -1L >>> 24, -1L >>> 16, -1L >>> 8, -1
-  };
+  /** Masks for the first 0 to 16 bytes of a word. Negative counts wrap round to the zeros at the end. */
+  private static final long[] FIRST_BYTES = new long[32];
+
+  static {
+    for (int count = 1; count <= 2 * Long.BYTES; count++) {
+      FIRST_BYTES[count] = FIRST_BYTES[count - 1] << Byte.SIZE | 0xFF;
+    }
+  }
 
   private LittleEndian() {}
 
@@ -60,6 +64,13 @@ public final class LittleEndian {
    */
   public static long getFirst(byte[] bytes, int offset, int count) {
     return getLongOrLess(bytes, offset) & FIRST_BYTES[Math.max(0, Math.min(count, Long.BYTES))];
+  }
+
+  /**
+   * The same, and quicker, where the array has a whole word at the offset, and the count is from -8 to 16.
+   */
+  public static long getFirstOfWord(byte[] bytes, int offset, int count) {
+    return getLong(bytes, offset) & FIRST_BYTES[count & FIRST_BYTES.length - 1];
   }
 
   public static void setLong(byte[] bytes, int offset, long value) {
