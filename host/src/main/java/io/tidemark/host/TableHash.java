@@ -34,14 +34,23 @@ public final class TableHash {
     long first = LittleEndian.getFirst(bytes, offset, length);
     long second = LittleEndian.getFirst(bytes, offset + Long.BYTES, length - Long.BYTES);
     if (length <= 2 * Long.BYTES) {
-      return hasher.hashLongLongToLong(first, second) + length * LENGTH_FACTOR;
+      return ofTwoWords(first, second, length);
     }
     long third = LittleEndian.getFirst(bytes, offset + 2 * Long.BYTES, length - 2 * Long.BYTES);
     return hasher.hashLongLongLongToLong(first, second, third | (long) length << 56);
   }
 
+  private long ofTwoWords(long first, long second, int length) {
+    return hasher.hashLongLongToLong(first, second) + length * LENGTH_FACTOR;
+  }
+
   public long of(ByteColumn names, int row) {
-    return of(names.bytes(), names.start(row), names.length(row));
+    byte[] bytes = names.bytes();
+    int start = names.start(row);
+    int length = names.start(row + 1) - start;
+    return length > 2 * Long.BYTES
+        ? of(bytes, start, length)
+        : ofTwoWords(LittleEndian.getFirstOfWord(bytes, start, length), LittleEndian.getFirstOfWord(bytes, start + Long.BYTES, length - Long.BYTES), length);
   }
 
   public long of(String name) {
