@@ -118,23 +118,10 @@ public final class WindowTotals {
     if (count > 0 && (earliest[chosen[0]] < startMicros || latest[chosen[0]] >= endMicros)) {
       fetch(edges, rows, count);
     }
-    long[] table = cells;
-    long last = lastLatest;
     for (int n = 0; n < count; n++) {
       int i = chosen[n];
-      int at = rows[n] * WIDTH;
-      int signal = events.signal(i);
-      long sum = table[at + SUM] + amounts[i];
-      if (weight == 1 && earliest[i] >= startMicros && latest[i] < endMicros && (int) (sum >> 61) + 1 >>> 1 == 0) {
-        table[at + COUNT + signal]++;
-        table[at + SUM] = sum;
-        table[at + VERSION] = version;
-        last = Math.max(last, latest[i] - ((long) signal << 62));
-      } else {
-        add(rows[n], earliest[i], latest[i], signal, amounts[i], weight, version);
-      }
+      add(rows[n], earliest[i], latest[i], events.signal(i), amounts[i], weight, version);
     }
-    lastLatest = Math.max(lastLatest, last);
   }
 
   /** In a loop this short, many more reads wait for memory at once. */

@@ -234,47 +234,6 @@ public final class ByteColumn {
     return most;
   }
 
-  /** As {@link #write}, for all values. {@code all} has each row's own number. */
-  public void writeAll(int[] all, long[] lengths, WireWriter out) {
-    int length = count < 2 ? 0 : commonLength();
-    int prefix = length == 0 ? 0 : Math.min(length - 1, sharedOfFirstWord(length));
-    if (length == 0 || prefix == Long.BYTES) {
-      write(all, 0, count, lengths, out);
-      return;
-    }
-    out.varint(prefix).raw(bytes, 0, prefix);
-    IntColumn.writeEqual(length, out);
-    int rest = length - prefix;
-    int at = out.claim(count * rest);
-    copyEach(bytes, prefix, length, out.array(), at, rest, count);
-  }
-
-  /** 0 if they differ. */
-  private int commonLength() {
-    int length = length(0);
-    int difference = 0;
-    for (int row = 1; length > 0 && row < count; row++) {
-      difference |= (starts[row + 1] - starts[row]) ^ length;
-    }
-    return difference == 0 ? length : 0;
-  }
-
-  private int sharedOfFirstWord(int commonLength) {
-    long first = LittleEndian.getLong(bytes, 0);
-    long different = 0;
-    for (int at = 0, end = sizeBytes(); at < end; at += commonLength) {
-      different |= first ^ LittleEndian.getLong(bytes, at);
-    }
-    return Long.numberOfTrailingZeros(different) / Byte.SIZE;
-  }
-
-  /** Copies evenly spaced pieces end to end. It may overwrite 16 bytes behind them. */
-  private static void copyEach(byte[] source, int from, int spacing, byte[] target, int to, int length, int pieces) {
-    for (int n = 0; n < pieces; n++, from += spacing, to += length) {
-      LittleEndian.copyShort(source, from, target, to, length);
-    }
-  }
-
   /** Reads a column of so many values, each of a length within the limits, and adds them all. */
   public void read(WireReader in, int values, int leastLength, int mostLength) {
     read(in, values, leastLength, mostLength, 0, values);

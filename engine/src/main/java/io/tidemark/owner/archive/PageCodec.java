@@ -73,7 +73,7 @@ final class PageCodec {
     IntColumn.write(values, runs, out);
     writeAmounts(events, out);
     writeKeys(events, places.length == 0 ? null : page.rows(), places, out);
-    events.ids().writeAll(all, values, out);
+    events.ids().write(all, 0, count, values, out);
     if (hasDevices) {
       events.devices().write(all, 0, count, values, out);
     }
