@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Takes saved events into a partition state, some hundreds at a time. Each step is one loop over
@@ -55,12 +57,14 @@ public final class Intake {
   // By row.
   private long[] identities = {};
   private int[] keyHashes = {};
+  private long[] twinHashes = {};
   private int[] matchCounts = {};
   private boolean[] isInTable = {};
   private boolean[] isOlder = {};
   private byte[] verdicts = {};
 
   // Lists of rows, and the chosen ones' rows in their window's totals.
+  private int[] everyRow = {};
   private int[] left = {};
   private int[] chosen = {};
   private int[] keyRows = {};
@@ -119,6 +123,8 @@ public final class Intake {
       int capacity = count + count / 2;
       identities = new long[capacity];
       keyHashes = new int[capacity];
+      twinHashes = new long[capacity];
+      everyRow = IntStream.range(0, capacity).toArray();
       matchCounts = new int[capacity];
       isInTable = new boolean[capacity];
       isOlder = new boolean[capacity];
@@ -131,8 +137,17 @@ public final class Intake {
 
   private void hash(EventColumns events) {
     TableHash hash = state.hash;
+    int[] twins = Objects.requireNonNullElse(events.keyTwins(), everyRow);
+    int keyCount = 0;
     for (int i = 0, count = events.count(); i < count; i++) {
-      long keyHash = hash.of(events.keys(), i);
+      chosen[keyCount] = i;
+      keyCount += ((twins[i] ^ i) - 1) >>> 31;
+    }
+    for (int n = 0; n < keyCount; n++) {
+      twinHashes[chosen[n]] = hash.of(events.keys(), chosen[n]);
+    }
+    for (int i = 0, count = events.count(); i < count; i++) {
+      long keyHash = twinHashes[twins[i]];
       keyHashes[i] = (int) keyHash;
       identities[i] = RecentIds.identity(hash, events, i, keyHash);
     }
