@@ -59,8 +59,6 @@ public final class WindowTotals {
 
   private record Place(int at, boolean inEdges) {}
 
-  private int[] chosenTwins = {};
-  private int[] rowOfTwin = {};
   private long startMicros;
   private long endMicros;
   private long lastLatest = Micros.BEGINNING;
@@ -100,35 +98,6 @@ public final class WindowTotals {
    * @param keyHashes by event, as for {@link #row}
    */
   public void rows(EventColumns events, int[] keyHashes, int[] chosen, int count, int[] rows) {
-    int[] twins = events.keyTwins();
-    if (twins == null) {
-      lookUp(events, keyHashes, chosen, count, rows);
-      return;
-    }
-    if (rowOfTwin.length < twins.length) {
-      rowOfTwin = new int[twins.length];
-      chosenTwins = new int[twins.length];
-    }
-    // One of each twin's events is left with its mark.
-    for (int n = count - 1; n >= 0; n--) {
-      rowOfTwin[twins[chosen[n]]] = n;
-    }
-    int twinCount = 0;
-    for (int n = 0; n < count; n++) {
-      int twin = twins[chosen[n]];
-      chosenTwins[twinCount] = twin;
-      twinCount += ((rowOfTwin[twin] ^ n) - 1) >>> 31;
-    }
-    lookUp(events, keyHashes, chosenTwins, twinCount, rows);
-    for (int n = 0; n < twinCount; n++) {
-      rowOfTwin[chosenTwins[n]] = rows[n];
-    }
-    for (int n = 0; n < count; n++) {
-      rows[n] = rowOfTwin[twins[chosen[n]]];
-    }
-  }
-
-  private void lookUp(EventColumns events, int[] keyHashes, int[] chosen, int count, int[] rows) {
     ByteColumn names = events.keys();
     keys.guess(names, keyHashes, chosen, count, rows);
     for (int n = 0; n < count; n++) {

@@ -16,7 +16,6 @@ public final class BlockReader {
   private static final PartitionRange ONLY = new PartitionRange(0, 1);
 
   private final ByteColumn listedKeys = new ByteColumn();
-  private int[] rowOfListed = {};
 
   /** Of the block's rows and its authorizations: how many precede the wanted ones. */
   private int rowsBefore;
@@ -45,9 +44,7 @@ public final class BlockReader {
     int events = in.below(Math.min(BlockWriter.MAX_EVENTS, in.remaining()) + 1);
     int runs = in.below(events + 1);
     int stamps = in.below(runs + 1);
-    int has =
-        in.below(
-            (BlockWriter.HAS_DEVICES | BlockWriter.HAS_FIELDS | BlockWriter.HAS_KEY_NUMBERS) + 1);
+    int has = in.below((BlockWriter.HAS_DEVICES | BlockWriter.HAS_FIELDS | BlockWriter.HAS_KEY_NUMBERS) + 1);
     Runs table =
         new Runs(
             IntColumn.read(in, stamps),
@@ -64,7 +61,9 @@ public final class BlockReader {
     int from = rowsBefore;
     int to = from + wantedRows;
     if ((has & BlockWriter.HAS_KEY_NUMBERS) != 0) {
-      readNumberedKeys(in, events, into);
+      listedKeys.truncate(0);
+      listedKeys.read(in, in.below(events + 1), 1, Event.MAX_KEY_BYTES);
+      into.keys().addNumbered(listedKeys, IntColumn.read(in, events), from, to);
     } else {
       into.keys().read(in, events, 1, Event.MAX_KEY_BYTES, from, to);
     }
@@ -142,26 +141,6 @@ public final class BlockReader {
     int next = authorizationsBefore;
     for (int row = into.count(); row < into.count() + wantedRows; row++) {
       amounts[row] = into.signal(row) == 0 ? column.get(next++) : 0;
-    }
-  }
-
-  private void readNumberedKeys(WireReader in, int events, EventColumns into) {
-    int listed = in.below(events + 1);
-    listedKeys.truncate(0);
-    listedKeys.read(in, listed, 1, Event.MAX_KEY_BYTES);
-    IntColumn numbers = IntColumn.read(in, events);
-    rowOfListed = rowOfListed.length < listed ? new int[2 * listed] : rowOfListed;
-    // Each row's number waits where its twin will be.
-    int[] twins = into.addKeyTwins(wantedRows);
-    int first = into.count();
-    int end = first + wantedRows;
-    for (int row = first, shift = rowsBefore - first; row < end; row++) {
-      twins[row] = numbers.getWithin(row + shift, 0, listed - 1);
-      rowOfListed[twins[row]] = row;
-    }
-    into.keys().add(listedKeys, twins, first, end);
-    for (int row = first; row < end; row++) {
-      twins[row] = rowOfListed[twins[row]];
     }
   }
 }

@@ -121,17 +121,18 @@ public final class ByteColumn {
     count += to - from;
   }
 
-  /** Adds another column's values {@code rows[from]} to {@code rows[to - 1]}. */
-  void add(ByteColumn source, int[] rows, int from, int to) {
+  /** Adds the listed values that the numbers name, from the index {@code from} up to {@code to}. */
+  void addNumbered(ByteColumn listed, IntColumn numbers, int from, int to) {
     int at = reserve(to - from, 0);
+    int[] theirStarts = listed.starts;
     int shift = count + 1 - from;
     for (int i = from; i < to; i++) {
-      int start = source.start(rows[i]);
-      int length = source.start(rows[i] + 1) - start;
+      int number = numbers.getWithin(i, 0, listed.count - 1);
+      int length = theirStarts[number + 1] - theirStarts[number];
       if (length > bytes.length - SPARE_BYTES - at) {
         grow(0, Math.addExact(at, length + SPARE_BYTES));
       }
-      LittleEndian.copyShort(source.bytes, start, bytes, at, length);
+      LittleEndian.copyShort(listed.bytes, theirStarts[number], bytes, at, length);
       at += length;
       starts[i + shift] = at;
     }

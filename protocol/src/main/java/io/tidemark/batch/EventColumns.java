@@ -36,11 +36,6 @@ public final class EventColumns {
   /** Twice the partition, plus 1 for a signal. A block's rows are in this order. */
   private int[] sides = {};
 
-  private int[] keyTwins = {};
-
-  /** How many rows have their twins. */
-  private int twinned;
-
   private int count;
 
   public int count() {
@@ -76,26 +71,6 @@ public final class EventColumns {
 
   public ByteColumn keys() {
     return keys;
-  }
-
-  /**
-   * For each row, one with the same key that is its own twin. Work on a key need then be done only
-   * for those. Null unless the last block that was read had listed its keys.
-   */
-  public int @Nullable [] keyTwins() {
-    return twinned == count ? keyTwins : null;
-  }
-
-  /** Returns room for the twins of so many more rows, which the caller must fill. */
-  int[] addKeyTwins(int rows) {
-    if (keyTwins.length < sides.length) {
-      keyTwins = Arrays.copyOf(keyTwins, sides.length);
-    }
-    for (int row = twinned; row < count; row++) {
-      keyTwins[row] = row;
-    }
-    twinned = count + rows;
-    return keyTwins;
   }
 
   /** Each in its {@link IdSpelling}. */
@@ -139,7 +114,6 @@ public final class EventColumns {
 
   public long memoryBytes() {
     return 28L * sides.length
-        + 4L * keyTwins.length
         + keys.memoryBytes()
         + ids.memoryBytes()
         + devices.memoryBytes()
@@ -153,7 +127,6 @@ public final class EventColumns {
   /** Keeps only so many rows. */
   public void truncate(int newCount) {
     count = Math.min(count, newCount);
-    twinned = twinned > count ? 0 : twinned;
     keys.truncate(count);
     ids.truncate(count);
     devices.truncate(count);

@@ -12,8 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.IntStream;
 
 /**
  * Takes saved events into a partition state, some hundreds at a time. Each step is one loop over
@@ -57,14 +55,12 @@ public final class Intake {
   // By row.
   private long[] identities = {};
   private int[] keyHashes = {};
-  private long[] twinHashes = {};
   private int[] matchCounts = {};
   private boolean[] isInTable = {};
   private boolean[] isOlder = {};
   private byte[] verdicts = {};
 
   // Lists of rows, and the chosen ones' rows in their window's totals.
-  private int[] everyRow = {};
   private int[] left = {};
   private int[] chosen = {};
   private int[] keyRows = {};
@@ -123,8 +119,6 @@ public final class Intake {
       int capacity = count + count / 2;
       identities = new long[capacity];
       keyHashes = new int[capacity];
-      twinHashes = new long[capacity];
-      everyRow = IntStream.range(0, capacity).toArray();
       matchCounts = new int[capacity];
       isInTable = new boolean[capacity];
       isOlder = new boolean[capacity];
@@ -137,17 +131,8 @@ public final class Intake {
 
   private void hash(EventColumns events) {
     TableHash hash = state.hash;
-    int[] twins = Objects.requireNonNullElse(events.keyTwins(), everyRow);
-    int keyCount = 0;
     for (int i = 0, count = events.count(); i < count; i++) {
-      chosen[keyCount] = i;
-      keyCount += ((twins[i] ^ i) - 1) >>> 31;
-    }
-    for (int n = 0; n < keyCount; n++) {
-      twinHashes[chosen[n]] = hash.of(events.keys(), chosen[n]);
-    }
-    for (int i = 0, count = events.count(); i < count; i++) {
-      long keyHash = twinHashes[twins[i]];
+      long keyHash = hash.of(events.keys(), i);
       keyHashes[i] = (int) keyHash;
       identities[i] = RecentIds.identity(hash, events, i, keyHash);
     }
