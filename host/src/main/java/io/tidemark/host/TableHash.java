@@ -50,7 +50,10 @@ public final class TableHash {
     int length = names.start(row + 1) - start;
     return length > 2 * Long.BYTES
         ? of(bytes, start, length)
-        : ofTwoWords(LittleEndian.getFirstOfWord(bytes, start, length), LittleEndian.getFirstOfWord(bytes, start + Long.BYTES, length - Long.BYTES), length);
+        : ofTwoWords(
+            LittleEndian.getFirstOfWord(bytes, start, length),
+            LittleEndian.getFirstOfWord(bytes, start + Long.BYTES, length - Long.BYTES),
+            length);
   }
 
   public long of(String name) {

@@ -44,7 +44,9 @@ public final class BlockReader {
     int events = in.below(Math.min(BlockWriter.MAX_EVENTS, in.remaining()) + 1);
     int runs = in.below(events + 1);
     int stamps = in.below(runs + 1);
-    int has = in.below((BlockWriter.HAS_DEVICES | BlockWriter.HAS_FIELDS | BlockWriter.HAS_KEY_NUMBERS) + 1);
+    int has =
+        in.below(
+            (BlockWriter.HAS_DEVICES | BlockWriter.HAS_FIELDS | BlockWriter.HAS_KEY_NUMBERS) + 1);
     Runs table =
         new Runs(
             IntColumn.read(in, stamps),

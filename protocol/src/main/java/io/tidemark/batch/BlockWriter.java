@@ -18,8 +18,8 @@ import java.util.Arrays;
  *
  * The columns are {@link IntColumn}s and {@link ByteColumn}s. A <i>run</i> is a stretch of events
  * with one stamp and one side. The side is twice the partition, counted from the section's first,
- * plus 1 for signals. Sides never fall. If a quarter or more repeat, keys are listed once, and each event has its key's number. One thread at a time may use an instance. It only reads the
- * events.
+ * plus 1 for signals. Sides never fall. If a quarter or more repeat, keys are listed once, and each
+ * event has its key's number. One thread at a time may use an instance. It only reads the events.
  */
 public final class BlockWriter {
   public static final int MAX_EVENTS = 1024;
@@ -90,9 +90,12 @@ public final class BlockWriter {
       boolean hasDevices = events.devices().hasAny(rows, start, end);
       boolean hasFields = events.fields().hasAny(rows, start, end);
 
-int listedKeys = listKeys(events.keys(), rows, start, end);
+      int listedKeys = listKeys(events.keys(), rows, start, end);
       out.varint(end - start).varint(runs).varint(stamps);
-      out.int8((hasDevices ? HAS_DEVICES : 0) | (hasFields ? HAS_FIELDS : 0) | (listedKeys > 0 ? HAS_KEY_NUMBERS : 0));
+      out.int8(
+          (hasDevices ? HAS_DEVICES : 0)
+              | (hasFields ? HAS_FIELDS : 0)
+              | (listedKeys > 0 ? HAS_KEY_NUMBERS : 0));
       IntColumn.write(earliest, stamps, out);
       IntColumn.write(widths, stamps, out);
       IntColumn.write(runSides, runs, out);
@@ -126,8 +129,8 @@ int listedKeys = listKeys(events.keys(), rows, start, end);
       runStamps = new long[capacity];
       runEvents = new long[capacity];
       amounts = new long[capacity];
-keyNumbers = new long[capacity];
-keys = new DistinctValues(capacity);
+      keyNumbers = new long[capacity];
+      keys = new DistinctValues(capacity);
       runStarts = new int[capacity + 1];
     }
   }

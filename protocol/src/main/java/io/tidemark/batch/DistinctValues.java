@@ -1,12 +1,11 @@
 package io.tidemark.batch;
 
-import io.tidemark.wire.WireWriter;
+import io.tidemark.wire.LittleEndian;
 import java.util.Arrays;
 
-import io.tidemark.wire.LittleEndian;
-
 /**
- * Numbers the different values among a block's rows. It remembers one value for each slot of a hash, and lists a forgotten one again. So values that collide cost bytes, and never time.
+ * Numbers the different values among a block's rows. It remembers one value for each slot of a
+ * hash, and lists a forgotten one again. So values that collide cost bytes, and never time.
  */
 final class DistinctValues {
   private static final int SLOTS_PER_ROW = 4;
@@ -27,7 +26,10 @@ final class DistinctValues {
     heads = new long[2 * mostRows];
   }
 
-  /** Gives {@code rows[from]} to {@code rows[to - 1]} their numbers, and returns how many it has listed. */
+  /**
+   * Gives {@code rows[from]} to {@code rows[to - 1]} their numbers, and returns how many it has
+   * listed.
+   */
   int number(ByteColumn column, int[] rows, int from, int to, long[] numbers) {
     byte[] bytes = column.bytes();
     int slotCount = SLOTS_PER_ROW * (to - from);
@@ -40,7 +42,10 @@ final class DistinctValues {
       int length = column.start(row + 1) - start;
       int headBytes = Math.min(length, SHORT_BYTES);
       long first = LittleEndian.getFirstOfWord(bytes, start, headBytes);
-      long second = LittleEndian.getFirstOfWord(bytes, start + Long.BYTES, headBytes - Long.BYTES) << Byte.SIZE | Math.min(length, SHORT_BYTES + 1);
+      long second =
+          LittleEndian.getFirstOfWord(bytes, start + Long.BYTES, headBytes - Long.BYTES)
+                  << Byte.SIZE
+              | Math.min(length, SHORT_BYTES + 1);
       long hash = mix(mix(0, first), second);
       for (int at = SHORT_BYTES; at < length; at += Long.BYTES) {
         hash = mix(hash, LittleEndian.getFirst(bytes, start + at, length - at));

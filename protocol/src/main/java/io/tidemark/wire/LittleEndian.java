@@ -11,7 +11,10 @@ public final class LittleEndian {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** Masks for the first 0 to 16 bytes of a word. Negative counts wrap round to the zeros at the end. */
+  /**
+   * Masks for the first 0 to 16 bytes of a word. Negative counts wrap round to the zeros at the
+   * end.
+   */
   private static final long[] FIRST_BYTES = new long[32];
 
   static {
@@ -67,7 +70,8 @@ public final class LittleEndian {
   }
 
   /**
-   * The same, and quicker, where the array has a whole word at the offset, and the count is from -8 to 16.
+   * The same, and quicker, where the array has a whole word at the offset, and the count is from -8
+   * to 16.
    */
   public static long getFirstOfWord(byte[] bytes, int offset, int count) {
     return getLong(bytes, offset) & FIRST_BYTES[count & FIRST_BYTES.length - 1];

@@ -24,6 +24,8 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlocksTest {
   private static final long NOW = 1_800_000_000 * Micros.SECOND;
@@ -176,9 +178,24 @@ class BlocksTest {
   }
 
   @Test
-  void aDamagedBlockIsReadOrRefusedAndLeavesWholeRows() {
+  void aKeyThatRepeatsIsWrittenOnceAndNeverTakenForASimilarOne() {
+    List<Event> events = new ArrayList<>();
+    for (int i = 0; i < 1_000; i++) {
+      String key = "k".repeat(random.nextInt(40)) + text("ab", 1);
+      events.add(Event.signal("s", key).withStamp(new Stamp(NOW, NOW)));
+    }
+
+    SavedBatch saved = SavedBatch.of(events);
+
+    assertThat(saved.toEvents()).isEqualTo(events);
+    assertThat(saved.sizeBytes()).isLessThan(5 * events.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aDamagedBlockIsReadOrRefusedAndLeavesWholeRows(int variety) {
     EventColumns sound = new EventColumns();
-    IntStream.range(0, 6).forEach(i -> sound.add(anyEvent(4)));
+    IntStream.range(0, 6).forEach(i -> sound.add(anyEvent(variety)));
     byte[] block = SavedBatch.of(sound).writeTo(new WireWriter()).toBytes();
     int refused = 0;
     for (int bit = 0; bit < block.length * Byte.SIZE; bit++) {
