@@ -118,7 +118,8 @@ class TrimmedLogsTest {
 
     become(afterThreeMinutes);
     LaneScan scan =
-        new LaneScan(folders.layout(), 0, lane, WindowSpan.ALL, Map.of(), List.of(), findings);
+        new LaneScan(
+            folders.layout(), 0, lane, WindowSpan.ALL, true, Map.of(), List.of(), findings);
     assertThat(scan.readTo(Micros.NEVER)).isTrue();
     scan.finish();
 
