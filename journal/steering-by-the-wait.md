@@ -2,7 +2,7 @@
 
 The bar: offered three times its capacity, a cluster saves 90% of that capacity, and no final takes over 1 s. Nothing is refused in calm, or for a rise that can be borne.
 
-**It is met on 12 simulated nodes, just about [on 48 with one full partition](#the-onset), and for finals in the last run of real processes.**
+**It is met on 12 simulated nodes, and for finals in the last run of real processes. [On 48 with one full partition](#the-onset) it is narrowly missed.**
 
 ## The collapse on 400 machines
 
@@ -41,7 +41,7 @@ The signal is a wait in milliseconds, and each home steers it towards 200 ms.
 
 None of them reads a clock of another node, and none grows in a stall or under a hold. That ruled out the simplest signal, the lag of finals: slowing a producer that holds the frontier back would make it worse.
 
-The limit is the mean of the last 2 s, times `1 + (200 ms - wait) / 0.9 s`. The mean follows the limit, so this is a proportional-integral controller.
+The limit is the mean of the last 2 s, times `1 + (200 ms - wait) / 1.2 s`. The mean follows the limit, so this is a proportional-integral controller.
 The news takes about 400 ms across oceans. At three times capacity, 0.8 s of queue are let in before any cut can act, and that is the floor for a design that refuses no bearable rise.
 
 ## Tries in the simulator
@@ -55,7 +55,7 @@ The news takes about 400 ms across oceans. At three times capacity, 0.8 s of que
 | With the wait into the node, counted three times (offered 4,500 and 4,000) | 1,005, 951 | 1,287, 1,314, and it swung |
 | That wait plus up to 100 ms, and 1.2 s in place of 0.75 | 777, 747 | 1,084, 1,076 |
 | **Feeds may be later by the wait** | 1,122, 1,103 | 772, 819 |
-| A deep cut counts as 0.8 of the mean (now 0.7) | 1,149, 1,129 | 767, 828 |
+| A deep cut counts as 0.8 of the mean | 1,149, 1,129 | 767, 828 |
 | The mean follows three times as fast while nothing waits | 1,184, 1,149 | 775, 832 |
 | Windows got their quiet part, and capacity rose to 1,300 | not noted, 973 | 1,368, not noted |
 | A tick without messages keeps the last wait | 1,332, 1,311 | 823, 964 |
@@ -121,6 +121,18 @@ The load was only about twice its capacity. A rise from 50,000 to 450,000 within
 
 On 30 machines under faults, nodes in the hubs refused events 35 times because of the wait into the node, often just as a peer had failed. That was up to 0.5% of a node's events, and about a third of a second's worth each time.
 That wait now limits a node's own intake only once it has stood for a second. As a part of an owner's wait it still counts at once.
+
+With that, 12 simulated nodes saved only 1,171, which is just 90%. We first blamed the messages that steering costs, but fewer gained nothing. The refusals of each node showed the cause:
+the owners heard their own news last, through their full cards, and so kept the largest shares of the intake. An owner now limits itself at once, and a node's own wait counts whenever owners report one.
+
+| With a first guess of up to 2.2 times, and 1.2 s | 12 nodes: saved | Slowest totals, ms | 48 nodes, a new seed: saved | Slowest totals |
+|---|---|---|---|---|
+| Before | 1,181, 1,179 | 863, 700 | | |
+| An owner limits itself | 1,202, 1,218 | 709, 667 | 2,039 | 1,016 |
+| And a deep cut counts as 0.85 of the mean | 1,276, 1,278 | 768, 727 | 2,033 | 1,134 |
+| Not kept: acting at 150 ms in a surge, without the self-limit | 1,319, 1,265 | 980, 970 | 2,014 | 1,648 |
+
+We took 0.8.
 
 ## What is left
 

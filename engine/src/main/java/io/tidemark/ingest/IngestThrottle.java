@@ -29,21 +29,23 @@ final class IngestThrottle {
   private static final long CALM_MEMORY_MICROS = MEMORY_MICROS / 3;
 
   /** A deep cut or a lull says little of capacity, so it counts as this share of the usual rate. */
-  private static final double LEAST_LEARNT = 0.7;
+  private static final double LEAST_LEARNT = 0.8;
 
   /**
    * The limit aims to bring the wait to its target in this time. It would swing if that were not
    * well above the time in which an event reaches its owners, and news of them comes back.
    */
-  private static final long CORRECTION_MICROS = 3 * Timing.ROUND_TRIP_MICROS;
+  private static final long CORRECTION_MICROS = 4 * Timing.ROUND_TRIP_MICROS;
 
   /** From when an event is taken until news of its wait has come back, about. */
   private static final long UNHEARD_MICROS = Timing.ROUND_TRIP_MICROS;
 
   /**
    * In a steep rise the usual rate is far below capacity, and the present one above it. The first
-   * guess lies between them, at most at this many times the usual.
+   * guess is this share of the present rate, but at most so many times the usual.
    */
+  private static final double FIRST_GUESS = 0.7;
+
   private static final double MOST_FIRST_GUESS = 2.2;
 
   /** The least share of the usual rate that is taken, however long the wait. */
@@ -139,7 +141,7 @@ final class IngestThrottle {
                 - Math.min(
                     Math.max(0, recent - usual) * UNHEARD_MICROS, limit * Timing.REFRESH_MICROS);
         allowedAtMicros = now;
-        usual = Math.max(usual, Math.min(LEAST_LEARNT * recent, MOST_FIRST_GUESS * usual));
+        usual = Math.max(usual, Math.min(FIRST_GUESS * recent, MOST_FIRST_GUESS * usual));
       }
     } else if (now - Math.max(congestedAtMicros, refusedAtMicros) > MEMORY_MICROS) {
       limit = UNLIMITED;

@@ -157,10 +157,16 @@ public final class FeedRouting implements Feeds.Opener {
 
   /** How long this node's events wait, at their owners or in the node itself. */
   public Congestion congestion() {
-    return new Congestion("Some keys' owners can't keep up", backpressure.waitMicros())
-        .orWorse(
-            new Congestion(
-                "This node's processor or link can't keep up", streams.lastingInboundWaitMicros()));
+    long ownersMicros = backpressure.waitMicros();
+    // An owner would otherwise hear its own news last, and keep the largest share of the intake.
+    for (RowFeeds own : feeds) {
+      ownersMicros = Math.max(ownersMicros, own.reportedWaitMicros());
+    }
+    // While all intake is steered anyway, the busiest nodes should take the least.
+    long ownMicros =
+        ownersMicros > 0 ? streams.inboundWaitMicros() : streams.lastingInboundWaitMicros();
+    return new Congestion("Some keys' owners can't keep up", ownersMicros)
+        .orWorse(new Congestion("This node's processor or link can't keep up", ownMicros));
   }
 
   /** The relays share half of the caches. The journal has the other half. */

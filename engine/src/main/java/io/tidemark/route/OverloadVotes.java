@@ -134,6 +134,11 @@ final class OverloadVotes {
       return passedOn.waitMicros();
     }
 
+    /** What the last {@link #cast} returned, unless that is long ago. */
+    long passedOnMicros() {
+      return new Report(passedOn.waitMicros(), countedAtMicros).waitAt(host.loop().nowMicros());
+    }
+
     private void tell(long waitMicros) {
       Layout layout = host.layout();
       partitions.stream()

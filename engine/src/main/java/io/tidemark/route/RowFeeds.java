@@ -169,6 +169,11 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     return Math.max(fromMicros, removedBeforeMicros) > changes.knownBeforeMicros();
   }
 
+  /** The wait that it tells its relays. */
+  long reportedWaitMicros() {
+    return closed ? 0 : vote.passedOnMicros();
+  }
+
   boolean isClosed() {
     return closed;
   }
