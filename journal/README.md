@@ -56,6 +56,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [copied-folders.md](copied-folders.md) | How does a node know that its data folder is a copy, and what does it do then? |
 | [sluggish-nodes.md](sluggish-nodes.md) | Why was every window late on 400 machines, and how do finals stop waiting for the slowest few? |
 | [calm-without-churn.md](calm-without-churn.md) | Why did a calm cluster of 400 machines move work about and refuse events, and when is a node worth replacing? |
+| [fleet-tail.md](fleet-tail.md) | Where does a window's time go on 400 machines that lose time to other tenants, and what shortens it? |
 | [subscribers-and-stand-ins.md](subscribers-and-stand-ins.md) | Why did subscribers in a hub wait for a far one while an owner was impaired? |
 | [impaired-nodes.md](impaired-nodes.md) | When is a node that still answers replaced, and when must it not be? |
 | [disks-in-trouble.md](disks-in-trouble.md) | What does a node do when its disk fails a call, hangs or stays full? |

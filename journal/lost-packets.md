@@ -88,6 +88,7 @@ when the idle connection closed, or never if the receiver closed first. The spar
 
 ## Limits
 
+- Near peers are [now probed only after a loss](fleet-tail.md#the-options).
 - A loss on both the connection and its spare costs a round trip. Losses here are independent, and bursts would hit both more often.
 - With the kernel's defaults and 1,500 bytes a packet, eight spares carry 115 KB. That is a lane of about 20,000 events a second. Beyond it, turn slow start after idle off.
 - A link copies at most 1 MB a second, and nothing while more than that is under way. With windows of 250 ms or less, a final always waits, so all within that limit is copied.

@@ -47,6 +47,14 @@ public final class FrontierSteps {
   private static final long LAST_EARLY_STEP_MICROS =
       EARLY_STEPS_MICROS[EARLY_STEPS_MICROS.length - 1];
 
+  /**
+   * A wide grid's clocks have many witnesses, so its stamps are narrow. Steps that follow each
+   * other closely would fill its hubs just when finals pass. See journal/fleet-tail.md.
+   */
+  private static final long[] WIDE_GRID_EARLY_STEPS_MICROS = {
+    EARLY_STEPS_MICROS[0], LAST_EARLY_STEP_MICROS
+  };
+
   /** Half of the stamp of a clock that declares 100 ms either way. */
   private static final long HALF_WIDE_STAMP_MICROS = 100 * Micros.MILLI;
 
@@ -115,8 +123,9 @@ public final class FrontierSteps {
     long offset = (frontier - window) / settings.pace();
     long length = offset < WIDE_STAMPS_STEP_MICROS ? firstMicros : laterMicros;
     long next = offset + length - Math.floorMod(offset - WIDE_STAMPS_STEP_MICROS, length);
-    for (int i = EARLY_STEPS_MICROS.length - 1; i >= 0 && offset < EARLY_STEPS_MICROS[i]; i--) {
-      next = EARLY_STEPS_MICROS[i];
+    long[] early = width(layout) == 2 ? WIDE_GRID_EARLY_STEPS_MICROS : EARLY_STEPS_MICROS;
+    for (int i = early.length - 1; i >= 0 && offset < early[i]; i--) {
+      next = early[i];
     }
     return window + Math.min(settings.paced(next), settings.windowMicros());
   }
