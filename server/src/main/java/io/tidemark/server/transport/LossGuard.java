@@ -22,6 +22,12 @@ final class LossGuard {
   /** Up to this measured round trip, TCP's own repair is quick enough. */
   private static final long NEAR_MICROS = 10 * Micros.MILLI;
 
+  /**
+   * A node probes for this long after it has lost a packet to some near peer. Acknowledgements are
+   * mostly delayed, so probes nearly double a hub's packets while finals wait.
+   */
+  private static final long LOSS_MEMORY_MICROS = 60 * Micros.SECOND;
+
   /** A link whose packets wait for longer is overloaded, and copies would only add to that. */
   private static final long MAX_QUEUE_MICROS = 100 * Micros.MILLI;
 
@@ -35,6 +41,7 @@ final class LossGuard {
 
   private @Nullable Spares spares;
   private long writtenBytes;
+  private long losses;
   private int unusedSeconds;
 
   LossGuard(PeerNetwork network, PeerConnection connection, Consumer<ByteBuf> reader) {
@@ -59,7 +66,9 @@ final class LossGuard {
   void expedite(long nowMicros) {
     TcpState state = connection.tcpState();
     if (state.roundTripMicros() <= NEAR_MICROS) {
-      probe.watch();
+      if (nowMicros - network.nearLossAtMicros() < LOSS_MEMORY_MICROS) {
+        probe.watch();
+      }
       return;
     } else if (state.queueMicros() > MAX_QUEUE_MICROS) {
       return;
@@ -73,7 +82,11 @@ final class LossGuard {
   }
 
   /** Call it once a second. Idle spares close by themselves. */
-  void age() {
+  void age(TcpState state) {
+    if (state.losses() > losses && state.roundTripMicros() <= NEAR_MICROS) {
+      network.noteNearLoss();
+    }
+    losses = state.losses();
     if (spares != null && ++unusedSeconds > network.spareIdleSeconds()) {
       spares = null;
     }

@@ -134,13 +134,14 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   /** Call it once a second. It closes a connection that is of no use. */
   void age() {
-    long total = tcpState().retransmissions();
+    TcpState state = tcpState();
+    long total = state.retransmissions();
     if ((link != null || carriesCopies) && total > retransmissions) {
       network.note(Counter.TCP_RETRANSMISSIONS, peer, total - retransmissions);
       retransmissions = total;
     }
     secondsUnheard++;
-    guard.age();
+    guard.age(state);
     if (++quietSeconds > idleSeconds()) {
       channel.close();
     }

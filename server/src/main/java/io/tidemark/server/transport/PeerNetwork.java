@@ -57,6 +57,7 @@ public final class PeerNetwork implements Network {
   private final DialFailures dialFailures;
   private final PeerHandshake handshake;
   private Receiver receiver = (from, message) -> {};
+  private long nearLossAtMicros = Micros.BEGINNING;
   private IntConsumer onConnectionLost = peer -> {};
   private Consumer<Layout> learner;
   private BooleanSupplier takesLayouts = () -> true;
@@ -326,6 +327,15 @@ public final class PeerNetwork implements Network {
   void note(Counter counter, int peer, long amount) {
     counters.add(counter, amount);
     LOG.debug("{}: {} +{} with {}", setup.name(), counter, amount, setup.cluster().name(peer));
+  }
+
+  void noteNearLoss() {
+    nearLossAtMicros = loop.nowMicros();
+  }
+
+  /** When a packet to a near peer was last seen to be lost. */
+  long nearLossAtMicros() {
+    return nearLossAtMicros;
   }
 
   /** After all that the loop already has to do, so that one system call carries many messages. */

@@ -14,15 +14,17 @@ import java.nio.ByteOrder;
  * @param unacknowledgedBytes on their way, or still waiting in the socket
  * @param roomBytes how much more would leave at once, without waiting for an acknowledgement
  * @param retransmissions packets that were sent again, since the connection began
+ * @param losses those of them that the peer has not reported as duplicates
  */
 record TcpState(
     long roundTripMicros,
     long queueMicros,
     long unacknowledgedBytes,
     long roomBytes,
-    long retransmissions) {
+    long retransmissions,
+    long losses) {
   /** For a closed connection, and on systems that don't tell. Nothing is then sent twice. */
-  static final TcpState UNKNOWN = new TcpState(0, 0, 0, 0, 0);
+  static final TcpState UNKNOWN = new TcpState(0, 0, 0, 0, 0, 0);
 
   private static final RawUnixChannelOption TCP_INFO =
       new RawUnixChannelOption("tcp_info", /* level= */ 6, /* optname= */ 11, /* length= */ 232);
@@ -38,6 +40,7 @@ record TcpState(
   private static final int BYTES_ACKED = 120;
   private static final int BYTES_SENT = 200;
   private static final int BYTES_RETRANS = 208;
+  private static final int DSACK_DUPS = 216;
   private static final int SND_WND = 228;
 
   /** Linux may cut an idle connection's window to this, and does so only at the next write. */
@@ -70,11 +73,13 @@ record TcpState(
       roomBytes = Math.min(roomBytes, info.getInt(SND_WND) - flyingBytes);
     }
     long roundTripMicros = Math.max(0, info.getInt(MIN_RTT));
+    long retransmissions = Integer.toUnsignedLong(info.getInt(TOTAL_RETRANS));
     return new TcpState(
         roundTripMicros,
         Math.max(0, info.getInt(RTT) - roundTripMicros),
         flyingBytes + waitingBytes,
         Math.max(0, roomBytes - waitingBytes),
-        Integer.toUnsignedLong(info.getInt(TOTAL_RETRANS)));
+        retransmissions,
+        retransmissions - Integer.toUnsignedLong(info.getInt(DSACK_DUPS)));
   }
 }
