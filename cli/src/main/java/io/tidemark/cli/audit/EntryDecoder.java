@@ -30,6 +30,7 @@ final class EntryDecoder {
   private final long[] stamps = new long[MAX_BLOCK_EVENTS];
   private final long[] runLengths = new long[MAX_BLOCK_EVENTS];
   private final long[] amounts = new long[MAX_BLOCK_EVENTS];
+  private final long[] keyPlaces = new long[MAX_BLOCK_EVENTS];
   private final Strings keys = new Strings();
   private final Strings ids = new Strings();
   private final Strings devices = new Strings();
@@ -98,7 +99,7 @@ final class EntryDecoder {
     int count = in.below(MAX_BLOCK_EVENTS + 1);
     int runs = in.below(count + 1);
     int stampCount = in.below(runs + 1);
-    int optional = in.below(4);
+    int optional = in.below(8);
     readIntegers(in, stampCount, earliest);
     readIntegers(in, stampCount, widths);
     readIntegers(in, runs, sides);
@@ -113,7 +114,7 @@ final class EntryDecoder {
     }
     within(events, count, count);
     readIntegers(in, authorizations, amounts);
-    keys.read(in, count, true);
+    readKeys(in, count, (optional & 4) != 0);
     ids.read(in, count, true);
     devices.read(in, count, (optional & 1) != 0);
     fields.read(in, count, (optional & 2) != 0);
@@ -132,7 +133,19 @@ final class EntryDecoder {
     }
   }
 
+  private void readKeys(WireReader in, int count, boolean areListed) {
+    int listed = areListed ? in.below(count + 1) : count;
+    keys.read(in, listed, true);
+    if (areListed) {
+      readIntegers(in, count, keyPlaces);
+    }
+    for (int row = 0; row < count; row++) {
+      keyPlaces[row] = areListed ? within(keyPlaces[row], 0, listed - 1) : row;
+    }
+  }
+
   private void write(int row, boolean signal, int stamp, long amount) {
+    int key = (int) keyPlaces[row];
     id.clear();
     ids.write(row, id);
     int idBytes = SpelledIds.textLength(id.array()[0], id.size());
@@ -142,11 +155,11 @@ final class EntryDecoder {
         earliest[stamp],
         earliest[stamp] + widths[stamp],
         amount,
-        keys.length(row),
+        keys.length(key),
         idBytes,
         devices.length(row),
         fields.length(row));
-    keys.write(row, rows);
+    keys.write(key, rows);
     SpelledIds.writeText(id.array(), 0, idBytes, rows);
     devices.write(row, rows);
     fields.write(row, rows);
