@@ -345,6 +345,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [gone-never-starts-new-cluster](bugs/gone-never-starts-new-cluster.md): With a founder that never started, `--gone` waited for ever, and `--accept-loss` named nothing
 - [gone-omits-a-lane-that-moved](bugs/gone-omits-a-lane-that-moved.md): `--gone` did not at first name a lane that had lost all its holders
 - [gone-removes-on-one-missed-survey](bugs/gone-removes-on-one-missed-survey.md): `--gone` removed a running node that missed one survey
+- [gone-saw-a-passing-loss](bugs/gone-saw-a-passing-loss.md): `members remove --gone` asked for `--accept-loss` when nothing was lost
 - [gone-silences-a-running-node](bugs/gone-silences-a-running-node.md): A holder that had just started marked a running node as gone
 - [gone-stops-a-node-that-just-started](bugs/gone-stops-a-node-that-just-started.md): `--gone` could stop a named node that had just started
 - [gossip-forgets-rollback](bugs/gossip-forgets-rollback.md): Gossip forgot the entry that proved a rollback

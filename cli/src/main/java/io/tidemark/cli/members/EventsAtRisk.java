@@ -88,6 +88,11 @@ final class EventsAtRisk {
     return tails.isEmpty() && history.isEmpty();
   }
 
+  boolean sharesALaneWith(EventsAtRisk other) {
+    Set<String> theirs = other.all().map(Span::lane).collect(Collectors.toSet());
+    return all().map(Span::lane).anyMatch(theirs::contains);
+  }
+
   boolean isUnfinished() {
     return unfinished;
   }

@@ -1,6 +1,5 @@
 package io.tidemark.cli.members;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.server.runtime.SetupException;
 import java.io.PrintWriter;
@@ -117,10 +116,8 @@ public final class RemoveGoneMembers {
   }
 
   private EventsAtRisk assess(MembersResponse members, ObjectNode body, boolean lossAccepted) {
-    List<JsonNode> answers =
-        client.postToAll(
-            members.answering(), PATH, body.put("accept_loss", lossAccepted).put("dry_run", true));
-    EventsAtRisk risk = EventsAtRisk.of(answers);
+    body.put("accept_loss", lossAccepted).put("dry_run", true);
+    EventsAtRisk risk = lossAccepted ? survey(members, body) : lastingRisk(members, body);
     if (risk.isUnfinished() && !lossAccepted) {
       throw new SetupException(
           "A loss has been accepted, and the nodes stand still until it is recorded. To finish that, run this with --accept-loss.");
@@ -144,6 +141,24 @@ public final class RemoveGoneMembers {
                     ? ""
                     : "First start %s, which did not answer and may have them. "
                         .formatted(String.join(", ", unheard))));
+  }
+
+  /**
+   * Nodes are not all asked at one instant. One that is catching up may lack entries which those
+   * that answered before it had not yet committed. A later survey finds them.
+   */
+  private EventsAtRisk lastingRisk(MembersResponse members, ObjectNode body) {
+    EventsAtRisk earlier = new EventsAtRisk();
+    EventsAtRisk risk = survey(members, body);
+    while (!risk.isEmpty() && !risk.sharesALaneWith(earlier)) {
+      earlier.addAll(risk);
+      risk = survey(members, body);
+    }
+    return risk;
+  }
+
+  private EventsAtRisk survey(MembersResponse members, ObjectNode body) {
+    return EventsAtRisk.of(client.postToAll(members.answering(), PATH, body));
   }
 
   /** Asks all nodes before it tells any, so that a refusal has changed nothing. */

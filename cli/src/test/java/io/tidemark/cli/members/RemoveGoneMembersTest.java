@@ -2,6 +2,7 @@ package io.tidemark.cli.members;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
@@ -13,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** The command, against a server that plays the cluster. */
@@ -21,9 +23,55 @@ class RemoveGoneMembersTest {
   private final AtomicInteger removals = new AtomicInteger();
 
   private final List<JsonNode> words = new CopyOnWriteArrayList<>();
+  private final StringWriter said = new StringWriter();
 
   @Test
   void aNodeThatCameBackEmptyIsNotRemovedForMissingTheLastSurvey() throws IOException {
+    JsonNode outcome = declare(false, answer -> answer);
+
+    assertThat(removals).hasValue(0);
+    assertThat(MembersResponse.texts(outcome.get("stay_members"))).containsExactly("c");
+    assertThat(words).hasSizeGreaterThan(1).containsOnly(words.get(0));
+    assertThat(words.get(0).has("run")).isTrue();
+    assertThat(MembersResponse.texts(words.get(0).get("back"))).containsExactly("c");
+  }
+
+  @Test
+  void aStallThatNeedsNoRecordIsNamed() throws IOException {
+    String stalls = "\"stalls\": [\"The lane of a has no majority.\"]";
+    declare(
+        true,
+        answer -> said.toString().isEmpty() ? answer.replace("\"stalls\": []", stalls) : answer);
+
+    assertThat(said.toString()).contains("has no majority");
+  }
+
+  @Test
+  void entriesThatTheNextSurveyFindsAreNoLoss() throws IOException {
+    AtomicInteger answers = new AtomicInteger();
+    declare(
+        false,
+        answer ->
+            answer.contains("at_risk") && answers.incrementAndGet() <= 3
+                ? withRisk(answer)
+                : answer);
+
+    assertThat(said.toString()).contains("Finals flow").doesNotContain("saved events");
+  }
+
+  @Test
+  void entriesThatStayMissingNeedTheOperatorsWord() {
+    assertThatThrownBy(() -> declare(false, RemoveGoneMembersTest::withRisk))
+        .hasMessageContaining("--accept-loss");
+    assertThat(words).isEmpty();
+  }
+
+  private static String withRisk(String answer) {
+    return answer.replace(
+        "\"at_risk\": []", "\"at_risk\": [{\"lane\": \"a\", \"from\": 1, \"until\": 2}]");
+  }
+
+  private JsonNode declare(boolean acceptLoss, UnaryOperator<String> change) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
     String url = "http://127.0.0.1:" + server.getAddress().getPort();
     server.createContext(
@@ -33,7 +81,7 @@ class RemoveGoneMembersTest {
           if (request.has("run")) {
             words.add(request);
           }
-          byte[] body = answer(call.getRequestURI().getPath(), url).getBytes(UTF_8);
+          byte[] body = change.apply(answer(call.getRequestURI().getPath(), url)).getBytes(UTF_8);
           call.sendResponseHeaders(200, body.length);
           call.getResponseBody().write(body);
           call.close();
@@ -41,44 +89,8 @@ class RemoveGoneMembersTest {
     server.start();
     try {
       var client = new MembersClient(List.of(url), null, null);
-      var progress = new PrintWriter(new StringWriter());
-
-      var outcome = new RemoveGoneMembers(client, List.of("c"), false, progress).declare();
-
-      assertThat(removals).hasValue(0);
-      assertThat(MembersResponse.texts(outcome.get("stay_members"))).containsExactly("c");
-      assertThat(words).hasSizeGreaterThan(1).containsOnly(words.get(0));
-      assertThat(words.get(0).has("run")).isTrue();
-      assertThat(MembersResponse.texts(words.get(0).get("back"))).containsExactly("c");
-    } finally {
-      server.stop(0);
-    }
-  }
-
-  @Test
-  void aStallThatNeedsNoRecordIsNamed() throws IOException {
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
-    String url = "http://127.0.0.1:" + server.getAddress().getPort();
-    var said = new StringWriter();
-    server.createContext(
-        "/",
-        call -> {
-          String stalls = said.toString().isEmpty() ? "[\"The lane of a has no majority.\"]" : "[]";
-          byte[] body =
-              answer(call.getRequestURI().getPath(), url)
-                  .replace("\"stalls\": []", "\"stalls\": " + stalls)
-                  .getBytes(UTF_8);
-          call.sendResponseHeaders(200, body.length);
-          call.getResponseBody().write(body);
-          call.close();
-        });
-    server.start();
-    try {
-      var client = new MembersClient(List.of(url), null, null);
-
-      new RemoveGoneMembers(client, List.of("c"), true, new PrintWriter(said)).declare();
-
-      assertThat(said.toString()).contains("has no majority");
+      return new RemoveGoneMembers(client, List.of("c"), acceptLoss, new PrintWriter(said))
+          .declare();
     } finally {
       server.stop(0);
     }
