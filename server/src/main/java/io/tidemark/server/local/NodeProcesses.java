@@ -57,10 +57,20 @@ final class NodeProcesses {
               .redirectErrorStream(true)
               .start();
       children.put(number, child);
+      // While setsid turns into Java, its command line is empty, and others would take it for gone.
+      await(() -> !child.isAlive() || hasBecomeJava(child), Duration.ofSeconds(10));
       return child.pid();
     } catch (IOException e) {
       throw new SetupException("Can't start a process for " + names.get(0) + ": " + e, e);
     }
+  }
+
+  private static boolean hasBecomeJava(Process child) {
+    return child
+        .info()
+        .commandLine()
+        .filter(line -> line.contains("/java ") && !line.startsWith(SETSID.toString()))
+        .isPresent();
   }
 
   private List<String> command(int number, List<String> names, int processes) {
