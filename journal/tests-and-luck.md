@@ -423,3 +423,6 @@ So a slow browser failed the test. It begins about 165 s into the job, which fit
 In other jobs, `IncidentsTest` had one second to place a hold, and eight to notice a certificate; `RealRunTest` had six to connect; and `BackupsTest` copied a running node's folder with `cp`, which fails if a file is renamed meanwhile.
 
 **Wrong guesses.** We suspected a 60 s wait in `RemovedTokenTest`, and classes that could not be loaded while `ReloadTest` lets its node open no file. Neither could be made to fail.
+
+**Two more, under a load of 147.** `restore` called a node stopped that it had just started, probably because a process has no command line while `setsid` turns into Java. A start now waits for that.
+`EndedCallTest` counted on one `System.gc()`, which the JVM may skip, and now asks up to 100 times. Both causes are from reading.

@@ -16,7 +16,7 @@ class EndedCallTest {
   /** What holds the query also holds its shard, which may be closed long before the caller ends. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void itKeepsNothingOfTheShardOnTheHeap(boolean isCancelled) {
+  void itKeepsNothingOfTheShardOnTheHeap(boolean isCancelled) throws InterruptedException {
     var fixture = new OwnerFixture(List.of());
     Query[] query = {new Query.Digest(0, 0, SECOND)};
     var held = new WeakReference<>(query[0]);
@@ -27,7 +27,11 @@ class EndedCallTest {
     }
     fixture.world.runFor(SECOND);
 
-    System.gc();
+    // Java 17 skips a collection while any other test's thread is in a critical native call.
+    for (int tries = 0; tries < 100 && !held.refersTo(null); tries++) {
+      System.gc();
+      Thread.sleep(tries);
+    }
 
     assertThat(held.get()).isNull();
     Reference.reachabilityFence(call);
