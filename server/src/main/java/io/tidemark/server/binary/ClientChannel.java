@@ -9,6 +9,7 @@ import io.tidemark.server.limits.ClientDeadline;
 import io.tidemark.server.limits.Lease;
 import io.tidemark.server.limits.LimitException;
 import io.tidemark.server.limits.Resource;
+import io.tidemark.server.runtime.CallScheduler;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.transport.TailProbe;
 import io.tidemark.wire.WireWriter;
@@ -40,14 +41,18 @@ final class ClientChannel {
 
   private final Channel channel;
   private final ClientConnection connection;
+  private final CallScheduler pushFlushes;
   private final AtomicLong unfinishedBytes = new AtomicLong();
   private final AtomicLong unmadeBytes = new AtomicLong();
   private final AtomicBoolean flushDue = new AtomicBoolean();
+  private final AtomicBoolean pushesDue = new AtomicBoolean();
   private final AtomicReference<@Nullable TailProbe> probeDue = new AtomicReference<>();
+  private volatile Caller caller = Caller.ANONYMOUS;
   private boolean midFrame;
   private boolean greeted;
 
-  ClientChannel(Channel channel) {
+  ClientChannel(Channel channel, CallScheduler pushFlushes) {
+    this.pushFlushes = pushFlushes;
     this.channel = channel;
     this.connection = ClientConnection.of(channel);
   }
@@ -59,6 +64,7 @@ final class ClientChannel {
   /** Throws a {@link LimitException} if the caller may have no more connections. */
   void identify(Caller caller) {
     connection.identify(caller);
+    this.caller = caller;
     greeted = true;
   }
 
@@ -123,15 +129,21 @@ final class ClientChannel {
     boolean comesInBursts = type == Frame.ANSWER || type == Frame.PUSH || type == Frame.RECEIPTS;
     if (!comesInBursts || !channel.isWritable()) {
       channel.flush();
+    } else if (type == Frame.PUSH) {
+      // A system call costs more than a push. While a crowd's are made, a slice at a time, other
+      // partitions' finals come, and leave with those that still wait.
+      if (pushesDue.compareAndSet(false, true)) {
+        pushFlushes.submit(caller, () -> flush(pushesDue));
+      }
     } else if (flushDue.compareAndSet(false, true)) {
-      // A window's end or a commit sends many of these at once. They share system calls.
-      channel.eventLoop().execute(this::flush);
+      // A commit sends many of these at once. They share system calls.
+      channel.eventLoop().execute(() -> flush(flushDue));
     }
     return written;
   }
 
-  private void flush() {
-    flushDue.set(false);
+  private void flush(AtomicBoolean due) {
+    due.set(false);
     channel.flush();
     TailProbe probe = unmadeBytes.get() == 0 ? probeDue.getAndSet(null) : null;
     if (probe != null) {
