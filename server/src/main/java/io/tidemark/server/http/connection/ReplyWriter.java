@@ -7,8 +7,10 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
@@ -18,6 +20,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AsciiString;
 import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.limits.ClientConnection;
@@ -40,9 +43,21 @@ final class ReplyWriter {
       DateTimeFormatter.ofPattern("EEE, dd MMM uuuu HH:mm:ss 'GMT'", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
 
-  private static final String POLICY =
-      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
-          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+  /** Never changed. They are bytes already, which are quick to check and to send. */
+  private static final HttpHeaders FIXED_HEADERS =
+      new DefaultHttpHeaders()
+          .add(AsciiString.of("Cache-Control"), HttpHeaderValues.NO_STORE)
+          .add(AsciiString.of("X-Content-Type-Options"), AsciiString.of("nosniff"))
+          .add(
+              AsciiString.of("Content-Security-Policy"),
+              AsciiString.of(
+                  "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+                      + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'"));
+
+  private record DateText(long second, AsciiString text) {}
+
+  private static volatile DateText date = new DateText(-1, AsciiString.EMPTY_STRING);
+
   private static final byte[] COMMENT = ": still here\n\n".getBytes(StandardCharsets.US_ASCII);
   private static final int COMMENT_SECONDS = 2;
 
@@ -84,16 +99,24 @@ final class ReplyWriter {
     HttpHeaders headers =
         response
             .headers()
+            .add(FIXED_HEADERS)
             .set("Connection", keepAlive ? "keep-alive" : "close")
-            .set("Date", DATE.format(Instant.now()))
-            .set("Cache-Control", "no-store")
-            .set("X-Content-Type-Options", "nosniff")
-            .set("Content-Security-Policy", POLICY);
+            .set("Date", date());
     if (reply.type() != null) {
       headers.set("Content-Type", reply.type());
     }
     reply.headers().forEach(headers::set);
     return response;
+  }
+
+  private static AsciiString date() {
+    long second = System.currentTimeMillis() / 1_000;
+    DateText known = date;
+    if (known.second() != second) {
+      known = new DateText(second, AsciiString.of(DATE.format(Instant.ofEpochSecond(second))));
+      date = known;
+    }
+    return known.text();
   }
 
   void write(HttpReply reply) {

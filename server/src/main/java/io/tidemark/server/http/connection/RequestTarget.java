@@ -23,11 +23,9 @@ record RequestTarget(List<String> segments, Map<String, List<String>> query) {
       QueryStringDecoder decoder =
           new QueryStringDecoder(
               escapeBytes(relative), StandardCharsets.UTF_8, true, Integer.MAX_VALUE, true);
-      List<String> segments =
-          Arrays.stream(decoder.rawPath().split("/", -1))
-              .skip(1)
-              .map(RequestTarget::decode)
-              .toList();
+      List<String> parts = Arrays.asList(decoder.rawPath().split("/", -1));
+      List<String> segments = parts.subList(1, parts.size());
+      segments.replaceAll(RequestTarget::decode);
       return new RequestTarget(segments, decoder.parameters());
     } catch (IllegalArgumentException e) {
       throw Problem.malformed(null, "The address has a broken percent-escape. Write % as %25.");
