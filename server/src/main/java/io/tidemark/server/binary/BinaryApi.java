@@ -1,11 +1,13 @@
 package io.tidemark.server.binary;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import io.tidemark.binary.Frame;
 import io.tidemark.server.runtime.CallScheduler;
 import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.time.Loop;
 import java.util.Objects;
 
 /** The binary protocol's entry point. */
@@ -15,23 +17,24 @@ public final class BinaryApi {
 
   private static final AttributeKey<CallScheduler> CALLS =
       AttributeKey.valueOf(BinaryApi.class, "calls");
-  private static final AttributeKey<CallScheduler> FLUSHES =
+  private static final AttributeKey<PushFlushes> FLUSHES =
       AttributeKey.valueOf(BinaryApi.class, "flushes");
 
   private BinaryApi() {}
 
   /** Serves a connection whose first bytes, still unread, are {@link #MAGIC}. */
   public static void install(ChannelPipeline pipeline, NodeContext node) {
-    ClientChannel client = new ClientChannel(pipeline.channel(), shared(FLUSHES, pipeline, node));
-    pipeline.addLast(new BinarySession(node, client, shared(CALLS, pipeline, node)));
+    Loop loop = node.host().loop();
+    Channel channel = pipeline.channel();
+    var client = new ClientChannel(channel, shared(channel, FLUSHES, new PushFlushes(loop)));
+    pipeline.addLast(
+        new BinarySession(node, client, shared(channel, CALLS, new CallScheduler(loop))));
   }
 
-  /** A node's connections share their schedulers, which live as long as its listening socket. */
-  private static CallScheduler shared(
-      AttributeKey<CallScheduler> key, ChannelPipeline pipeline, NodeContext node) {
-    Attribute<CallScheduler> shared =
-        Objects.requireNonNullElse(pipeline.channel().parent(), pipeline.channel()).attr(key);
-    shared.setIfAbsent(new CallScheduler(node.host().loop()));
+  /** What a node's connections share lives as long as its listening socket. */
+  private static <T> T shared(Channel channel, AttributeKey<T> key, T ifFirst) {
+    Attribute<T> shared = Objects.requireNonNullElse(channel.parent(), channel).attr(key);
+    shared.setIfAbsent(ifFirst);
     return shared.get();
   }
 }

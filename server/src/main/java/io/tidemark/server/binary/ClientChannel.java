@@ -9,7 +9,6 @@ import io.tidemark.server.limits.ClientDeadline;
 import io.tidemark.server.limits.Lease;
 import io.tidemark.server.limits.LimitException;
 import io.tidemark.server.limits.Resource;
-import io.tidemark.server.runtime.CallScheduler;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.transport.TailProbe;
 import io.tidemark.wire.WireWriter;
@@ -23,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The way back to one client, and the limits on what it may cost: nothing more is read from a
- * client that has too much under way, or that does not read its replies. Any thread may call it.
+ * client that has too much under way, or that does not read its replies. Any thread may call it,
+ * but only the node's loop may push.
  */
 final class ClientChannel {
   private static final long MAX_UNFINISHED_BYTES = 16 << 20;
@@ -41,17 +41,16 @@ final class ClientChannel {
 
   private final Channel channel;
   private final ClientConnection connection;
-  private final CallScheduler pushFlushes;
+  private final PushFlushes pushFlushes;
   private final AtomicLong unfinishedBytes = new AtomicLong();
   private final AtomicLong unmadeBytes = new AtomicLong();
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final AtomicBoolean pushesDue = new AtomicBoolean();
   private final AtomicReference<@Nullable TailProbe> probeDue = new AtomicReference<>();
-  private volatile Caller caller = Caller.ANONYMOUS;
   private boolean midFrame;
   private boolean greeted;
 
-  ClientChannel(Channel channel, CallScheduler pushFlushes) {
+  ClientChannel(Channel channel, PushFlushes pushFlushes) {
     this.pushFlushes = pushFlushes;
     this.channel = channel;
     this.connection = ClientConnection.of(channel);
@@ -64,7 +63,6 @@ final class ClientChannel {
   /** Throws a {@link LimitException} if the caller may have no more connections. */
   void identify(Caller caller) {
     connection.identify(caller);
-    this.caller = caller;
     greeted = true;
   }
 
@@ -130,10 +128,10 @@ final class ClientChannel {
     if (!comesInBursts || !channel.isWritable()) {
       channel.flush();
     } else if (type == Frame.PUSH) {
-      // A system call costs more than a push. While a crowd's are made, a slice at a time, other
-      // partitions' finals come, and leave with those that still wait.
       if (pushesDue.compareAndSet(false, true)) {
-        pushFlushes.submit(caller, () -> flush(pushesDue));
+        pushFlushes.add(() -> flush(pushesDue));
+      } else {
+        pushFlushes.countPush();
       }
     } else if (flushDue.compareAndSet(false, true)) {
       // A commit sends many of these at once. They share system calls.
