@@ -158,10 +158,13 @@ final class Mirror {
     }
 
     void ask() {
-      asking =
-          isAlone
-              ? askOwnOwner(token, query, this::onAnswer)
-              : shared.ask(new SharedReads.Ask(follow.owner(), query, token, 0), this::onAnswer);
+      if (isAlone) {
+        asking = askOwnOwner(token, query, this::onAnswer);
+      } else if (asking instanceof SharedReads.Reader answered) {
+        asking = answered.askAgainFrom(query.position());
+      } else {
+        asking = shared.ask(new SharedReads.Ask(follow.owner(), query, token, 0), this::onAnswer);
+      }
     }
 
     private void onAnswer(Answer answer) {

@@ -140,7 +140,7 @@ public final class SharedReads {
   }
 
   /** Replies once, in a later turn, as a source of this reader's own would have. */
-  public Cancellable ask(Ask ask, Consumer<Answer> reply) {
+  public Reader ask(Ask ask, Consumer<Answer> reply) {
     Reader reader = new Reader(ask, reply);
     serve(reader);
     return reader;
@@ -151,31 +151,32 @@ public final class SharedReads {
     Query.Chained query = reader.ask.query();
     for (Kept one : kept.above(topic, query.place())) {
       if (one.stretch().answers(query)) {
-        one.demand().add(query.keys(), reader.ask.token());
+        reader.countIn(one.demand());
         reader.replyInTurn(() -> one.stretch().cutFor(query));
         return;
       }
     }
-    Group behind = reader.hasWaitedBehind ? null : liveGroupAWindowBehind(topic, query);
+    Group behind = reader.hasWaitedBehind ? null : liveGroupAWindowBehind(topic, reader);
     reader.hasWaitedBehind |= behind != null;
-    (behind != null ? behind : groupFor(topic, reader.ask)).add(reader);
+    (behind != null ? behind : groupFor(topic, reader)).add(reader);
   }
 
   /** A reader that has had the last window from another owner may be a moment ahead of this one. */
-  private @Nullable Group liveGroupAWindowBehind(Topic topic, Query.Chained query) {
+  private @Nullable Group liveGroupAWindowBehind(Topic topic, Reader reader) {
+    Query.Chained query = reader.ask.query();
     Group nearest = groups.floor(topic, query.place());
     return nearest != null
             && query instanceof Query.Finals
             && nearest.query.place() == query.place() - windowMicros
             && nearest.state == State.ASKING
             && nearest.isLive
-            && nearest.query.keys().covers(query.keys())
+            && reader.isCoveredBy(nearest.query.keys())
         ? nearest
         : null;
   }
 
-  private Group groupFor(Topic topic, Ask ask) {
-    Query.Chained query = ask.query();
+  private Group groupFor(Topic topic, Reader reader) {
+    Query.Chained query = reader.ask.query();
     Group open = null;
     int asking = 0;
     for (Group group : groups.downFrom(topic, query.place())) {
@@ -186,14 +187,14 @@ public final class SharedReads {
         break;
       } else if (group.state != State.ASKING) {
         open = open == null ? group : open;
-      } else if (group.query.keys().covers(query.keys())) {
+      } else if (reader.isCoveredBy(group.query.keys())) {
         return group;
       } else {
         asking++;
       }
     }
     if (open == null) {
-      open = new Group(topic, ask, asking * GATHER_MICROS);
+      open = new Group(topic, reader.ask, asking * GATHER_MICROS);
       open.list();
     }
     return open;
@@ -229,16 +230,44 @@ public final class SharedReads {
     }
   }
 
-  private final class Reader implements Cancellable {
+  /** One ask. */
+  public final class Reader implements Cancellable {
     final Ask ask;
     private final Consumer<Answer> reply;
     @Nullable Group group;
     boolean hasWaitedBehind;
     private boolean cancelled;
 
+    // Looking at a reader's keys again for every window would be a quarter of a mirror's work.
+    private @Nullable KeyFilter coveredBy;
+    private @Nullable KeyUnion countedIn;
+
     Reader(Ask ask, Consumer<Answer> reply) {
       this.ask = ask;
       this.reply = reply;
+    }
+
+    /** Once this ask is answered, asks the same from another position. */
+    public Reader askAgainFrom(long position) {
+      Query.Chained query = ask.query().with(position, ask.query().keys());
+      Reader next = new Reader(new Ask(ask.owner(), query, ask.token(), ask.dueAtMicros()), reply);
+      next.coveredBy = coveredBy;
+      next.countedIn = countedIn;
+      serve(next);
+      return next;
+    }
+
+    private boolean isCoveredBy(KeyFilter keys) {
+      boolean isCovered = keys == coveredBy || keys.covers(ask.query().keys());
+      coveredBy = isCovered ? keys : coveredBy;
+      return isCovered;
+    }
+
+    private void countIn(Demand demand) {
+      if (countedIn != demand.keys) {
+        countedIn = demand.keys;
+        demand.add(ask.query().keys(), ask.token());
+      }
     }
 
     void replyInTurn(Supplier<Answer> answer) {
@@ -288,13 +317,12 @@ public final class SharedReads {
     }
 
     void add(Reader reader) {
-      KeyFilter keys = reader.ask.query().keys();
       readers.add(reader);
       reader.group = this;
-      demand.add(keys, reader.ask.token());
+      reader.countIn(demand);
       if (state == State.IDLE) {
         idle.remove(this);
-        boolean lacksKeys = absorbGroupsBehind() || !query.keys().covers(keys);
+        boolean lacksKeys = absorbGroupsBehind() || !reader.isCoveredBy(query.keys());
         ask(lacksKeys || demand.answers >= REVIEW_ANSWERS || demand.bytes >= REVIEW_BYTES);
       }
     }
@@ -351,7 +379,7 @@ public final class SharedReads {
       if (choosesKeys) {
         KeyFilter keys = isListed && isInCrowd() ? KeyFilter.ALL : demand.keys.toFilter();
         demand.clear();
-        readers.forEach(reader -> demand.add(reader.ask.query().keys(), reader.ask.token()));
+        readers.forEach(reader -> reader.countIn(demand));
         if (!keys.covers(query.keys()) || !query.keys().covers(keys)) {
           query = query.with(query.position(), keys);
           source.cancel();
@@ -374,7 +402,7 @@ public final class SharedReads {
         answered.forEach(reader -> pass(answer, reader));
       }
       turns.add(token, SharedReads.this::dropOldAnswers);
-      turns.runSlice();
+      turns.runNowIfFew();
     }
 
     private void moveOn(Stretch stretch, Set<Reader> answered) {

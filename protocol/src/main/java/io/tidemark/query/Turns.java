@@ -24,6 +24,8 @@ public final class Turns {
   /** The token whose turn is next comes first. */
   private final Map<String, Queue<Runnable>> waiting = new LinkedHashMap<>();
 
+  private int owed;
+
   public Turns(Loop loop) {
     this.loop = loop;
     this.nextSlice = new Alarm(loop, this::runSlice);
@@ -33,10 +35,20 @@ public final class Turns {
     if (waiting.isEmpty()) {
       nextSlice.ringBy(loop.nowMicros());
     }
+    owed++;
     waiting.computeIfAbsent(token, first -> new ArrayDeque<>()).add(reply);
   }
 
-  void runSlice() {
+  /**
+   * A crowd's replies wait for the loop's next round, so that finals for other regions leave first.
+   */
+  void runNowIfFew() {
+    if (owed <= REPLIES_PER_TURN) {
+      runSlice();
+    }
+  }
+
+  private void runSlice() {
     long endMicros = loop.nowMicros() + SLICE_MICROS;
     while (!waiting.isEmpty()) {
       if (loop.nowMicros() >= endMicros) {
@@ -46,6 +58,7 @@ public final class Turns {
       String token = waiting.keySet().iterator().next();
       Queue<Runnable> replies = requireNonNull(waiting.get(token));
       for (int given = 0; given < REPLIES_PER_TURN && !replies.isEmpty(); given++) {
+        owed--;
         replies.remove().run();
       }
       waiting.remove(token);
