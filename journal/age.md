@@ -18,7 +18,17 @@ That is 19,000 pieces for each series and 7 million entries for each lane. A rea
 | Open files | 108 | 108 | 1.00 | 1.00 |
 | Live heap, MB | 18.5 | 20.3 | 1.10 | 1.69 |
 
-The machine's load was about 70 on 32 cores. The quickest starts are equal, but their medians miss the aim of 1.2, and need a quiet machine to settle.
+The machine's load was about 70 on 32 cores. The quickest starts were equal, but their medians missed the aim of 1.2.
+
+A later run of three rounds, on a machine about as busy, noted what each starting node waited for. It showed no step that only the old cluster has, and that cluster was whole as soon as it was ready.
+
+| Median (least to most) | Two days | 396 days | Ratio |
+|---|---|---|---|
+| A restart until `whole`, s | 2.94 (2.93 to 3.02) | 2.96 (2.89 to 3.11) | 1.01 |
+| An empty disk until `whole`, s | 2.92 (2.79 to 3.76) | 3.47 (2.97 to 3.79) | 1.19 |
+
+A restarted process answered after 1.5 to 2.2 s, but was ready at about 2.9 s either way. The rig kills a node just after a final, so it probably waits for a window's end, and a start that is a little slower costs a whole second.
+That would explain the earlier 3.9 and 4.9. Nothing was changed for this run, and three rounds are few.
 
 **Without a store, `whole` grows with age.** With a file an hour, a restart took 12 and 18 s against 3 and 9, since it first lists every file, and an empty disk must copy all. `ready`, reads, finals, files and heap did not grow.
 We kept the listing: `whole` promises that the next disk may be lost.
