@@ -65,7 +65,7 @@
   </build>
 
   <profiles>
-    <!-- One jar with a private Netty, which works beside any other. It is off as only release/build needs it. See journal/releases.md. -->
+    <!-- One jar with a private Netty, which works beside any other. It is off as it slows the build. release/build turns it on. See journal/releases.md. -->
     <profile>
       <id>release</id>
       <build>

@@ -86,6 +86,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [dealing-keys.md](dealing-keys.md) | How is a window with too many keys counted in less than quadratic time? |
 | [held-queries.md](held-queries.md) | What do open polls, look-ups and holds cost while they wait, and whom can they delay? |
 | [peer-transport.md](peer-transport.md) | How do nodes connect, and notice a dead connection? |
+| [switches.md](switches.md) | Which switches are off by default, and does any only keep an old mechanism alive? |
 | [starting-nodes.md](starting-nodes.md) | How are hundreds of nodes started and stopped on one machine? |
 | [four-hundred-on-one-machine.md](four-hundred-on-one-machine.md) | How do 400 nodes fit on 32 cores and one disk? |
 | [real-machines.md](real-machines.md) | What broke on separate machines that had not on one? |

@@ -11,7 +11,7 @@ final class Options {
   static final Path CHECKOUT = Path.of(System.getenv("PEER_CHECKOUT"));
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   // Off by default, to run Kafka and Flink as they come. Their figures are in this module's
-  // README.md, and they have no journal entry. --dedupe counts a repeated id once, and lowers the
+  // README.md; see also journal/switches.md. --dedupe counts a repeated id once, and lowers the
   // sustained rate from 5M to 3M a second. --fsync makes an acknowledgement outlive a power cut,
   // and holds 4M. Turn both on to compare with Tidemark. --exactly-once writes each final once, and
   // takes its p99 from 272-351 to 718-802 ms: turn it on to see that cost. --clock-jump shows what

@@ -37,17 +37,20 @@ final class ConnectorOptions extends AbstractConfig {
   static final String TOKEN = "tidemark.token";
   static final String AUTHORITY = "tidemark.authority";
   // 'arrival' spares finals the wait for a hold. It is off because it files a backlog in the
-  // windows
-  // in which the sink catches up. Choose it only if the records' own times mean nothing. See
-  // journal/event-time-behind-kafka.md.
+  // windows in which the sink catches up. Choose it only if the records' own times mean nothing.
+  // See journal/event-time-behind-kafka.md.
   static final String TIME = "tidemark.time";
   static final String MAX_PAUSE_MS = "tidemark.max.pause.ms";
   static final String HOLD_MS = "tidemark.hold.ms";
+  // It takes records that have further fields. It is empty so that a misspelt field is not dropped
+  // unnoticed. Name the fields that no result needs. See journal/switches.md.
   static final String IGNORE = "tidemark.ignore";
   static final String TOPIC = "topic";
   static final String PROGRESS_TOPIC = "tidemark.progress.topic";
   static final String FROM = "tidemark.from";
   static final String VIEW = "tidemark.view";
+  // 'totals' writes a window sooner, by about 45 ms in six regions. It is off because its records
+  // lack the pairs. Choose it if no consumer needs those. See journal/switches.md.
   static final String FINAL = "tidemark.final";
 
   private static final int DEFAULT_HOLD_MS = 5_000;

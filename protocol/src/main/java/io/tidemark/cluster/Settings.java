@@ -92,9 +92,8 @@ public record Settings(
           300 * Micros.SECOND,
           ClockFaults.AUTO,
           // mark_dir is off. With it, a node notices that its disk was reverted to a block
-          // snapshot,
-          // at no further sync. It is off because only the operator knows a second device. Set it
-          // wherever data disks have snapshots. See journal/copied-folders.md.
+          // snapshot, at no further sync. It is off because only the operator knows a second
+          // device. Set it wherever data disks have snapshots. See journal/copied-folders.md.
           "",
           ColdSettings.OFF);
 

@@ -69,15 +69,17 @@ public final class Main implements Callable<Integer> {
       description = "The cluster's size. By default each seed chooses 1, or 3 to 13.")
   private int nodes;
 
-  // Off by default, as it leaves all other faults out. Turn it on after a change to founding,
-  // copies or accepted losses. See journal/simulating-disasters.md.
+  // Off by default, as it leaves all other faults out. It reaches rare losses in far fewer seeds.
+  // Turn it on after a change to founding, copies or accepted losses. See
+  // journal/simulating-disasters.md.
   @Option(
       names = "--disasters",
       description = "Every seed loses or restores several disks at once, and accepts the loss.")
   private boolean disasters;
 
-  // Off by default, as each seed then runs about twice as long. Turn it on after a change to
-  // history, or to what reads it. See journal/cold-store.md.
+  // Off by default, as each seed then runs about twice as long. It tries the store's faults in
+  // every seed. Turn it on after a change to history, or to what reads it. See
+  // journal/cold-store.md.
   @Option(
       names = "--cold",
       description =

@@ -87,7 +87,7 @@ public final class UpCommand implements Callable<Integer> {
   private boolean secure;
 
   // Off by default, so that no node is left behind. It frees the terminal, a gain that was not
-  // measured. Turn it on in scripts, and end with `down`. It has no journal entry.
+  // measured. Turn it on in scripts, and end with `down`. See journal/switches.md.
   @Option(names = "--detach", description = "Returns when all are ready, and leaves them running.")
   private boolean detach;
 

@@ -75,6 +75,9 @@ public final class NodeProcess {
     var process = new NodeProcess(config);
     Runtime.getRuntime().addShutdownHook(new Thread(process::shutDown, "shutdown"));
     ignoreHangUps();
+    // It keeps the first touch of the heap, up to 2 ms for each megabyte, out of the collector's
+    // pauses. It is off as it takes that memory at once. JvmFlags turns it on unless the machine is
+    // crowded, or the whole heap is touched anyway. See journal/hot-owner.md.
     if (Boolean.getBoolean("tidemark.touch")) {
       FirstHeap.touch();
     }
@@ -201,8 +204,9 @@ public final class NodeProcess {
   /** A tethered process ends with the one that started it, which holds its standard input. */
   private void await() {
     // Off by default, as a service has no standard input and would end at once. It leaves no
-    // orphans, a gain that was not measured. Local clusters turn it on unless they are detached. It
-    // has no journal entry.
+    // orphans, a gain that was not measured. Local clusters turn it on unless they are detached.
+    // See
+    // journal/switches.md.
     if (!Boolean.getBoolean("tidemark.tethered")) {
       new CompletableFuture<Void>().join();
     }

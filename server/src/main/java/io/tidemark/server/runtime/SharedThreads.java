@@ -15,10 +15,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
-/**
- * The threads that all nodes of a process share. A thread starts when it is first needed. The
- * properties {@code tidemark.loops} and {@code tidemark.ownerLoops} override their numbers.
- */
+/** The threads that all nodes of a process share. A thread starts when it is first needed. */
 public final class SharedThreads implements AutoCloseable {
   private final EventLoopGroup protocol;
   private final EventExecutorGroup owners;
@@ -30,13 +27,11 @@ public final class SharedThreads implements AutoCloseable {
   public SharedThreads(int nodes) {
     int cores = Math.max(1, (int) cores());
     // A busy thread batches better than two idle ones, so there are few more than cores.
-    int loops = Integer.getInteger("tidemark.loops", cores + 1);
+    int loops = cores + 1;
     protocol =
         new MultiThreadIoEventLoopGroup(
             Math.min(nodes, loops), named("node"), Sockets.ioHandlers());
-    owners =
-        new DefaultEventExecutorGroup(
-            Integer.getInteger("tidemark.ownerLoops", cores), named("owner"));
+    owners = new DefaultEventExecutorGroup(cores, named("owner"));
     http =
         new MultiThreadIoEventLoopGroup(
             Math.min(8, (cores + 1) / 2), named("http"), Sockets.ioHandlers());
