@@ -11,7 +11,7 @@ import io.tidemark.result.Totals;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -78,28 +78,31 @@ public final class TotalsRead {
   /** Null unless the read is under way. */
   @Nullable Runnable done;
 
-  private final Map<String, Part> partOfKey = new LinkedHashMap<>();
+  private final List<String> keys;
+  private final Part[] partOfKey;
 
   /**
    * A key that is named twice is read once.
    *
    * @throws IllegalArgumentException if a key is malformed, or the read is past a limit
    */
-  public TotalsRead(Layout layout, Collection<String> keys, int last) {
-    refuseIf(Query.RecentTotals.keysFault(keys.size()));
-    refuseIf(Query.RecentTotals.lastFault(last, keys.size(), layout.settings()));
-    Map<Integer, Part> byPartition = new HashMap<>();
-    for (String key : keys) {
-      refuseIf(Names.keyFault("key", key));
+  public TotalsRead(Layout layout, Collection<String> named, int last) {
+    refuseIf(Query.RecentTotals.keysFault(named.size()));
+    refuseIf(Query.RecentTotals.lastFault(last, named.size(), layout.settings()));
+    named.forEach(key -> refuseIf(Names.keyFault("key", key)));
+    keys = List.copyOf(named.size() == 1 ? named : new LinkedHashSet<>(named));
+    partOfKey = new Part[keys.size()];
+    Map<Integer, Part> byPartition = new HashMap<>(2);
+    for (int i = 0; i < partOfKey.length; i++) {
+      String key = keys.get(i);
       Part part =
           byPartition.computeIfAbsent(
               layout.partitionOf(key), partition -> new Part(this, partition));
-      if (partOfKey.put(key, part) == null) {
-        part.keys.add(key);
-      }
+      partOfKey[i] = part;
+      part.keys.add(key);
     }
     this.last = last;
-    this.parts = byPartition.values();
+    this.parts = List.copyOf(byPartition.values());
   }
 
   private static void refuseIf(@Nullable String fault) {
@@ -114,13 +117,13 @@ public final class TotalsRead {
 
   /** How many results it has. */
   public int size() {
-    return partOfKey.size() * last;
+    return keys.size() * last;
   }
 
   /** About the most that its answers and {@link #results} take on the heap. */
   public long memoryBytes() {
     long keyBytes = 0;
-    for (String key : partOfKey.keySet()) {
+    for (String key : keys) {
       keyBytes += key.length();
     }
     return RESULT_BYTES * size() + keyBytes * last;
@@ -134,23 +137,24 @@ public final class TotalsRead {
   /** By key, in the order in which they were named, and then by window, the oldest first. */
   public List<KeyTotals> results() {
     List<KeyTotals> results = new ArrayList<>(size());
-    partOfKey.forEach(
-        (key, part) -> {
-          Answer.Blocks answer = part.reply().answer;
-          Totals[] found = part.reply().of(key);
-          for (int i = 0; i < last; i++) {
-            ResultBlock block = answer.blocks().get(i);
-            Totals totals = found == null || found[i] == null ? Totals.ZERO : found[i];
-            results.add(
-                new KeyTotals(
-                    key,
-                    block.window(),
-                    block.totalsStatus(),
-                    totals,
-                    block.completeBeforeMicros(),
-                    answer.owner()));
-          }
-        });
+    for (int place = 0; place < partOfKey.length; place++) {
+      String key = keys.get(place);
+      Part part = partOfKey[place];
+      Answer.Blocks answer = part.reply().answer;
+      Totals[] found = part.reply().of(key);
+      for (int i = 0; i < last; i++) {
+        ResultBlock block = answer.blocks().get(i);
+        Totals totals = found == null || found[i] == null ? Totals.ZERO : found[i];
+        results.add(
+            new KeyTotals(
+                key,
+                block.window(),
+                block.totalsStatus(),
+                totals,
+                block.completeBeforeMicros(),
+                answer.owner()));
+      }
+    }
     return results;
   }
 }
