@@ -1,6 +1,7 @@
 package io.tidemark.event;
 
 import io.tidemark.time.Stamp;
+import io.tidemark.wire.LittleEndian;
 import io.tidemark.wire.WireWriter;
 import java.util.Collections;
 import java.util.List;
@@ -129,7 +130,13 @@ public final class EventWriter {
   }
 
   private void write(byte[] name, int offset, int length) {
-    out.varint(length).raw(name, offset, length);
+    if (length < 0x80) {
+      int at = out.claim(1 + length);
+      out.array()[at] = (byte) length;
+      LittleEndian.copyShort(name, offset, out.array(), at + 1, length);
+    } else {
+      out.varint(length).raw(name, offset, length);
+    }
   }
 
   /** Copies a body, and any saved events behind it that share its stamp. They count as one. */

@@ -68,9 +68,24 @@ final class PlainEventReader {
    */
   private final Lead[] leads;
 
+  /** How an authorization's kind and a signal's have been written, with their quotes. */
+  private final Expected[] kinds = new Expected[2];
+
+  private record Lead(Expected text, int member) {}
+
   /** Up to 16 bytes, as two words and their masks. */
-  private record Lead(
-      long first, long firstMask, long second, long secondMask, int length, int member) {}
+  private record Expected(long first, long firstMask, long second, long secondMask, int length) {
+    static Expected of(byte[] bytes, int offset, int length) {
+      long firstMask = maskOf(length);
+      long secondMask = maskOf(length - Long.BYTES);
+      return new Expected(
+          LittleEndian.getLongOrLess(bytes, offset) & firstMask,
+          firstMask,
+          LittleEndian.getLongOrLess(bytes, offset + Long.BYTES) & secondMask,
+          secondMask,
+          length);
+    }
+  }
 
   PlainEventReader(byte[] body, int length, Settings settings, List<Field> fields) {
     added = new PlainFields(fields);
@@ -166,24 +181,31 @@ final class PlainEventReader {
     return take('}') && (given & NEEDED) == NEEDED && finish(given);
   }
 
+  /** Steps over that text if it comes next. It may miss one near the end of the body. */
+  private boolean take(Expected text) {
+    int from = at;
+    if (from >= end - 2 * Long.BYTES
+        || (LittleEndian.getLong(body, from) & text.firstMask) != text.first
+        || (LittleEndian.getLong(body, from + Long.BYTES) & text.secondMask) != text.second) {
+      return false;
+    }
+    at = from + text.length;
+    return true;
+  }
+
   /** Goes to the next value, and returns its member. If none follows, it gives -1 and stays. */
   private int readLead(int previous) {
-    long first = LittleEndian.getLongOrLess(body, at);
-    long second = LittleEndian.getLongOrLess(body, at + Long.BYTES);
     Lead last = leads[previous];
-    if (last != null
-        && (first & last.firstMask) == last.first
-        && (second & last.secondMask) == last.second) {
-      at += last.length;
-      if (peek() <= ' ') {
+    if (last != null && take(last.text)) {
+      if (body[at] <= ' ') {
         skipSpace();
       }
       return last.member;
     }
-    return peek() == '}' ? -1 : readNewLead(previous, first, second);
+    return peek() == '}' ? -1 : readNewLead(previous);
   }
 
-  private int readNewLead(int previous, long first, long second) {
+  private int readNewLead(int previous) {
     int start = at;
     int member = take(previous == START ? '{' : ',') ? readName() : -1;
     if (member < 0 || !take(':')) {
@@ -192,11 +214,7 @@ final class PlainEventReader {
     }
     skipSpace();
     if (at - start <= 2 * Long.BYTES) {
-      long firstMask = maskOf(at - start);
-      long secondMask = maskOf(at - start - Long.BYTES);
-      leads[previous] =
-          new Lead(
-              first & firstMask, firstMask, second & secondMask, secondMask, at - start, member);
+      leads[previous] = new Lead(Expected.of(body, start, at - start), member);
     }
     return member;
   }
@@ -206,7 +224,6 @@ final class PlainEventReader {
   }
 
   private boolean finish(int given) {
-    event.isSignal = isKind(signalKind);
     event.hasDevice = (given & 1 << DEVICE) != 0;
     event.hasSent = (given & 1 << SENT) != 0;
     event.hasStamp = (given & 1 << EARLIEST) != 0;
@@ -214,10 +231,27 @@ final class PlainEventReader {
     event.sent = numbers[SENT];
     event.earliest = numbers[EARLIEST];
     event.latest = numbers[LATEST];
-    return (event.isSignal || isKind(authorizationKind))
-        && event.isSignal == ((given & 1 << AMOUNT) == 0)
+    return event.isSignal == ((given & 1 << AMOUNT) == 0)
         && event.hasStamp == ((given & 1 << LATEST) != 0)
         && (!event.hasStamp || event.earliest <= event.latest);
+  }
+
+  private boolean readKind() {
+    event.isSignal = kinds[1] != null && take(kinds[1]);
+    return event.isSignal || (kinds[0] != null && take(kinds[0])) || readNewKind();
+  }
+
+  private boolean readNewKind() {
+    int start = at;
+    if (!readString(kind)) {
+      return false;
+    }
+    event.isSignal = isKind(signalKind);
+    boolean isKnown = event.isSignal || isKind(authorizationKind);
+    if (isKnown && at - start <= 2 * Long.BYTES) {
+      kinds[event.isSignal ? 1 : 0] = Expected.of(body, start, at - start);
+    }
+    return isKnown;
   }
 
   private boolean isKind(byte[] name) {
@@ -259,7 +293,7 @@ final class PlainEventReader {
       RowParts.Text name = member == KEY ? event.key : event.device;
       return readText(name) && Names.isKey(name.bytes, name.offset, name.length);
     }
-    return member == KIND ? readString(kind) : readNumber(numbers, member);
+    return member == KIND ? readKind() : readNumber(numbers, member);
   }
 
   private boolean readAdded(int position) {

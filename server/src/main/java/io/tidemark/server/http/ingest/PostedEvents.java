@@ -3,7 +3,6 @@ package io.tidemark.server.http.ingest;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import io.tidemark.batch.ByteColumn;
 import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
@@ -63,8 +62,7 @@ public final class PostedEvents {
   private final byte[] body;
   private final int length;
 
-  /** Each element's id as a JSON value, for its receipt. */
-  private final ByteColumn ids = new ByteColumn();
+  private final EchoedIds ids;
 
   private final Map<Integer, Receipt> malformed = new HashMap<>();
   private final BitSet withUnknownMember = new BitSet();
@@ -80,6 +78,7 @@ public final class PostedEvents {
   public PostedEvents(
       byte[] body, int length, Settings settings, Schema schema, LongConsumer charge) {
     this.body = body;
+    ids = new EchoedIds(body);
     this.length = length;
     this.settings = settings;
     this.schema = schema;
@@ -108,7 +107,7 @@ public final class PostedEvents {
         RowParts event = in.event();
         requireRoom();
         run().add(event);
-        ids.add(body, event.id.offset - 1, event.id.length + 2);
+        ids.addFromBody(event.id.offset - 1, event.id.length + 2);
         charge(EVENT_BYTES + event.fields.length);
       } else if (!takesUnusual
           || ++unusual > FEW_UNUSUAL + ids.count() / UNUSUAL_ONE_IN
@@ -172,7 +171,7 @@ public final class PostedEvents {
   }
 
   private void startOver() {
-    ids.truncate(0);
+    ids.clear();
     malformed.clear();
     withUnknownMember.clear();
     runs.clear();

@@ -3,7 +3,6 @@ package io.tidemark.server.http.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.tidemark.batch.ByteColumn;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
@@ -11,14 +10,14 @@ import io.tidemark.server.http.call.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Receipts in the contract's JSON. */
 public final class ReceiptJson {
-  private static final byte[] HEAD = "{\"id\":".getBytes(UTF_8);
+  private static final String HEAD = "{\"id\":";
+  private static final byte[] OPENING = ("[" + HEAD).getBytes(UTF_8);
   private static final byte[] NULL = "null".getBytes(UTF_8);
 
   private ReceiptJson() {}
@@ -36,38 +35,40 @@ public final class ReceiptJson {
   /**
    * Most of a batch shares one receipt, whose text is made once. Under overload that is a refusal,
    * which must cost far less than the work that it sheds.
-   *
-   * @param ids each as a {@link #value}
    */
-  static byte[] array(ByteColumn ids, Receipt[] receipts, Settings settings) {
+  static byte[] array(EchoedIds ids, Receipt[] receipts, Settings settings) {
     byte[][] tails = tails(receipts, settings);
-    int size = ids.sizeBytes() + Math.max(1, tails.length) + "[\n".length();
+    if (tails.length == 0) {
+      return "[]\n".getBytes(UTF_8);
+    }
+    int size = ids.sizeBytes() + OPENING.length;
     for (byte[] tail : tails) {
-      size += HEAD.length + tail.length;
+      size += tail.length;
     }
-    ByteBuffer out = ByteBuffer.allocate(size).put((byte) '[');
-    for (int i = 0; i < tails.length; i++) {
-      if (i > 0) {
-        out.put((byte) ',');
-      }
-      out.put(HEAD).put(ids.bytes(), ids.start(i), ids.length(i)).put(tails[i]);
+    byte[] out = Arrays.copyOf(OPENING, size);
+    for (int i = 0, at = OPENING.length; i < tails.length; at += tails[i++].length) {
+      at = ids.copy(i, out, at);
+      System.arraycopy(tails[i], 0, out, at, tails[i].length);
     }
-    return out.put((byte) ']').put((byte) '\n').array();
+    return out;
   }
 
-  /** Of each receipt, all that follows its id. */
+  /** Of each receipt, all from its id to the next one, or to the end of the reply. */
   private static byte[][] tails(Receipt[] receipts, Settings settings) {
     byte[][] tails = new byte[receipts.length][];
     ByteArrayOutputStream text = new ByteArrayOutputStream(256);
     try (JsonGenerator out = Json.FACTORY.createGenerator(text).setRootValueSeparator(null)) {
       for (int i = 0; i < receipts.length; i++) {
-        if (i > 0 && Objects.equals(receipts[i], receipts[i - 1])) {
+        boolean isLast = i == receipts.length - 1;
+        if (i > 0 && !isLast && Objects.equals(receipts[i], receipts[i - 1])) {
           tails[i] = tails[i - 1];
         } else {
           text.reset();
           write(out, null, receipts[i], settings);
+          out.writeRaw(isLast ? "]\n" : "," + HEAD);
           out.flush();
-          tails[i] = Arrays.copyOfRange(text.toByteArray(), HEAD.length + NULL.length, text.size());
+          tails[i] =
+              Arrays.copyOfRange(text.toByteArray(), HEAD.length() + NULL.length, text.size());
         }
       }
     } catch (IOException e) {

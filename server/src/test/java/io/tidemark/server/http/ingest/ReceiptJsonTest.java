@@ -2,7 +2,6 @@ package io.tidemark.server.http.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.batch.ByteColumn;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Receipt;
 import java.nio.charset.StandardCharsets;
@@ -13,7 +12,7 @@ class ReceiptJsonTest {
   @Test
   void anUnknownReceiptShowsTheSentThatItGivesBack() {
     Receipt[] receipts = {new Receipt.Unknown("Again.", 42L), new Receipt.Unknown("Again.")};
-    ByteColumn ids = new ByteColumn();
+    EchoedIds ids = new EchoedIds(new byte[0]);
     List.of("a", "b").forEach(id -> ids.add(ReceiptJson.value(id)));
 
     assertThat(ReceiptJson.array(ids, receipts, Settings.DEFAULTS))
