@@ -31,6 +31,7 @@ final class EventRow implements Partial.Values {
    */
   private final boolean[] takesKind = new boolean[2];
 
+  private final View.Amounts amounts;
   private final Condition[] otherConditions;
   private final int[] keyColumns;
   private final @Nullable Object[] objects;
@@ -47,7 +48,7 @@ final class EventRow implements Partial.Values {
   EventRow(ViewPlan plan) {
     view = plan.view;
     settings = plan.settings;
-
+    amounts = view.possibleAmounts();
     keyColumns = view.keyColumns().stream().mapToInt(column -> column).toArray();
     objects = new Object[ViewCatalog.FIRST_FIELD + AddedFields.MAX_FIELDS];
     computed =
@@ -62,11 +63,15 @@ final class EventRow implements Partial.Values {
     return signal == 0 ? settings.authorizationKind() : settings.signalKind();
   }
 
-  /** Returns whether the event is one of the view's. */
+  /** Rules out most events that are not the view's. Kinds and amounts follow no pattern. */
+  @SuppressWarnings("ShortCircuitBoolean") // && would be a branch.
+  boolean mayTake(EventColumns page, int index) {
+    long amount = page.amounts()[index];
+    return takesKind[page.signal(index)] & amount >= amounts.least() & amount <= amounts.most();
+  }
+
+  /** Returns whether an event that it {@link #mayTake} is one of the view's. */
   boolean moveTo(EventColumns page, int index) {
-    if (!takesKind[page.signal(index)]) {
-      return false;
-    }
     events = page;
     row = index;
     fieldsFound = 0;

@@ -84,13 +84,13 @@ final class Grader {
       made.reserve(run.count(), holding.limitBytes() / 4 * 3);
       holding.set(made.heapBytes());
       sweep(
-          run,
+          run, made,
           (hash, step, entry, offset, length) ->
               made.add((int) hash, Entry.partial(entry, offset, length)));
     }
     for (Run run : tried) {
       sweep(
-          run,
+          run, made,
           (hash, step, entry, offset, length) -> {
             if (made.mayHold((int) hash)) {
               suspects.add((int) hash);
@@ -100,10 +100,12 @@ final class Grader {
     return made;
   }
 
-  private static void sweep(Run run, Run.Entries entries) throws IOException {
+  private static void sweep(Run run, AlertScreen through, Run.Entries entries) throws IOException {
+    Prefetcher batches = new Prefetcher(through, entries);
     for (Run.Cursor cursor = run.read(0, Long.MAX_VALUE); cursor.next(); ) {
-      cursor.passTo(entries);
+      cursor.passTo(batches);
     }
+    batches.flush();
   }
 
   /**
@@ -116,12 +118,12 @@ final class Grader {
   }
 
   /** Returns what takes up to so many entries of the open step, in the order of their hashes. */
-  Run.Entries entering(int count) throws IOException {
+  Prefetcher entering(int count) throws IOException {
     letOldestLeave();
     lastEntered = count;
     reserve(count);
     long mostWatchedBytes = watched.heapBytes() + roomBytes();
-    return (hash, step, entry, offset, length) -> {
+    return new Prefetcher(screen, (hash, step, entry, offset, length) -> {
       boolean mayHold = screen.add((int) hash, Entry.partial(entry, offset, length));
       WatchedKeys.Watched one = touch((int) hash, mayHold, entry, offset, length);
       if (one != null) {
@@ -133,7 +135,7 @@ final class Grader {
           suspects.addTooLarge(one.hash);
         }
       }
-    };
+    });
   }
 
   private void reserve(long hashes) {
@@ -152,7 +154,7 @@ final class Grader {
     hasOldestLeft = true;
     for (Run run : store.steps(oldestStep(), oldestStep())) {
       sweep(
-          run,
+          run, screen,
           (hash, step, entry, offset, length) -> {
             boolean mayHold = screen.subtract((int) hash, Entry.partial(entry, offset, length));
             WatchedKeys.Watched one = touch((int) hash, mayHold, entry, offset, length);

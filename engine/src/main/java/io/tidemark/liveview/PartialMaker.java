@@ -4,6 +4,7 @@ import io.tidemark.batch.EventColumns;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.host.Counter;
 import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.result.ViewKey;
@@ -42,6 +43,7 @@ final class PartialMaker {
   private final long mostBytes;
 
   private final EventRow row;
+  private final int[] candidates = new int[EventPage.MAX_EVENTS];
   private final WireWriter key = new WireWriter();
   private final List<Partials.Piece> pieces = new ArrayList<>();
   private long bytes;
@@ -147,7 +149,13 @@ final class PartialMaker {
     long since = plan.outline.sinceMicros();
     long[] earliest = page.earliest();
     long[] latest = page.latest();
+    int count = 0;
     for (int i = 0; i < view.count(); i++) {
+      candidates[count] = i;
+      count += row.mayTake(page, i) ? 1 : 0;
+    }
+    for (int candidate = 0; candidate < count; candidate++) {
+      int i = candidates[candidate];
       if (earliest[i] >= leastEarliest
           && earliest[i] < toMicros
           && latest[i] >= stepStart

@@ -102,7 +102,7 @@ final class Stepper {
       while (taken < pieces.size() && sorter.sizeBytes() < context.memory.jobBytes()) {
         sorter.addAll(pieces.get(taken++).entries());
       }
-      Run.Entries graded = current == null ? null : current.entering(sorter.count());
+      Prefetcher graded = current == null ? null : current.entering(sorter.count());
       Run run =
           scratch.write(
               writer ->
@@ -114,6 +114,9 @@ final class Stepper {
                           graded.add(hash, step, entry, offset, length);
                         }
                       }));
+      if (graded != null) {
+        graded.flush();
+      }
       store.add(openStep, run);
       pieces.subList(0, taken).clear();
       context.memory.giveBack(sorter);

@@ -19,6 +19,7 @@ public final class AlertScreen {
 
   private static final int LEAST_SLOTS = 16;
   private static final int NO_CEILING = -1;
+  private static final int CACHE_LINE_INTS = 16;
 
   private final AlertRule rule;
 
@@ -49,6 +50,10 @@ public final class AlertScreen {
 
   /** Where the slot begins that is being looked at. */
   private int at;
+
+  /** Keeps the compiler from dropping the reads of {@link #prefetch}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetched;
 
   public AlertScreen(View view, AlertRule rule) {
     this.rule = rule;
@@ -88,6 +93,19 @@ public final class AlertScreen {
         resize(wanted, usedBits);
       }
     }
+  }
+
+  /**
+   * Brings the slots of the first so many hashes into the processor's cache. In a loop this short,
+   * their misses overlap.
+   */
+  public void prefetch(int[] hashes, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      int home = homeOf(hashes[i] >>> (HASH_BITS - usedBits));
+      sum += slots[home] + slots[Math.min(home + CACHE_LINE_INTS, slots.length - 1)];
+    }
+    prefetched = sum;
   }
 
   /** Adds a written partial, for which room was reserved. Returns {@link #mayHold} after that. */

@@ -50,6 +50,26 @@ public record View(
     return conjuncts(where).filter(part -> !isAboutKind(part));
   }
 
+  /** A closed range. */
+  public record Amounts(long least, long most) {}
+
+  /** WHERE takes no other amount. If that rules any out, it takes no signal either. */
+  public Amounts possibleAmounts() {
+    Condition.Operand amount = new Condition.Column(ViewCatalog.AMOUNT);
+    long least = Long.MIN_VALUE;
+    long most = Long.MAX_VALUE;
+    for (Condition part : conjuncts(where).toList()) {
+      if (part instanceof Condition.Compare compare
+          && compare.left().equals(amount)
+          && compare.right() instanceof Condition.Literal literal
+          && literal.value() instanceof Long limit) {
+        least = compare.comparison().holds(-1) ? least : Math.max(least, limit);
+        most = compare.comparison().holds(1) ? most : Math.min(most, limit);
+      }
+    }
+    return new Amounts(least, most);
+  }
+
   private static Stream<Condition> conjuncts(Condition condition) {
     return condition instanceof Condition.Junction and && and.decisive() == Condition.Truth.FALSE
         ? and.parts().stream().flatMap(View::conjuncts)

@@ -21,6 +21,7 @@ import java.util.function.LongConsumer;
 public final class Run {
   private static final int BLOCK_BYTES = 1 << 10;
   private static final int PIECE_BLOCKS = 128;
+  private static final int MOST_AHEAD_BYTES = 16 << 10;
   private static final int INDEX_ENTRY_BYTES = Long.BYTES + 2 * Integer.BYTES;
   private static final int OBJECT_BYTES = 80;
 
@@ -199,6 +200,15 @@ public final class Run {
     private WireReader block = index;
     private int nextPart;
     private int blockOffset;
+
+    /** Where in the piece the array of {@link #block} begins and ends. */
+    private int fetchedFrom;
+
+    private int fetchedUntil;
+
+    /** What it has gone through since it last left a block out. */
+    private long sweptBytes;
+
     private long key;
     private long timeMicros;
     private int valueOffset;
@@ -241,6 +251,7 @@ public final class Run {
         while (nextPart + 1 < parts.size() && parts.get(nextPart + 1).firstKey() < laterKey) {
           nextPart++;
         }
+        sweptBytes = 0;
         index.skip(index.remaining());
         block.skip(block.remaining());
       } else if (index.remaining() > 0
@@ -264,7 +275,9 @@ public final class Run {
             new WireReader(
                 part.piece().part(part.indexOffset(), indexBytes).read(part.indexChecksum()));
         blockOffset = 0;
+        fetchedUntil = 0;
       }
+      int lastEnd = blockOffset;
       int length;
       int checksum;
       do {
@@ -275,8 +288,21 @@ public final class Run {
       } while (index.remaining() > 0
           && LittleEndian.getLong(index.array(), index.position()) < fromKey);
       timeMicros = 0;
-      block = new WireReader(piece().part(blockOffset - length, length).read(checksum));
+      int start = blockOffset - length;
+      sweptBytes = start == lastEnd ? sweptBytes : 0;
+      byte[] bytes = blockOffset <= fetchedUntil ? block.array() : fetchFrom(start);
+      piece().check(bytes, start - fetchedFrom, length, checksum);
+      block = new WireReader(bytes, start - fetchedFrom, length);
+      sweptBytes += length;
       return true;
+    }
+
+    /** Reads the next block, and the further ahead the longer it has swept. */
+    private byte[] fetchFrom(int start) throws DamagedException {
+      long aheadBytes = sweptBytes < 2 * BLOCK_BYTES ? 0 : Math.min(MOST_AHEAD_BYTES, sweptBytes);
+      fetchedFrom = start;
+      fetchedUntil = (int) Math.min(parts.get(nextPart - 1).indexOffset(), blockOffset + aheadBytes);
+      return piece().part(start, fetchedUntil - start).readUnchecked();
     }
 
     /** The one that it is in. */

@@ -27,16 +27,26 @@ public final class ScratchFile {
 
     /** The checksum must have come from the heap, or from a piece that was checked in turn. */
     byte[] read(int checksum) throws DamagedException {
+      byte[] bytes = readUnchecked();
+      check(bytes, 0, lengthBytes, checksum);
+      return bytes;
+    }
+
+    /** No stretch of the result may be used before its {@link #check}. */
+    byte[] readUnchecked() throws DamagedException {
       byte[] bytes = new byte[lengthBytes];
       try {
         file.read(offset, bytes, 0, lengthBytes);
       } catch (IOException e) {
         throw DamagedException.inScratch(path, String.valueOf(e.getMessage()), false);
       }
-      if (Checksums.of(bytes, 0, lengthBytes) != checksum) {
+      return bytes;
+    }
+
+    void check(byte[] bytes, int from, int length, int checksum) throws DamagedException {
+      if (Checksums.of(bytes, from, length) != checksum) {
         throw DamagedException.inScratch(path, "It is not what was written", false);
       }
-      return bytes;
     }
   }
 

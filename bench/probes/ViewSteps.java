@@ -1,0 +1,221 @@
+package io.tidemark.liveview;
+
+import io.tidemark.batch.EventColumns;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.AddedFields;
+import io.tidemark.host.Counter;
+import io.tidemark.host.Counters;
+import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
+import io.tidemark.host.TableHash;
+import io.tidemark.host.Tuning;
+import io.tidemark.host.Worker;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.owner.archive.KeptPages;
+import io.tidemark.owner.archive.PageScope;
+import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.archive.ScratchFile;
+import io.tidemark.query.AlertPosition;
+import io.tidemark.server.runtime.FolderDisk;
+import io.tidemark.views.LiveView;
+import io.tidemark.views.View;
+import io.tidemark.views.ViewCatalog;
+import io.tidemark.views.sql.SqlScript;
+import io.tidemark.views.sql.ViewLimits;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/**
+ * Runs views on one partition of eight, with traffic like that of rules.json at 500,000 events a
+ * second, as fast as one thread can. For each 120 simulated seconds it prints each phase's CPU and
+ * garbage for an authorization, its slowest round, and a digest of the alerts.
+ *
+ * <p>Compile it with javac, since it uses the package's own classes. Arguments: a file of SQL, a
+ * folder with 3 GB of room, the seconds.
+ */
+public final class ViewSteps {
+  private static final long SECOND = 1_000_000;
+  private static final long START = 1_800_000_000 * SECOND;
+  private static final int PARTITIONS = 8;
+  private static final int PAGES = 61;
+  private static final int REPORT_SECONDS = 120;
+  private static final List<String> PHASES = List.of("make", "step", "prepare", "merge");
+  private static final com.sun.management.ThreadMXBean THREADS =
+      (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private static final SplittableRandom RANDOM = new SplittableRandom(1);
+
+  private final ViewContext context;
+  private final ViewPlan plan;
+  private final Stepper stepper;
+  private final long[] nanos = new long[PHASES.size()];
+  private final long[] worstNanos = new long[PHASES.size()];
+  private final long[] garbageBytes = new long[PHASES.size()];
+  private int digest;
+
+  private ViewSteps(ViewContext context, View view, ViewCatalog catalog) {
+    this.context = context;
+    var live =
+        new LiveView(
+            catalog.views().indexOf(view), START, List.of(new LiveView.Revision(START, view)));
+    plan = new ViewPlan(live, catalog.fields(), Settings.DEFAULTS);
+    long firstEnd = plan.outline.firstEndMicros();
+    stepper = new Stepper(context, plan, plan.neededFromMicros(firstEnd), firstEnd);
+  }
+
+  public static void main(String[] args) throws IOException {
+    ViewCatalog catalog =
+        SqlScript.apply(
+            Files.readString(Path.of(args[0])),
+            ViewCatalog.EMPTY,
+            new ViewLimits(SECOND, 86_400 * SECOND));
+    Host host = host(Path.of(args[1]));
+    var context = new ViewContext(host, () -> 0, partition -> List.of());
+    var views = catalog.views().stream().map(one -> new ViewSteps(context, one, catalog)).toList();
+    var windows = new TreeMap<Long, KeptPages.InMemory>();
+    var kept = new KeptPages(KeptPages.NONE.archived(), List.of(), windows);
+    for (int second = 0; second < Integer.parseInt(args[2]); ) {
+      long from = START + second++ * SECOND;
+      windows.put(from, new KeptPages.InMemory(from, pages(from), new long[0]));
+      windows.headMap(from - SECOND).clear();
+      for (ViewSteps view : views) {
+        view.round(new PageScope(from - SECOND, from - SECOND, from + SECOND, kept), from);
+      }
+      if (second % REPORT_SECONDS == 0) {
+        System.out.printf(
+            "%d s: %.0f ns, %.0f bytes of garbage, %d MB held, %d keys loaded, %d alerts%n",
+            second,
+            each(views.stream().flatMapToLong(view -> Arrays.stream(view.nanos)).sum()),
+            each(views.stream().flatMapToLong(view -> Arrays.stream(view.garbageBytes)).sum()),
+            host.memory().heldBytes() >> 20,
+            host.counters().get(Counter.VIEW_KEYS_LOADED),
+            host.counters().get(Counter.VIEW_ALERTS));
+        views.forEach(ViewSteps::report);
+      }
+    }
+    ScratchFile.deleteAll(host.disk());
+  }
+
+  /** It has a quarter of the memory of a node that owns four partitions in a heap of 2.5 GB. */
+  private static Host host(Path folder) {
+    long heapBytes = 640L << 20;
+    Tuning tuning = Tuning.forHeap(4 * heapBytes);
+    Map<String, Object> parts =
+        Map.of(
+            "layout", new Layout(Cluster.standard(12, Settings.DEFAULTS)),
+            "disk", new FolderDisk(folder),
+            "random", new SplittableRandom(2),
+            "tableHash", new TableHash(3),
+            "counters", new Counters(),
+            "tuning", tuning,
+            "memory", new MemoryBudget(heapBytes / 3 * 2, heapBytes / 2, tuning));
+    return (Host)
+        Proxy.newProxyInstance(
+            Host.class.getClassLoader(),
+            new Class<?>[] {Host.class},
+            (proxy, method, arguments) -> parts.get(method.getName()));
+  }
+
+  private void round(PageScope scope, long from) throws IOException {
+    int shares = plan.outline.followsEvents() ? 1 : PARTITIONS;
+    long end = from + SECOND;
+    BitSet all = new BitSet();
+    all.set(0, shares);
+    Partials partials =
+        time(
+            "make",
+            () ->
+                new PartialMaker(context, plan, null, all, shares, 4 * context.memory.jobBytes())
+                    .make(Archive.none(TableHash.UNSEEDED), scope, from, end));
+    for (Partials.Piece piece : partials.pieces()) {
+      stepper.pending.computeIfAbsent(piece.step(), step -> new ArrayList<>()).add(piece);
+    }
+    time("step", () -> stepper.advance(plan, end));
+    time("prepare", stepper::prepare);
+    while (stepper.store.needsMerge()) {
+      time("merge", stepper.store::merge);
+    }
+    stepper
+        .alerts
+        .page(new AlertPosition(end, null), new AlertPosition(end + 1, null), Long.MAX_VALUE)
+        .ifPresent(page -> digest = 31 * digest + page.toString().hashCode());
+  }
+
+  private <T> T time(String name, Worker.Job<T> job) throws IOException {
+    int phase = PHASES.indexOf(name);
+    garbageBytes[phase] -= THREADS.getCurrentThreadAllocatedBytes();
+    long before = THREADS.getCurrentThreadCpuTime();
+    T result = context.scratch.during(job);
+    long used = THREADS.getCurrentThreadCpuTime() - before;
+    garbageBytes[phase] += THREADS.getCurrentThreadAllocatedBytes();
+    nanos[phase] += used;
+    worstNanos[phase] = Math.max(worstNanos[phase], used);
+    return result;
+  }
+
+  private void report() {
+    System.out.printf("  %-17s %08x", plan.outline.name(), digest);
+    for (int i = 0; i < PHASES.size(); i++) {
+      System.out.printf(
+          " | %s %4.0f ns %3.0f B %4d ms",
+          PHASES.get(i), each(nanos[i]), each(garbageBytes[i]), worstNanos[i] / 1_000_000);
+      nanos[i] = garbageBytes[i] = worstNanos[i] = 0;
+    }
+    System.out.println();
+  }
+
+  private static double each(long sum) {
+    return sum / (REPORT_SECONDS * PAGES * EventPage.MAX_EVENTS / 2.0);
+  }
+
+  private static List<PageView> pages(long window) {
+    List<PageView> pages = new ArrayList<>();
+    WireWriter fields = new WireWriter();
+    for (int number = 0; number < PAGES; number++) {
+      EventPage page = new EventPage();
+      while (page.count() < EventPage.MAX_EVENTS) {
+        addEvent(window + (number * SECOND + RANDOM.nextLong(SECOND)) / PAGES, fields, page.events);
+      }
+      pages.add(PageView.of(window, number, page));
+    }
+    return pages;
+  }
+
+  private static void addEvent(long earliest, WireWriter fields, EventColumns events) {
+    int signal = RANDOM.nextInt(2);
+    fields.clear();
+    if (signal == 0) {
+      double root = RANDOM.nextDouble();
+      AddedFields.writeText(name((int) (root * root * 20_000_000 / PARTITIONS)), 0, 8, fields);
+      AddedFields.writeText(name(Math.max(0, RANDOM.nextInt(-38, 40))), 0, 2, fields);
+    }
+    events.fields().add(fields.array(), 0, fields.size());
+    events.keys().add(name((int) Math.pow(1_000_000 / PARTITIONS, RANDOM.nextDouble())));
+    events.ids().add(name(RANDOM.nextInt()));
+    events.devices().add(name(RANDOM.nextInt(100_000)));
+    int size = 1 + RANDOM.nextInt(RANDOM.nextInt(1000) == 0 ? 1_000_000_000 : 20_000);
+    int amount = signal == 1 ? 0 : RANDOM.nextInt(50) == 0 ? -size : size;
+    events.endRow(0, signal, earliest, earliest + RANDOM.nextLong(2_000, 200_000), amount);
+  }
+
+  private static byte[] name(int number) {
+    byte[] name = new byte[8];
+    for (int i = 0; i < name.length; i++) {
+      name[i] = (byte) ('a' + (number >>> 4 * i & 15));
+    }
+    return name;
+  }
+}
