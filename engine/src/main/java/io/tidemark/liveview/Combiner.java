@@ -12,9 +12,6 @@ import java.util.Arrays;
  * step. The arrays that it is given must not change until {@link #flush}.
  */
 final class Combiner implements Run.Entries {
-  /** An entry is read whole, so one with many distinct values is ended at this size on the heap. */
-  private static final long MOST_BYTES = 1 << 20;
-
   private final Run.Entries next;
   private final Partial merged = new Partial();
   private final WireWriter out = new WireWriter();
@@ -34,7 +31,7 @@ final class Combiner implements Run.Entries {
 
   @Override
   public void add(long hash, long step, byte[] entry, int offset, int length) throws IOException {
-    if (held > 0 && hash == firstHash && step == firstStep && merged.heapBytes() < MOST_BYTES) {
+    if (held > 0 && hash == firstHash && step == firstStep && merged.heapBytes() < Entry.MOST_HEAP_BYTES) {
       WireReader partial = Entry.partial(entry, offset, length);
       int keyEnd = firstOffset + Math.min(firstLength, partial.position() - offset);
       if (Arrays.equals(first, firstOffset, keyEnd, entry, offset, partial.position())) {

@@ -10,12 +10,17 @@ import java.util.Arrays;
 /**
  * Sorts and combines {@linkplain Entry entries} of one step, in flat arrays that are used again.
  */
-final class EntrySorter {
+final class EntrySorter implements ViewMemory.Reusable {
+  private static final int BATCH_ENTRIES = 64;
+
   private final KeyOrder order;
   private final WireWriter bytes = new WireWriter();
   private final RadixSort sort = new RadixSort();
+  private final int[] hashes = new int[BATCH_ENTRIES];
+  private final int[] starts = new int[BATCH_ENTRIES];
+  private final int[] lengths = new int[BATCH_ENTRIES];
 
-  /** For each entry, its hash and where it ends. */
+  /** For each entry, its hash and where its length is written. */
   private long[] entries = new long[16];
 
   private int count;
@@ -24,27 +29,18 @@ final class EntrySorter {
     this.order = order;
   }
 
-  /** Where the next entry is written, before {@link #endEntry}. */
-  WireWriter out() {
-    return bytes;
-  }
-
-  void endEntry() {
-    if (count == entries.length) {
-      entries = Arrays.copyOf(entries, 2 * count);
-    }
-    int start = startOf(count);
-    long hash = order.of(Entry.keyHash(bytes.array(), start, bytes.size() - start));
-    entries[count++] = hash << Integer.SIZE | bytes.size();
-  }
-
   /** Adds entries that each follow their length. */
   void addAll(byte[] listed) {
     for (WireReader in = new WireReader(listed); in.remaining() > 0; ) {
+      if (count == entries.length) {
+        entries = Arrays.copyOf(entries, 2 * count);
+      }
+      int start = bytes.size() + in.position();
       int length = in.natural();
-      bytes.raw(listed, in.skip(length), length);
-      endEntry();
+      long hash = order.of(Entry.keyHash(listed, in.skip(length), length));
+      entries[count++] = hash << Integer.SIZE | start;
     }
+    bytes.raw(listed);
   }
 
   int count() {
@@ -55,7 +51,8 @@ final class EntrySorter {
     return bytes.size();
   }
 
-  long heapBytes() {
+  @Override
+  public long heapBytes() {
     return bytes.array().length + 32L * entries.length;
   }
 
@@ -63,26 +60,30 @@ final class EntrySorter {
   void drain(long step, Run.Entries to) throws IOException {
     sort.reset(count).sortBy(entry -> entries[entry] >>> Integer.SIZE);
     Combiner combiner = new Combiner(to);
-    for (int place = 0; place < count; place++) {
-      int entry = sort.item(place);
-      int start = startOf(entry);
-      combiner.add(
-          entries[entry] >>> Integer.SIZE,
-          step,
-          bytes.array(),
-          start,
-          (int) entries[entry] - start);
+    for (int first = 0; first < count; first += BATCH_ENTRIES) {
+      passBatch(first, Math.min(BATCH_ENTRIES, count - first), step, combiner);
     }
     combiner.flush();
     clear();
   }
 
-  void clear() {
-    count = 0;
-    bytes.clear();
+  /** The entries lie anywhere. A short loop finds them first, so that its cache misses overlap. */
+  private void passBatch(int first, int size, long step, Combiner combiner) throws IOException {
+    for (int i = 0; i < size; i++) {
+      long entry = entries[sort.item(first + i)];
+      WireReader in = new WireReader(bytes.array(), (int) entry, bytes.size() - (int) entry);
+      hashes[i] = (int) (entry >>> Integer.SIZE);
+      lengths[i] = in.natural();
+      starts[i] = in.position();
+    }
+    for (int i = 0; i < size; i++) {
+      combiner.add(hashes[i], step, bytes.array(), starts[i], lengths[i]);
+    }
   }
 
-  private int startOf(int entry) {
-    return entry == 0 ? 0 : (int) entries[entry - 1];
+  @Override
+  public void clear() {
+    count = 0;
+    bytes.clear();
   }
 }

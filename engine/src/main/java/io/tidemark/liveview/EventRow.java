@@ -102,6 +102,10 @@ final class EventRow implements Partial.Values {
     Partial.writeEvent(view, objects, this, roles, out);
   }
 
+  void addTo(Partial partial, int roles, WireWriter scratch) {
+    partial.add(view, objects, this, roles, scratch);
+  }
+
   @Override
   public boolean has(int column) {
     return switch (column) {

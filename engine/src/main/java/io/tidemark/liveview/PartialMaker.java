@@ -38,7 +38,6 @@ final class PartialMaker {
   private final ViewPlan plan;
   private final @Nullable ViewKey onlyKey;
   private final BitSet wanted;
-  private final boolean wantsAll;
   private final int shares;
   private final long mostBytes;
 
@@ -63,7 +62,6 @@ final class PartialMaker {
     this.onlyKey = onlyKey;
     this.wanted = wanted;
     this.shares = shares;
-    wantsAll = wanted.cardinality() == shares;
     this.mostBytes = mostBytes;
     row = new EventRow(plan);
   }
@@ -71,7 +69,8 @@ final class PartialMaker {
   /** The stretch is empty only if its first microsecond is over the limit. */
   Partials make(Archive archive, PageScope scope, long fromMicros, long untilMicros)
       throws IOException {
-    EntrySorter sorter = context.memory.borrowSorter();
+    PartialTable table = context.memory.tables.borrow();
+    table.divideInto(shares);
     List<PageView> pages = new ArrayList<>();
     long listedBefore = scope.fromMicros();
     long position = fromMicros;
@@ -91,13 +90,13 @@ final class PartialMaker {
         long next = scope.within(listedBefore, untilMicros).firstWithPages(archive);
         listedBefore = plan.roundEnd(next) - plan.roundMicros();
         position = listedBefore;
-      } else if (tryToAdd(archive, pages, start, end, sorter)) {
+      } else if (tryToAdd(archive, pages, start, end, table)) {
         position = end;
       } else {
         spanMicros = (end - start) / 2;
       }
     }
-    context.memory.giveBack(sorter);
+    context.memory.tables.giveBack(table);
     context.host.counters().add(Counter.VIEW_EVENTS_READ, events);
     return new Partials(fromMicros, position, pieces);
   }
@@ -110,7 +109,7 @@ final class PartialMaker {
 
   /** Returns false, having added nothing, if that stretch has too much. */
   private boolean tryToAdd(
-      Archive archive, List<PageView> pages, long fromMicros, long toMicros, EntrySorter sorter)
+      Archive archive, List<PageView> pages, long fromMicros, long toMicros, PartialTable table)
       throws IOException {
     long step = plan.stepOf(fromMicros);
     boolean beginsStep = fromMicros == plan.startOf(step);
@@ -122,13 +121,13 @@ final class PartialMaker {
       if (page.overlaps(fromMicros, toMicros - 1)
           && page.lastEarliest() >= leastEarliest
           && bytes <= limitBytes) {
-        addPage(archive.load(page).events, page, leastEarliest, toMicros, step, sorter);
-        if (sorter.sizeBytes() > mostBytes) {
-          drain(sorter, step);
+        addPage(archive.load(page).events, page, leastEarliest, toMicros, step, table);
+        if (table.sizeBytes() > mostBytes) {
+          drain(table, step);
         }
       }
     }
-    drain(sorter, step);
+    drain(table, step);
     if (bytes > limitBytes) {
       pieces.subList(piecesBefore, pieces.size()).clear();
       bytes = bytesBefore;
@@ -143,7 +142,7 @@ final class PartialMaker {
       long leastEarliest,
       long toMicros,
       long step,
-      EntrySorter sorter) {
+      PartialTable table) {
     long stepStart = plan.startOf(step);
     long stepEnd = plan.startOf(step + 1);
     long since = plan.outline.sinceMicros();
@@ -162,43 +161,28 @@ final class PartialMaker {
           && Stamp.midpoint(earliest[i], latest[i]) >= since
           && view.marks().counts(i)
           && row.moveTo(page, i)) {
-        addRow(plan.view.hop().roles(earliest[i], latest[i], stepStart, stepEnd), sorter);
+        addRow(plan.view.hop().roles(earliest[i], latest[i], stepStart, stepEnd), table);
       }
     }
     events += view.count();
   }
 
-  private void addRow(int roles, EntrySorter sorter) {
+  private void addRow(int roles, PartialTable table) {
     key.clear();
     row.writeKey(key);
-    boolean isWanted =
-        onlyKey != null
-            ? onlyKey.is(key.array(), 0, key.size())
-            : wantsAll
-                || wanted.get(KeyHash.partition(KeyHash.hash(key.array(), 0, key.size()), shares));
-    if (isWanted) {
-      row.writePartial(roles, sorter.out().varint(key.size()).raw(key.array(), 0, key.size()));
-      sorter.endEntry();
+    if (onlyKey == null || onlyKey.is(key.array(), 0, key.size())) {
+      long hash = KeyHash.hash(key.array(), 0, key.size());
+      int share = KeyHash.partition(hash, shares);
+      if (wanted.get(share)) {
+        table.add(key, hash, share, row, roles);
+      }
     }
   }
 
-  private void drain(EntrySorter sorter, long step) throws IOException {
-    if (sorter.count() == 0) {
-      return;
-    }
-    int likelyBytes = (sorter.sizeBytes() + 2 * sorter.count()) / wanted.cardinality();
-    WireWriter[] byShare = new WireWriter[shares];
-    wanted.stream().forEach(share -> byShare[share] = new WireWriter(likelyBytes));
-    sorter.drain(
-        step,
-        (hash, sameStep, entry, offset, length) -> {
-          int share =
-              shares == 1 ? 0 : KeyHash.partition(Entry.keyHash(entry, offset, length), shares);
-          byShare[share].varint(length).raw(entry, offset, length);
-        });
-    for (int share : wanted.stream().filter(one -> byShare[one].size() > 0).toArray()) {
-      pieces.add(new Partials.Piece(step, share, byShare[share].toBytes()));
-      bytes += byShare[share].size();
+  private void drain(PartialTable table, long step) {
+    for (Partials.Piece piece : table.drain(step)) {
+      pieces.add(piece);
+      bytes += piece.entries().length;
     }
   }
 }

@@ -32,10 +32,10 @@ public final class AlertScreen {
   private final boolean[] isWide;
 
   private final int slotInts;
-  private final Partial.Terms adder =
-      (aggregate, roles, weight, value, offset, length) -> change(aggregate, weight, 1);
-  private final Partial.Terms subtracter =
-      (aggregate, roles, weight, value, offset, length) -> change(aggregate, weight, -1);
+
+  /** For each of the {@link #places}, below what its ceiling decides no comparison. */
+  private final long[] decidingFrom;
+
   private final AlertRule.Measures ceilings =
       (aggregate, measure, limit) -> Long.compare(extreme(aggregate, measure), limit);
   private final AlertRule.Measures nearCeilings =
@@ -60,6 +60,8 @@ public final class AlertScreen {
     isWide = new boolean[view.aggregates().size()];
     places = new int[2 * isWide.length];
     Arrays.fill(places, NO_CEILING);
+    decidingFrom = new long[places.length];
+    Arrays.fill(decidingFrom, Long.MAX_VALUE);
     int ints = 1;
     for (AlertRule.Threshold one : rule.thresholds().toList()) {
       Aggregate aggregate = view.aggregates().get(one.aggregate());
@@ -68,6 +70,9 @@ public final class AlertScreen {
               && aggregate.operand() instanceof Condition.Column;
       int side = 2 * one.aggregate() + (one.comparison().holds(1) ? 0 : 1);
       boolean holdsWhenEmpty = one.comparison().holds(Long.compare(0, one.limit()));
+      if (!holdsWhenEmpty) {
+        decidingFrom[side] = Math.min(decidingFrom[side], magnitude(one.limit()));
+      }
       if (!holdsWhenEmpty && places[side] == NO_CEILING) {
         places[side] = ints;
         ints += isWide[one.aggregate()] ? 2 : 1;
@@ -111,8 +116,8 @@ public final class AlertScreen {
   /** Adds a written partial, for which room was reserved. Returns {@link #mayHold} after that. */
   public boolean add(int hash, WireReader partial) {
     claim(hash >>> (HASH_BITS - usedBits));
-    Partial.read(partial, adder);
-    boolean mayHold = rule.holds(ceilings, Measure.HIGH);
+    change(partial, 1);
+    boolean mayHold = mayHoldHere();
     releaseIfUnused();
     return mayHold;
   }
@@ -121,7 +126,7 @@ public final class AlertScreen {
   public boolean subtract(int hash, WireReader partial) {
     boolean mayHold = mayHold(hash);
     if (slots[at] != 0) {
-      Partial.read(partial, subtracter);
+      change(partial, -1);
       releaseIfUnused();
     }
     return mayHold;
@@ -130,7 +135,17 @@ public final class AlertScreen {
   /** False only if no choice of the partials that it holds gives a key of this hash a grade. */
   public boolean mayHold(int hash) {
     find(hash >>> (HASH_BITS - usedBits));
-    return rule.holds(ceilings, Measure.HIGH);
+    return mayHoldHere();
+  }
+
+  /** No rule holds for an empty window, so some comparison must come out otherwise than there. */
+  private boolean mayHoldHere() {
+    for (int side = 0; side < places.length; side++) {
+      if (get(slots, at, side) >= decidingFrom[side]) {
+        return rule.holds(ceilings, Measure.HIGH);
+      }
+    }
+    return false;
   }
 
   /** Whether the ceilings come within about a quarter of what the rule asks for. */
@@ -164,9 +179,16 @@ public final class AlertScreen {
         : table[place];
   }
 
-  private void change(int aggregate, long weight, int sign) {
-    long amount = weight == Long.MIN_VALUE ? Long.MAX_VALUE : Math.abs(weight);
-    raise(2 * aggregate + (weight < 0 ? 1 : 0), sign * amount);
+  private void change(WireReader partial, int sign) {
+    for (int head = partial.natural(); !Partial.isEnd(head); head = partial.natural()) {
+      long weight = partial.zigzagIf(1);
+      Partial.skipValue(head, partial);
+      raise(2 * Partial.aggregateOf(head) + (weight < 0 ? 1 : 0), sign * magnitude(weight));
+    }
+  }
+
+  private static long magnitude(long number) {
+    return number == Long.MIN_VALUE ? Long.MAX_VALUE : Math.abs(number);
   }
 
   private void raise(int side, long amount) {

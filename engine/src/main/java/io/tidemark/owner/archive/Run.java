@@ -8,7 +8,6 @@ import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.LongConsumer;
 
 /**
@@ -172,23 +171,9 @@ public final class Run {
 
   /** Gives all entries by key. Equal keys come by time, if they do so within each run. */
   public static void readMerged(List<Run> runs, Entries entries) throws IOException {
-    PriorityQueue<Cursor> cursors =
-        new PriorityQueue<>(
-            (one, other) ->
-                one.key != other.key
-                    ? Long.compare(one.key, other.key)
-                    : Long.compare(one.timeMicros, other.timeMicros));
-    for (Run run : runs) {
-      Cursor cursor = run.read(Long.MIN_VALUE, Long.MAX_VALUE);
-      if (cursor.next()) {
-        cursors.add(cursor);
-      }
-    }
-    for (Cursor lowest; (lowest = cursors.poll()) != null; ) {
+    Tournament tournament = new Tournament(runs);
+    for (Cursor lowest; (lowest = tournament.lowest()) != null; tournament.moveOn()) {
       lowest.passTo(entries);
-      if (lowest.next()) {
-        cursors.add(lowest);
-      }
     }
   }
 
