@@ -2,7 +2,6 @@ package io.tidemark.liveview;
 
 import io.tidemark.owner.archive.Run;
 import io.tidemark.views.Partial;
-import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.Arrays;
@@ -31,18 +30,18 @@ final class Combiner implements Run.Entries {
 
   @Override
   public void add(long hash, long step, byte[] entry, int offset, int length) throws IOException {
-    if (held > 0 && hash == firstHash && step == firstStep && merged.heapBytes() < Entry.MOST_HEAP_BYTES) {
-      WireReader partial = Entry.partial(entry, offset, length);
-      int keyEnd = firstOffset + Math.min(firstLength, partial.position() - offset);
-      if (Arrays.equals(first, firstOffset, keyEnd, entry, offset, partial.position())) {
-        if (held++ == 1) {
-          merged.merge(Entry.partial(first, firstOffset, firstLength));
-          out.clear();
-          out.raw(first, firstOffset, keyEnd - firstOffset);
-        }
-        merged.merge(partial);
-        return;
+    if (held > 0
+        && hash == firstHash
+        && step == firstStep
+        && merged.heapBytes() < Entry.MOST_HEAP_BYTES
+        && Entry.haveSameKey(first, firstOffset, entry, offset)) {
+      if (held++ == 1) {
+        merged.merge(Entry.partial(first, firstOffset, firstLength));
+        out.clear();
+        out.raw(entry, offset, Entry.keyEnd(entry, offset) - offset);
       }
+      merged.merge(Entry.partial(entry, offset, length));
+      return;
     }
     flush();
     first = entry;

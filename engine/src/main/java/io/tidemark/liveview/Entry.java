@@ -2,8 +2,8 @@ package io.tidemark.liveview;
 
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.result.ViewKey;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
-import io.tidemark.wire.WireWriter;
 import java.util.Arrays;
 
 /**
@@ -20,33 +20,43 @@ final class Entry {
 
   private Entry() {}
 
-  static ViewKey key(byte[] entry, int offset, int length) {
-    WireReader in = new WireReader(entry, offset, length);
-    int keyLength = in.natural();
-    return new ViewKey(entry, in.skip(keyLength), keyLength);
+  static ViewKey key(byte[] entry, int offset) {
+    int start = keyStart(entry, offset);
+    return new ViewKey(entry, start, keyEnd(entry, offset) - start);
   }
 
-  static boolean hasKey(byte[] entry, int offset, int length, ViewKey key) {
-    WireReader in = new WireReader(entry, offset, length);
-    int keyLength = in.natural();
-    return key.is(entry, in.skip(keyLength), keyLength);
+  static boolean hasKey(byte[] entry, int offset, ViewKey key) {
+    int start = keyStart(entry, offset);
+    return key.is(entry, start, keyEnd(entry, offset) - start);
   }
 
-  static boolean hasKey(byte[] entry, int offset, int length, WireWriter key) {
-    WireReader in = new WireReader(entry, offset, length);
-    return Arrays.equals(entry, in.skip(in.natural()), in.position(), key.array(), 0, key.size());
+  static boolean haveSameKey(byte[] one, int offset, byte[] other, int otherOffset) {
+    return Arrays.equals(
+        one, offset, keyEnd(one, offset), other, otherOffset, keyEnd(other, otherOffset));
   }
 
-  /** The same on every node. */
+  /** The same on every node. It also checks that the key lies within the entry. */
   static long keyHash(byte[] entry, int offset, int length) {
-    WireReader in = new WireReader(entry, offset, length);
-    int keyLength = in.natural();
-    return KeyHash.hash(entry, in.skip(keyLength), keyLength);
+    if (length < 2 || keyEnd(entry, offset) >= offset + length) {
+      throw new MalformedException("An entry of a view ends early.");
+    }
+    int start = keyStart(entry, offset);
+    return KeyHash.hash(entry, start, keyEnd(entry, offset) - start);
   }
 
   static WireReader partial(byte[] entry, int offset, int length) {
-    WireReader in = new WireReader(entry, offset, length);
-    in.skip(in.natural());
-    return in;
+    int start = keyEnd(entry, offset);
+    return new WireReader(entry, start, offset + length - start);
+  }
+
+  /** A key's length is a varint of one or two bytes. A reader for each would be much garbage. */
+  private static int keyStart(byte[] entry, int offset) {
+    return offset + (entry[offset] >= 0 ? 1 : 2);
+  }
+
+  /** Where its partial begins. */
+  static int keyEnd(byte[] entry, int offset) {
+    int low = entry[offset];
+    return offset + (low >= 0 ? 1 + low : 2 + (low & 0x7F) + ((entry[offset + 1] & 0xFF) << 7));
   }
 }

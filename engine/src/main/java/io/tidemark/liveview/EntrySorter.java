@@ -69,11 +69,11 @@ final class EntrySorter implements ViewMemory.Reusable {
 
   /** The entries lie anywhere. A short loop finds them first, so that its cache misses overlap. */
   private void passBatch(int first, int size, long step, Combiner combiner) throws IOException {
+    WireReader in = new WireReader(bytes.array());
     for (int i = 0; i < size; i++) {
       long entry = entries[sort.item(first + i)];
-      WireReader in = new WireReader(bytes.array(), (int) entry, bytes.size() - (int) entry);
       hashes[i] = (int) (entry >>> Integer.SIZE);
-      lengths[i] = in.natural();
+      lengths[i] = in.at((int) entry).natural();
       starts[i] = in.position();
     }
     for (int i = 0; i < size; i++) {

@@ -43,6 +43,8 @@ final class EventRow implements Partial.Values {
 
   private int fieldsFound;
   private EventColumns events = new EventColumns();
+  private WireReader fields = new WireReader(new byte[0]);
+  private int signalInObjects = -1;
   private int row;
 
   EventRow(ViewPlan plan) {
@@ -63,16 +65,21 @@ final class EventRow implements Partial.Values {
     return signal == 0 ? settings.authorizationKind() : settings.signalKind();
   }
 
+  /** Later calls are about this page's events. */
+  void turnTo(EventColumns page) {
+    events = page;
+    fields = new WireReader(page.fields().bytes());
+  }
+
   /** Rules out most events that are not the view's. Kinds and amounts follow no pattern. */
   @SuppressWarnings("ShortCircuitBoolean") // && would be a branch.
-  boolean mayTake(EventColumns page, int index) {
-    long amount = page.amounts()[index];
-    return takesKind[page.signal(index)] & amount >= amounts.least() & amount <= amounts.most();
+  boolean mayTake(int index) {
+    long amount = events.amounts()[index];
+    return takesKind[events.signal(index)] & amount >= amounts.least() & amount <= amounts.most();
   }
 
   /** Returns whether an event that it {@link #mayTake} is one of the view's. */
-  boolean moveTo(EventColumns page, int index) {
-    events = page;
+  boolean moveTo(int index) {
     row = index;
     fieldsFound = 0;
     for (int column : keyColumns) {
@@ -83,7 +90,10 @@ final class EventRow implements Partial.Values {
     for (int column : computed) {
       objects[column] = has(column) ? decode(column) : null;
     }
-    objects[ViewCatalog.KIND] = kindOf(page.signal(index));
+    if (events.signal(index) != signalInObjects) {
+      signalInObjects = events.signal(index);
+      objects[ViewCatalog.KIND] = kindOf(signalInObjects);
+    }
     for (Condition condition : otherConditions) {
       if (!condition.accepts(objects)) {
         return false;
@@ -100,10 +110,6 @@ final class EventRow implements Partial.Values {
 
   void writePartial(int roles, WireWriter out) {
     Partial.writeEvent(view, objects, this, roles, out);
-  }
-
-  void addTo(Partial partial, int roles, WireWriter scratch) {
-    partial.add(view, objects, this, roles, scratch);
   }
 
   @Override
@@ -151,23 +157,19 @@ final class EventRow implements Partial.Values {
       case ViewCatalog.DEVICE -> events.devices().text(row);
       default ->
           requireNonNull(
-              ViewKey.readValue(fieldsFrom(fieldStarts[column - ViewCatalog.FIRST_FIELD])));
+              ViewKey.readValue(fields.at(fieldStarts[column - ViewCatalog.FIRST_FIELD])));
     };
   }
 
   private boolean hasField(int field) {
     if (fieldsFound <= field) {
       fieldStarts[0] = events.fields().start(row);
-      WireReader in = fieldsFrom(fieldStarts[fieldsFound]);
-      while (fieldsFound <= field && in.remaining() > 0) {
+      WireReader in = fields.at(fieldStarts[fieldsFound]);
+      while (fieldsFound <= field && in.position() < events.fields().start(row + 1)) {
         ViewKey.skipValue(in);
         fieldStarts[++fieldsFound] = in.position();
       }
     }
     return field < fieldsFound && events.fields().bytes()[fieldStarts[field]] != 0;
-  }
-
-  private WireReader fieldsFrom(int start) {
-    return new WireReader(events.fields().bytes(), start, events.fields().start(row + 1) - start);
   }
 }

@@ -6,6 +6,7 @@ import io.tidemark.result.AlertGrade;
 import io.tidemark.views.AlertRule;
 import io.tidemark.views.AlertScreen;
 import io.tidemark.views.ViewTotals;
+import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -41,6 +42,7 @@ final class Grader {
   private long screenLimitBytes;
 
   private Suspects suspects = new Suspects();
+  private WireReader batch = new WireReader(new byte[0]);
 
   /** What graded the window before the open step's. */
   private AlertRule previousRule;
@@ -86,7 +88,7 @@ final class Grader {
       sweep(
           run, made,
           (hash, step, entry, offset, length) ->
-              made.add((int) hash, Entry.partial(entry, offset, length)));
+              made.add((int) hash, partialOf(entry, offset)));
     }
     for (Run run : tried) {
       sweep(
@@ -124,8 +126,8 @@ final class Grader {
     reserve(count);
     long mostWatchedBytes = watched.heapBytes() + roomBytes();
     return new Prefetcher(screen, (hash, step, entry, offset, length) -> {
-      boolean mayHold = screen.add((int) hash, Entry.partial(entry, offset, length));
-      WatchedKeys.Watched one = touch((int) hash, mayHold, entry, offset, length);
+      boolean mayHold = screen.add((int) hash, partialOf(entry, offset));
+      WatchedKeys.Watched one = touch((int) hash, mayHold, entry, offset);
       if (one != null) {
         one.totals.enter(Entry.partial(entry, offset, length));
         watched.charge(one);
@@ -156,8 +158,8 @@ final class Grader {
       sweep(
           run, screen,
           (hash, step, entry, offset, length) -> {
-            boolean mayHold = screen.subtract((int) hash, Entry.partial(entry, offset, length));
-            WatchedKeys.Watched one = touch((int) hash, mayHold, entry, offset, length);
+            boolean mayHold = screen.subtract((int) hash, partialOf(entry, offset));
+            WatchedKeys.Watched one = touch((int) hash, mayHold, entry, offset);
             if (one != null) {
               one.totals.leave(Entry.partial(entry, offset, length));
             }
@@ -165,9 +167,17 @@ final class Grader {
     }
   }
 
+  /** The entries of a batch lie in one array, and share a reader. */
+  private WireReader partialOf(byte[] entry, int offset) {
+    if (batch.array() != entry) {
+      batch = new WireReader(entry);
+    }
+    return batch.at(Entry.keyEnd(entry, offset));
+  }
+
   private WatchedKeys.@Nullable Watched touch(
-      int hash, boolean mayHold, byte[] entry, int offset, int length) {
-    WatchedKeys.Watched one = watched.find(hash, entry, offset, length);
+      int hash, boolean mayHold, byte[] entry, int offset) {
+    WatchedKeys.Watched one = watched.find(hash, entry, offset);
     if (one == null && mayHold) {
       suspects.add(hash);
     } else if (one != null) {
@@ -311,7 +321,7 @@ final class Grader {
 
     @Override
     public void add(long sameHash, long step, byte[] entry, int offset, int length) {
-      if (step < oldestStep() || watched.find(hash, entry, offset, length) != null) {
+      if (step < oldestStep() || watched.find(hash, entry, offset) != null) {
         return;
       }
       if (step == openStep) {
@@ -344,13 +354,13 @@ final class Grader {
 
     private WatchedKeys.Watched keyOf(byte[] entry, int offset, int length) {
       for (WatchedKeys.Watched one : keys) {
-        if (Entry.hasKey(entry, offset, length, one.key)) {
+        if (Entry.hasKey(entry, offset, one.key)) {
           return one;
         }
       }
       keys.add(
           new WatchedKeys.Watched(
-              hash, Entry.key(entry, offset, length), new ViewTotals(plan.aggregates())));
+              hash, Entry.key(entry, offset), new ViewTotals(plan.aggregates())));
       return keys.get(keys.size() - 1);
     }
   }

@@ -84,7 +84,7 @@ final class KeyReader {
             if (fits[0]
                 && step >= firstStep
                 && step <= lastStep
-                && Entry.hasKey(entry, offset, length, key)) {
+                && Entry.hasKey(entry, offset, key)) {
               WireReader partial = Entry.partial(entry, offset, length);
               if (areFew) {
                 part.includeAmongFew(partial, step == firstStep, slice);

@@ -1,7 +1,6 @@
 package io.tidemark.liveview;
 
 import io.tidemark.batch.EventColumns;
-import io.tidemark.cluster.KeyHash;
 import io.tidemark.host.Counter;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.EventPage;
@@ -70,7 +69,7 @@ final class PartialMaker {
   Partials make(Archive archive, PageScope scope, long fromMicros, long untilMicros)
       throws IOException {
     PartialTable table = context.memory.tables.borrow();
-    table.divideInto(shares);
+    table.divideInto(shares, wanted);
     List<PageView> pages = new ArrayList<>();
     long listedBefore = scope.fromMicros();
     long position = fromMicros;
@@ -148,10 +147,11 @@ final class PartialMaker {
     long since = plan.outline.sinceMicros();
     long[] earliest = page.earliest();
     long[] latest = page.latest();
+    row.turnTo(page);
     int count = 0;
     for (int i = 0; i < view.count(); i++) {
       candidates[count] = i;
-      count += row.mayTake(page, i) ? 1 : 0;
+      count += row.mayTake(i) ? 1 : 0;
     }
     for (int candidate = 0; candidate < count; candidate++) {
       int i = candidates[candidate];
@@ -160,7 +160,7 @@ final class PartialMaker {
           && latest[i] >= stepStart
           && Stamp.midpoint(earliest[i], latest[i]) >= since
           && view.marks().counts(i)
-          && row.moveTo(page, i)) {
+          && row.moveTo(i)) {
         addRow(plan.view.hop().roles(earliest[i], latest[i], stepStart, stepEnd), table);
       }
     }
@@ -171,11 +171,8 @@ final class PartialMaker {
     key.clear();
     row.writeKey(key);
     if (onlyKey == null || onlyKey.is(key.array(), 0, key.size())) {
-      long hash = KeyHash.hash(key.array(), 0, key.size());
-      int share = KeyHash.partition(hash, shares);
-      if (wanted.get(share)) {
-        table.add(key, hash, share, row, roles);
-      }
+      row.writePartial(roles, table.out().varint(key.size()).raw(key.array(), 0, key.size()));
+      table.endEntry();
     }
   }
 

@@ -1,176 +1,199 @@
 package io.tidemark.liveview;
 
+import io.tidemark.cluster.KeyHash;
+import io.tidemark.views.AlertScreen;
 import io.tidemark.views.Partial;
+import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
- * Gathers one step's events by key, into {@linkplain Entry entries} in no order. A key's first
- * event is written at once, since most keys have no second. Its arrays are used again.
+ * Divides one step's {@linkplain Entry entries} among shares, and combines them without sorting. A
+ * key's first entry goes straight into its piece, since most keys have no second. All later ones
+ * become one more.
  */
 final class PartialTable implements ViewMemory.Reusable {
-  /** Each entry has these ints. The first two are places in {@link #bytes}. */
-  private static final int START = 0;
+  private static final int BATCH_ENTRIES = 64;
+  private static final int LEAST_SLOTS = 4 * BATCH_ENTRIES;
 
-  private static final int END = 1;
+  /** Up to so many slots are cleared sooner than they would grow again. */
+  private static final int KEPT_SLOTS = 1 << 17;
 
-  /** Its place in {@link #partials}, once it has several events. */
-  private static final int PARTIAL = 2;
+  /** A {@link Partial} takes about so many times more on the heap than written. */
+  private static final int HEAP_PER_BYTE = 2;
 
-  /** The entry before it in the same share. */
-  private static final int PREVIOUS = 3;
-
-  private static final int ENTRY_INTS = 4;
-  private static final int NONE = -1;
-  private static final int LEAST_SLOTS = 16;
-
-  /** A {@link Partial} takes so many times more on the heap than written, or more. */
-  private static final int HEAP_PER_BYTE = 4;
+  /** What a key has beyond its first entry, which lies at {@code first} in that piece. */
+  private record Repeats(WireWriter piece, int first, Partial partial) {}
 
   private final KeyOrder order;
-  private final WireWriter bytes = new WireWriter();
-  private final WireWriter piece = new WireWriter();
+  private final List<WireWriter> pieces = new ArrayList<>();
+  private final List<Repeats> repeats = new ArrayList<>();
   private final WireWriter scratch = new WireWriter();
-  private final List<Partial> partials = new ArrayList<>();
 
-  /** Each has a hash, and its newest entry plus one. Only those up to {@link #mask} are in use. */
+  /** Entries wait here, so that writing, hashing and searching don't each wait for the last. */
+  private final WireWriter batch = new WireWriter();
+
+  private final int[] starts = new int[BATCH_ENTRIES + 1];
+  private final long[] keyHashes = new long[BATCH_ENTRIES];
+  private int waiting;
+
+  /**
+   * Each has a hash, and then where its first entry lies, which is never 0, or the complement of its
+   * place in {@link #repeats}. Keys of one hash take its slot in turn, so no search is long.
+   */
   private long[] slots = new long[LEAST_SLOTS];
 
-  private int mask = LEAST_SLOTS - 1;
-  private int[] entries = new int[ENTRY_INTS * LEAST_SLOTS / 2];
-  private int[] hashes = new int[LEAST_SLOTS / 2];
-  private int[] lastOfShare = {};
-  private int count;
-  private long partialsBytes;
+  private int usedSlots;
+  private BitSet wanted = new BitSet();
+  private int shares;
+  private long sizeBytes;
 
   PartialTable(KeyOrder order) {
     this.order = order;
   }
 
-  /** Must come before the first event. */
-  void divideInto(int shares) {
-    lastOfShare = new int[shares];
-    Arrays.fill(lastOfShare, NONE);
+  /** Must come before the first entry. It drops those of the shares that are not wanted. */
+  void divideInto(int shares, BitSet wanted) {
+    this.shares = shares;
+    this.wanted = wanted;
+    while (pieces.size() < shares) {
+      pieces.add(new WireWriter());
+    }
   }
 
-  /** Keys that share a hash take its slot in turn, so no choice of keys makes a search long. */
-  void add(WireWriter key, long keyHash, int share, EventRow row, int roles) {
-    int hash = order.of(keyHash);
-    int slot = slotOf(hash);
-    if (slots[slot] != 0 && addTo(ENTRY_INTS * ((int) slots[slot] - 1), key, row, roles)) {
-      return;
+  /** Where the next entry is written, before {@link #endEntry}. */
+  WireWriter out() {
+    return batch;
+  }
+
+  void endEntry() {
+    starts[++waiting] = batch.size();
+    if (waiting == BATCH_ENTRIES) {
+      addBatch();
     }
-    int entry = ENTRY_INTS * count;
-    entries[entry + START] = bytes.size();
-    row.writePartial(roles, bytes.varint(key.size()).raw(key.array(), 0, key.size()));
-    entries[entry + END] = bytes.size();
-    entries[entry + PARTIAL] = NONE;
-    entries[entry + PREVIOUS] = lastOfShare[share];
-    lastOfShare[share] = entry;
-    hashes[count++] = hash;
-    slots[slot] = (long) hash << Integer.SIZE | count;
-    if (2 * count > mask) {
+  }
+
+  private void addBatch() {
+    if (usedSlots == 0 && waiting > 0) {
+      // Only now, since it also brings them into the cache.
+      Arrays.fill(slots, 0);
+    }
+    if (2 * (usedSlots + waiting) > slots.length) {
       grow();
     }
+    for (int i = 0; i < waiting; i++) {
+      keyHashes[i] = Entry.keyHash(batch.array(), starts[i], starts[i + 1] - starts[i]);
+    }
+    WireReader in = new WireReader(batch.array());
+    // The share is part of the hash, so keys of one hash are in one piece.
+    int shareMask = Integer.highestOneBit(2 * shares - 1) - 1;
+    for (int i = 0; i < waiting; i++) {
+      int share = KeyHash.partition(keyHashes[i], shares);
+      if (wanted.get(share)) {
+        int hash = (order.of(keyHashes[i]) & ~shareMask) | share;
+        add(hash, pieces.get(share), in, starts[i], starts[i + 1] - starts[i]);
+      }
+    }
+    waiting = 0;
+    batch.clear();
+  }
+
+  private void add(int hash, WireWriter piece, WireReader in, int start, int length) {
+    int slot = slotOf(hash);
+    int place = (int) slots[slot];
+    Repeats known = place < 0 ? repeats.get(~place) : null;
+    int first = known == null ? place : known.first();
+    if (first == 0 || !Entry.haveSameKey(piece.array(), first, in.array(), start)) {
+      put(slot, hash, piece.varint(length).size());
+      piece.raw(in.array(), start, length);
+      sizeBytes += length;
+      return;
+    }
+    if (known == null) {
+      known = new Repeats(piece, place, new Partial());
+      put(slot, hash, ~repeats.size());
+      repeats.add(known);
+    } else {
+      sizeBytes -= known.partial().heapBytes() / HEAP_PER_BYTE;
+    }
+    if (known.partial().heapBytes() >= Entry.MOST_HEAP_BYTES) {
+      write(known);
+    }
+    known.partial().merge(in.at(Entry.keyEnd(in.array(), start)));
+    sizeBytes += known.partial().heapBytes() / HEAP_PER_BYTE;
+  }
+
+  private void write(Repeats one) {
+    byte[] bytes = one.piece().array();
+    scratch.clear();
+    scratch.raw(bytes, one.first(), Entry.keyEnd(bytes, one.first()) - one.first());
+    one.partial().write(scratch);
+    one.partial().clear();
+    one.piece().varint(scratch.size()).raw(scratch.array(), 0, scratch.size());
+    sizeBytes += scratch.size();
   }
 
   private int slotOf(int hash) {
-    int slot = hash & mask;
-    while (slots[slot] != 0 && slots[slot] >>> Integer.SIZE != hash) {
-      slot = (slot + 1) & mask;
+    int slot = (int) (((long) hash * slots.length) >>> AlertScreen.HASH_BITS);
+    while (slots[slot] != 0 && (int) (slots[slot] >>> Integer.SIZE) != hash) {
+      slot = (slot + 1) & (slots.length - 1);
     }
     return slot;
   }
 
-  /** Returns false if that entry has another key, or is full. */
-  private boolean addTo(int entry, WireWriter key, EventRow row, int roles) {
-    int start = entries[entry + START];
-    int length = entries[entry + END] - start;
-    if (!Entry.hasKey(bytes.array(), start, length, key)) {
-      return false;
-    }
-    if (entries[entry + PARTIAL] == NONE) {
-      Partial first = new Partial();
-      first.merge(Entry.partial(bytes.array(), start, length));
-      entries[entry + PARTIAL] = partials.size();
-      partials.add(first);
-      partialsBytes += first.heapBytes();
-    }
-    Partial partial = partials.get(entries[entry + PARTIAL]);
-    long bytesBefore = partial.heapBytes();
-    if (bytesBefore >= Entry.MOST_HEAP_BYTES) {
-      return false;
-    }
-    row.addTo(partial, roles, scratch);
-    partialsBytes += partial.heapBytes() - bytesBefore;
-    return true;
+  private void put(int slot, int hash, int place) {
+    usedSlots += slots[slot] == 0 ? 1 : 0;
+    slots[slot] = (long) hash << Integer.SIZE | Integer.toUnsignedLong(place);
   }
 
   private void grow() {
-    int capacity = 2 * (mask + 1);
-    if (capacity > slots.length) {
-      slots = new long[capacity];
-      entries = Arrays.copyOf(entries, ENTRY_INTS * capacity / 2);
-      hashes = Arrays.copyOf(hashes, capacity / 2);
-    }
-    Arrays.fill(slots, 0, mask + 1, 0);
-    mask = capacity - 1;
-    for (int i = 0; i < count; i++) {
-      slots[slotOf(hashes[i])] = (long) hashes[i] << Integer.SIZE | (i + 1);
+    long[] old = slots;
+    slots = new long[2 * old.length];
+    for (long slot : old) {
+      if (slot != 0) {
+        slots[slotOf((int) (slot >>> Integer.SIZE))] = slot;
+      }
     }
   }
 
   /** About what its entries take when written. */
   long sizeBytes() {
-    return bytes.size() + partialsBytes / HEAP_PER_BYTE;
+    return sizeBytes + batch.size();
   }
 
   @Override
   public long heapBytes() {
-    long written = (long) bytes.array().length + piece.array().length + scratch.array().length;
-    long ints = 2L * slots.length + entries.length + hashes.length;
-    return written + Integer.BYTES * ints + partialsBytes;
+    long written = pieces.stream().mapToLong(piece -> piece.array().length).sum();
+    return written + batch.array().length + scratch.array().length + (long) Long.BYTES * slots.length;
   }
 
   /** A piece for each share that has entries, which it then forgets. */
   List<Partials.Piece> drain(long step) {
-    List<Partials.Piece> pieces = new ArrayList<>();
-    for (int share = 0; share < lastOfShare.length; share++) {
-      piece.clear();
-      for (int entry = lastOfShare[share]; entry != NONE; entry = entries[entry + PREVIOUS]) {
-        write(entry);
-      }
-      if (piece.size() > 0) {
-        pieces.add(new Partials.Piece(step, share, piece.toBytes()));
+    addBatch();
+    repeats.forEach(this::write);
+    List<Partials.Piece> made = new ArrayList<>();
+    for (int share = 0; share < shares; share++) {
+      if (pieces.get(share).size() > 0) {
+        made.add(new Partials.Piece(step, share, pieces.get(share).toBytes()));
       }
     }
     clear();
-    return pieces;
-  }
-
-  private void write(int entry) {
-    int start = entries[entry + START];
-    int length = entries[entry + END] - start;
-    if (entries[entry + PARTIAL] == NONE) {
-      piece.varint(length).raw(bytes.array(), start, length);
-    } else {
-      int keyEnd = Entry.partial(bytes.array(), start, length).position();
-      scratch.clear();
-      partials.get(entries[entry + PARTIAL]).write(scratch.raw(bytes.array(), start, keyEnd - start));
-      piece.varint(scratch.size()).raw(scratch.array(), 0, scratch.size());
-    }
+    return made;
   }
 
   @Override
   public void clear() {
-    Arrays.fill(slots, 0, mask + 1, 0);
-    Arrays.fill(lastOfShare, NONE);
-    mask = LEAST_SLOTS - 1;
-    count = 0;
-    bytes.clear();
-    partials.clear();
-    partialsBytes = 0;
+    if (usedSlots > 0 && slots.length > Math.max(KEPT_SLOTS, 1024L * usedSlots)) {
+      slots = new long[KEPT_SLOTS];
+    }
+    pieces.forEach(WireWriter::clear);
+    repeats.clear();
+    batch.clear();
+    usedSlots = 0;
+    waiting = 0;
+    sizeBytes = 0;
   }
 }

@@ -34,9 +34,9 @@ final class WatchedKeys {
   private long heapBytes;
 
   /** The one that has the key of that entry, or null. */
-  @Nullable Watched find(int hash, byte[] entry, int offset, int length) {
+  @Nullable Watched find(int hash, byte[] entry, int offset) {
     Watched one = byHash.get(hash);
-    while (one != null && !Entry.hasKey(entry, offset, length, one.key)) {
+    while (one != null && !Entry.hasKey(entry, offset, one.key)) {
       one = one.nextOfHash;
     }
     return one;

@@ -42,7 +42,6 @@ public final class Partial {
   private static final int DISTINCT_FORM = 1;
   private static final int END_FORM = 3;
 
-  private static final Long ONE = 1L;
   private static final byte[] NO_BYTES = {};
   private static final int[] NO_INDEX = {};
 
@@ -64,27 +63,26 @@ public final class Partial {
    * @param roles from {@link Hop#roles}
    */
   public void add(View view, @Nullable Object[] row, int roles) {
-    add(view, row, valuesOf(row), roles, new WireWriter());
-  }
-
-  /** The same for a row that has only the {@link View#computedColumns}. */
-  public void add(
-      View view, @Nullable Object[] row, Values others, int roles, WireWriter scratch) {
-    for (int i = 0; i < view.aggregates().size(); i++) {
-      Aggregate aggregate = view.aggregates().get(i);
-      Long weight = weightOf(aggregate, row, others);
-      if (weight != null) {
-        scratch.clear();
-        writeValue(aggregate, others, scratch);
-        addTerm(i, roles, weight, scratch.array(), 0, scratch.size());
-      }
-    }
-    hasFiled |= (roles & Hop.FILED) != 0;
+    WireWriter out = new WireWriter();
+    writeEvent(view, row, roles, out);
+    merge(new WireReader(out.array(), 0, out.size()));
   }
 
   /** Writes the partial of one event, without making it. */
   public static void writeEvent(View view, @Nullable Object[] row, int roles, WireWriter out) {
-    writeEvent(view, row, valuesOf(row), roles, out);
+    Values values =
+        new Values() {
+          @Override
+          public boolean has(int column) {
+            return row[column] != null;
+          }
+
+          @Override
+          public void write(int column, WireWriter to) {
+            ViewKey.writeValue(requireNonNull(row[column]), to);
+          }
+        };
+    writeEvent(view, row, values, roles, out);
   }
 
   /** The same for a row that has only the {@link View#computedColumns}. */
@@ -92,48 +90,19 @@ public final class Partial {
       View view, @Nullable Object[] row, Values values, int roles, WireWriter out) {
     for (int i = 0; i < view.aggregates().size(); i++) {
       Aggregate aggregate = view.aggregates().get(i);
-      Long weight = weightOf(aggregate, row, values);
-      if (weight != null) {
-        int form = isDistinct(aggregate) ? DISTINCT_FORM : SUM_FORM;
-        writeValue(aggregate, values, writeHead(i << Hop.ROLE_BITS | roles, form, weight, out));
+      if (!aggregate.filter().accepts(row)) {
+        continue;
+      }
+      if (aggregate.function() == Aggregate.Function.COUNT_DISTINCT) {
+        int column = ((Condition.Column) aggregate.operand()).index();
+        if (values.has(column)) {
+          values.write(column, writeHead(i << Hop.ROLE_BITS | roles, DISTINCT_FORM, 1, out));
+        }
+      } else if (aggregate.operand().of(row) instanceof Long addend) {
+        writeHead(i << Hop.ROLE_BITS | roles, SUM_FORM, addend, out);
       }
     }
     writeEnd((roles & Hop.FILED) != 0, out);
-  }
-
-  /** Null if the event gives that aggregate no term. */
-  private static @Nullable Long weightOf(
-      Aggregate aggregate, @Nullable Object[] row, Values values) {
-    if (!aggregate.filter().accepts(row)) {
-      return null;
-    } else if (isDistinct(aggregate)) {
-      return values.has(((Condition.Column) aggregate.operand()).index()) ? ONE : null;
-    }
-    return aggregate.operand().of(row) instanceof Long addend ? addend : null;
-  }
-
-  private static void writeValue(Aggregate aggregate, Values values, WireWriter out) {
-    if (isDistinct(aggregate)) {
-      values.write(((Condition.Column) aggregate.operand()).index(), out);
-    }
-  }
-
-  private static boolean isDistinct(Aggregate aggregate) {
-    return aggregate.function() == Aggregate.Function.COUNT_DISTINCT;
-  }
-
-  private static Values valuesOf(@Nullable Object[] row) {
-    return new Values() {
-      @Override
-      public boolean has(int column) {
-        return row[column] != null;
-      }
-
-      @Override
-      public void write(int column, WireWriter to) {
-        ViewKey.writeValue(requireNonNull(row[column]), to);
-      }
-    };
   }
 
   /** Whether one of its events is filed in the step, even if no aggregate's filter takes it. */
