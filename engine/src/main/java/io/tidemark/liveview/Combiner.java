@@ -11,7 +11,11 @@ import java.util.Arrays;
  * step. The arrays that it is given must not change until {@link #flush}.
  */
 final class Combiner implements Run.Entries {
+  /** An entry is read whole, so one with many distinct values is ended at this size on the heap. */
+  private static final long MOST_BYTES = 1 << 20;
+
   private final Run.Entries next;
+  private final Entry.Readers readers = new Entry.Readers();
   private final Partial merged = new Partial();
   private final WireWriter out = new WireWriter();
 
@@ -33,14 +37,14 @@ final class Combiner implements Run.Entries {
     if (held > 0
         && hash == firstHash
         && step == firstStep
-        && merged.heapBytes() < Entry.MOST_HEAP_BYTES
+        && merged.heapBytes() < MOST_BYTES
         && Entry.haveSameKey(first, firstOffset, entry, offset)) {
       if (held++ == 1) {
-        merged.merge(Entry.partial(first, firstOffset, firstLength));
+        merged.merge(readers.partial(first, firstOffset));
         out.clear();
         out.raw(entry, offset, Entry.keyEnd(entry, offset) - offset);
       }
-      merged.merge(Entry.partial(entry, offset, length));
+      merged.merge(readers.partial(entry, offset));
       return;
     }
     flush();

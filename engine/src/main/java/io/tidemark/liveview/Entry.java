@@ -15,8 +15,18 @@ import java.util.Arrays;
  * </pre>
  */
 final class Entry {
-  /** An entry is read whole, so one with many distinct values is ended at this size. */
-  static final long MOST_HEAP_BYTES = 1 << 20;
+  /** Gives the partials of many entries that lie in few arrays, with one reader for each array. */
+  static final class Readers {
+    private WireReader last = new WireReader(new byte[0]);
+
+    /** Valid until the next call. */
+    WireReader partial(byte[] entry, int offset) {
+      if (last.array() != entry) {
+        last = new WireReader(entry);
+      }
+      return last.at(keyEnd(entry, offset));
+    }
+  }
 
   private Entry() {}
 

@@ -34,6 +34,7 @@ final class Grader {
   private final AlertRule rule;
   private final AlertScreen screen;
   private final WatchedKeys watched = new WatchedKeys();
+  private final Entry.Readers readers = new Entry.Readers();
 
   /** Those that a step has entered or left since the last window was graded. */
   private final Set<WatchedKeys.Watched> touched = new LinkedHashSet<>();
@@ -42,7 +43,6 @@ final class Grader {
   private long screenLimitBytes;
 
   private Suspects suspects = new Suspects();
-  private WireReader batch = new WireReader(new byte[0]);
 
   /** What graded the window before the open step's. */
   private AlertRule previousRule;
@@ -88,7 +88,7 @@ final class Grader {
       sweep(
           run, made,
           (hash, step, entry, offset, length) ->
-              made.add((int) hash, partialOf(entry, offset)));
+              made.add((int) hash, readers.partial(entry, offset)));
     }
     for (Run run : tried) {
       sweep(
@@ -126,7 +126,7 @@ final class Grader {
     reserve(count);
     long mostWatchedBytes = watched.heapBytes() + roomBytes();
     return new Prefetcher(screen, (hash, step, entry, offset, length) -> {
-      boolean mayHold = screen.add((int) hash, partialOf(entry, offset));
+      boolean mayHold = screen.add((int) hash, readers.partial(entry, offset));
       WatchedKeys.Watched one = touch((int) hash, mayHold, entry, offset);
       if (one != null) {
         one.totals.enter(Entry.partial(entry, offset, length));
@@ -158,21 +158,13 @@ final class Grader {
       sweep(
           run, screen,
           (hash, step, entry, offset, length) -> {
-            boolean mayHold = screen.subtract((int) hash, partialOf(entry, offset));
+            boolean mayHold = screen.subtract((int) hash, readers.partial(entry, offset));
             WatchedKeys.Watched one = touch((int) hash, mayHold, entry, offset);
             if (one != null) {
               one.totals.leave(Entry.partial(entry, offset, length));
             }
           });
     }
-  }
-
-  /** The entries of a batch lie in one array, and share a reader. */
-  private WireReader partialOf(byte[] entry, int offset) {
-    if (batch.array() != entry) {
-      batch = new WireReader(entry);
-    }
-    return batch.at(Entry.keyEnd(entry, offset));
   }
 
   private WatchedKeys.@Nullable Watched touch(

@@ -1,6 +1,7 @@
 package io.tidemark.liveview;
 
 import io.tidemark.batch.EventColumns;
+import io.tidemark.cluster.KeyHash;
 import io.tidemark.host.Counter;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.EventPage;
@@ -37,6 +38,7 @@ final class PartialMaker {
   private final ViewPlan plan;
   private final @Nullable ViewKey onlyKey;
   private final BitSet wanted;
+  private final boolean wantsAll;
   private final int shares;
   private final long mostBytes;
 
@@ -61,6 +63,7 @@ final class PartialMaker {
     this.onlyKey = onlyKey;
     this.wanted = wanted;
     this.shares = shares;
+    wantsAll = wanted.cardinality() == shares;
     this.mostBytes = mostBytes;
     row = new EventRow(plan);
   }
@@ -68,8 +71,7 @@ final class PartialMaker {
   /** The stretch is empty only if its first microsecond is over the limit. */
   Partials make(Archive archive, PageScope scope, long fromMicros, long untilMicros)
       throws IOException {
-    PartialTable table = context.memory.tables.borrow();
-    table.divideInto(shares, wanted);
+    EntrySorter sorter = context.memory.borrowSorter();
     List<PageView> pages = new ArrayList<>();
     long listedBefore = scope.fromMicros();
     long position = fromMicros;
@@ -89,13 +91,13 @@ final class PartialMaker {
         long next = scope.within(listedBefore, untilMicros).firstWithPages(archive);
         listedBefore = plan.roundEnd(next) - plan.roundMicros();
         position = listedBefore;
-      } else if (tryToAdd(archive, pages, start, end, table)) {
+      } else if (tryToAdd(archive, pages, start, end, sorter)) {
         position = end;
       } else {
         spanMicros = (end - start) / 2;
       }
     }
-    context.memory.tables.giveBack(table);
+    context.memory.giveBack(sorter);
     context.host.counters().add(Counter.VIEW_EVENTS_READ, events);
     return new Partials(fromMicros, position, pieces);
   }
@@ -108,7 +110,7 @@ final class PartialMaker {
 
   /** Returns false, having added nothing, if that stretch has too much. */
   private boolean tryToAdd(
-      Archive archive, List<PageView> pages, long fromMicros, long toMicros, PartialTable table)
+      Archive archive, List<PageView> pages, long fromMicros, long toMicros, EntrySorter sorter)
       throws IOException {
     long step = plan.stepOf(fromMicros);
     boolean beginsStep = fromMicros == plan.startOf(step);
@@ -120,13 +122,13 @@ final class PartialMaker {
       if (page.overlaps(fromMicros, toMicros - 1)
           && page.lastEarliest() >= leastEarliest
           && bytes <= limitBytes) {
-        addPage(archive.load(page).events, page, leastEarliest, toMicros, step, table);
-        if (table.sizeBytes() > mostBytes) {
-          drain(table, step);
+        addPage(archive.load(page).events, page, leastEarliest, toMicros, step, sorter);
+        if (sorter.sizeBytes() > mostBytes) {
+          drain(sorter, step);
         }
       }
     }
-    drain(table, step);
+    drain(sorter, step);
     if (bytes > limitBytes) {
       pieces.subList(piecesBefore, pieces.size()).clear();
       bytes = bytesBefore;
@@ -141,7 +143,7 @@ final class PartialMaker {
       long leastEarliest,
       long toMicros,
       long step,
-      PartialTable table) {
+      EntrySorter sorter) {
     long stepStart = plan.startOf(step);
     long stepEnd = plan.startOf(step + 1);
     long since = plan.outline.sinceMicros();
@@ -161,23 +163,28 @@ final class PartialMaker {
           && Stamp.midpoint(earliest[i], latest[i]) >= since
           && view.marks().counts(i)
           && row.moveTo(i)) {
-        addRow(plan.view.hop().roles(earliest[i], latest[i], stepStart, stepEnd), table);
+        addRow(plan.view.hop().roles(earliest[i], latest[i], stepStart, stepEnd), sorter);
       }
     }
     events += view.count();
   }
 
-  private void addRow(int roles, PartialTable table) {
+  private void addRow(int roles, EntrySorter sorter) {
     key.clear();
     row.writeKey(key);
-    if (onlyKey == null || onlyKey.is(key.array(), 0, key.size())) {
-      row.writePartial(roles, table.out().varint(key.size()).raw(key.array(), 0, key.size()));
-      table.endEntry();
+    boolean isWanted =
+        onlyKey != null
+            ? onlyKey.is(key.array(), 0, key.size())
+            : wantsAll
+                || wanted.get(KeyHash.partition(KeyHash.hash(key.array(), 0, key.size()), shares));
+    if (isWanted) {
+      row.writePartial(roles, sorter.out().varint(key.size()).raw(key.array(), 0, key.size()));
+      sorter.endEntry();
     }
   }
 
-  private void drain(PartialTable table, long step) {
-    for (Partials.Piece piece : table.drain(step)) {
+  private void drain(EntrySorter sorter, long step) throws IOException {
+    for (Partials.Piece piece : sorter.drainByShare(step, shares)) {
       pieces.add(piece);
       bytes += piece.entries().length;
     }

@@ -97,7 +97,7 @@ final class Stepper {
     List<Partials.Piece> pieces = pending.getOrDefault(openStep, List.of());
     while (!pieces.isEmpty()) {
       Grader current = graderFor(plan);
-      EntrySorter sorter = context.memory.sorters.borrow();
+      EntrySorter sorter = context.memory.borrowSorter();
       int taken = 0;
       while (taken < pieces.size() && sorter.sizeBytes() < context.memory.jobBytes()) {
         sorter.addAll(pieces.get(taken++).entries());
@@ -119,7 +119,7 @@ final class Stepper {
       }
       store.add(openStep, run);
       pieces.subList(0, taken).clear();
-      context.memory.sorters.giveBack(sorter);
+      context.memory.giveBack(sorter);
     }
     pending.remove(openStep);
   }

@@ -3,7 +3,6 @@ package io.tidemark.liveview;
 import io.tidemark.host.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.Supplier;
 
 /**
  * The views' part of the node's {@link MemoryBudget}. They take at most half of the state's, and
@@ -14,24 +13,16 @@ final class ViewMemory {
   private static final long LEAST_JOB_BYTES = 4 << 10;
   private static final long MOST_JOB_BYTES = 16 << 20;
 
-  /** Has large arrays, which a later job can use again. */
-  interface Reusable {
-    void clear();
-
-    long heapBytes();
-  }
-
-  final Spares<EntrySorter> sorters;
-  final Spares<PartialTable> tables;
-
   private final MemoryBudget budget;
+  private final KeyOrder order;
   private final MemoryBudget.Account account;
+  private final Deque<EntrySorter> spareSorters = new ArrayDeque<>();
+  private long spareBytes;
   private int holdings;
 
   ViewMemory(MemoryBudget budget, KeyOrder order) {
     this.budget = budget;
-    sorters = new Spares<>(() -> new EntrySorter(order));
-    tables = new Spares<>(() -> new PartialTable(order));
+    this.order = order;
     account = budget.open(MemoryBudget.Use.STATE);
   }
 
@@ -54,6 +45,27 @@ final class ViewMemory {
     return 4 * jobBytes() - 3 * LEAST_JOB_BYTES;
   }
 
+  synchronized EntrySorter borrowSorter() {
+    if (spareSorters.isEmpty()) {
+      return new EntrySorter(order);
+    }
+    chargeSpares(-spareSorters.element().heapBytes());
+    return spareSorters.pop();
+  }
+
+  synchronized void giveBack(EntrySorter sorter) {
+    if (spareBytes + sorter.heapBytes() <= 4 * jobBytes()) {
+      sorter.clear();
+      spareSorters.push(sorter);
+      chargeSpares(sorter.heapBytes());
+    }
+  }
+
+  private void chargeSpares(long bytes) {
+    spareBytes += bytes;
+    account.add(bytes);
+  }
+
   synchronized Holding open() {
     holdings++;
     return new Holding();
@@ -61,38 +73,6 @@ final class ViewMemory {
 
   void close() {
     account.close();
-  }
-
-  /** Those of one kind that no job is using. */
-  final class Spares<T extends Reusable> {
-    private final Supplier<T> maker;
-    private final Deque<T> unused = new ArrayDeque<>();
-    private long bytes;
-
-    private Spares(Supplier<T> maker) {
-      this.maker = maker;
-    }
-
-    synchronized T borrow() {
-      if (unused.isEmpty()) {
-        return maker.get();
-      }
-      charge(-unused.element().heapBytes());
-      return unused.pop();
-    }
-
-    synchronized void giveBack(T one) {
-      one.clear();
-      if (bytes + one.heapBytes() <= 4 * jobBytes()) {
-        unused.push(one);
-        charge(one.heapBytes());
-      }
-    }
-
-    private void charge(long moreBytes) {
-      bytes += moreBytes;
-      account.add(moreBytes);
-    }
   }
 
   /** What one part of a view holds. */
