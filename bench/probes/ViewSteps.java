@@ -145,8 +145,8 @@ public final class ViewSteps {
     }
     time("step", () -> stepper.advance(plan, end));
     time("prepare", stepper::prepare);
-    while (stepper.store.needsMerge()) {
-      time("merge", stepper.store::merge);
+    while (stepper.needsTidying()) {
+      time("merge", () -> stepper.tidy(() -> {}));
     }
     stepper
         .alerts

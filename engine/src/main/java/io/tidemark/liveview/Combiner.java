@@ -4,7 +4,6 @@ import io.tidemark.owner.archive.Run;
 import io.tidemark.views.Partial;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
-import java.util.Arrays;
 
 /**
  * Passes {@linkplain Entry entries} on, and makes one of neighbours that have the same key and

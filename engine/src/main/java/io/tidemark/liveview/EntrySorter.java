@@ -60,7 +60,9 @@ final class EntrySorter {
   }
 
   long heapBytes() {
-    return bytes.array().length + 32L * entries.length + byShare.stream().mapToLong(piece -> piece.array().length).sum();
+    return bytes.array().length
+        + 32L * entries.length
+        + byShare.stream().mapToLong(piece -> piece.array().length).sum();
   }
 
   /** Passes all on in the order of their hashes, and forgets them. */

@@ -6,7 +6,6 @@ import io.tidemark.result.AlertGrade;
 import io.tidemark.views.AlertRule;
 import io.tidemark.views.AlertScreen;
 import io.tidemark.views.ViewTotals;
-import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -86,13 +85,15 @@ final class Grader {
       made.reserve(run.count(), holding.limitBytes() / 4 * 3);
       holding.set(made.heapBytes());
       sweep(
-          run, made,
+          run,
+          made,
           (hash, step, entry, offset, length) ->
               made.add((int) hash, readers.partial(entry, offset)));
     }
     for (Run run : tried) {
       sweep(
-          run, made,
+          run,
+          made,
           (hash, step, entry, offset, length) -> {
             if (made.mayHold((int) hash)) {
               suspects.add((int) hash);
@@ -125,19 +126,21 @@ final class Grader {
     lastEntered = count;
     reserve(count);
     long mostWatchedBytes = watched.heapBytes() + roomBytes();
-    return new Prefetcher(screen, (hash, step, entry, offset, length) -> {
-      boolean mayHold = screen.add((int) hash, readers.partial(entry, offset));
-      WatchedKeys.Watched one = touch((int) hash, mayHold, entry, offset);
-      if (one != null) {
-        one.totals.enter(Entry.partial(entry, offset, length));
-        watched.charge(one);
-        if (watched.heapBytes() > mostWatchedBytes) {
-          watched.remove(one);
-          touched.remove(one);
-          suspects.addTooLarge(one.hash);
-        }
-      }
-    });
+    return new Prefetcher(
+        screen,
+        (hash, step, entry, offset, length) -> {
+          boolean mayHold = screen.add((int) hash, readers.partial(entry, offset));
+          WatchedKeys.Watched one = touch((int) hash, mayHold, entry, offset);
+          if (one != null) {
+            one.totals.enter(Entry.partial(entry, offset, length));
+            watched.charge(one);
+            if (watched.heapBytes() > mostWatchedBytes) {
+              watched.remove(one);
+              touched.remove(one);
+              suspects.addTooLarge(one.hash);
+            }
+          }
+        });
   }
 
   private void reserve(long hashes) {
@@ -156,7 +159,8 @@ final class Grader {
     hasOldestLeft = true;
     for (Run run : store.steps(oldestStep(), oldestStep())) {
       sweep(
-          run, screen,
+          run,
+          screen,
           (hash, step, entry, offset, length) -> {
             boolean mayHold = screen.subtract((int) hash, readers.partial(entry, offset));
             WatchedKeys.Watched one = touch((int) hash, mayHold, entry, offset);
@@ -167,8 +171,7 @@ final class Grader {
     }
   }
 
-  private WatchedKeys.@Nullable Watched touch(
-      int hash, boolean mayHold, byte[] entry, int offset) {
+  private WatchedKeys.@Nullable Watched touch(int hash, boolean mayHold, byte[] entry, int offset) {
     WatchedKeys.Watched one = watched.find(hash, entry, offset);
     if (one == null && mayHold) {
       suspects.add(hash);
@@ -319,7 +322,7 @@ final class Grader {
       if (step == openStep) {
         moveOn();
       }
-      ViewTotals totals = keyOf(entry, offset, length).totals;
+      ViewTotals totals = keyOf(entry, offset).totals;
       if (fits && step == openStep) {
         totals.enter(Entry.partial(entry, offset, length));
       } else if (fits) {
@@ -344,7 +347,7 @@ final class Grader {
       }
     }
 
-    private WatchedKeys.Watched keyOf(byte[] entry, int offset, int length) {
+    private WatchedKeys.Watched keyOf(byte[] entry, int offset) {
       for (WatchedKeys.Watched one : keys) {
         if (Entry.hasKey(entry, offset, one.key)) {
           return one;

@@ -166,8 +166,7 @@ final class PartialSource {
             plan.roundEnd(want.fromMicros()),
             plan.settings.windowOf(want.fromMicros() + MOST_MICROS),
             waitMicros,
-            // These have the longer way.
-            shares > 1,
+            urgency(plan, want, shares),
             (archive, scope, until) ->
                 new PartialMaker(context, plan, scan.onlyKey(), wanted, shares, mostBytes)
                     .make(archive, scope, want.fromMicros(), until),
@@ -177,6 +176,13 @@ final class PartialSource {
                         ? new Exchange.Outcome(want, partials, null)
                         : new Exchange.Outcome(want, null, TOO_LARGE)),
             refusal -> end.accept(new Exchange.Outcome(want, null, refusal))));
+  }
+
+  /** Alerts wait only for a step's last round, and partials for other nodes have the longer way. */
+  private static int urgency(ViewPlan plan, Exchange.Want want, int shares) {
+    long from = want.fromMicros();
+    boolean endsStep = plan.stepOf(plan.roundEnd(from)) > plan.stepOf(from);
+    return !endsStep ? 0 : shares == 1 ? 1 : 2;
   }
 
   private void finish(ViewPlan plan, Scan scan, BitSet wanted, Exchange.Outcome outcome) {

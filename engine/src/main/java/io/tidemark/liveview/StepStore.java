@@ -26,6 +26,7 @@ import java.util.stream.LongStream;
  */
 final class StepStore {
   private static final int MOST_MERGED = 64;
+  private static final int BYTES_BETWEEN_PAUSES = 2 << 20;
 
   /** The runs of some steps. */
   private static final class Span {
@@ -170,15 +171,28 @@ final class StepStore {
     return nextMerge().isPresent();
   }
 
-  /** Does one merge, if any is due. One job at a time may call it. */
-  boolean merge() throws IOException {
+  /**
+   * Does one merge, if any is due. One job at a time may call it. It runs {@code pause} now and
+   * then, since a merge may take minutes.
+   */
+  boolean merge(Runnable pause) throws IOException {
     Optional<Merge> due = nextMerge();
     if (due.isPresent()) {
       Run run =
           scratch.write(
               writer -> {
                 Combiner combiner = new Combiner(writer);
-                Run.readMerged(due.get().runs(), combiner);
+                long[] bytesSincePause = {0};
+                Run.readMerged(
+                    due.get().runs(),
+                    (hash, step, entry, offset, length) -> {
+                      combiner.add(hash, step, entry, offset, length);
+                      bytesSincePause[0] += length;
+                      if (bytesSincePause[0] >= BYTES_BETWEEN_PAUSES) {
+                        bytesSincePause[0] = 0;
+                        pause.run();
+                      }
+                    });
                 combiner.flush();
               });
       install(due.get(), run);

@@ -84,6 +84,20 @@ final class Stepper {
     }
   }
 
+  boolean needsTidying() {
+    return store.needsMerge() || scratch.needsWriteBack();
+  }
+
+  /** Does one merge and writes back, as far as each is due. It may run beside its other jobs. */
+  boolean tidy(Runnable pace) throws IOException {
+    scratch.writeBack();
+    return store.merge(
+        () -> {
+          scratch.writeBack();
+          pace.run();
+        });
+  }
+
   /** Frees its memory and its disk. */
   long clear() {
     grader = null;

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The few workers on which a node computes all its views, so that no number of views can crowd out
@@ -63,13 +64,26 @@ final class ViewJobs {
    */
   <T> void run(
       Line line, String party, Worker.Job<T> job, Consumer<T> done, Consumer<Exception> failed) {
+    runInSteps(line, party, pace -> job, done, failed);
+  }
+
+  /**
+   * The same for a long job, which runs what it is given between its steps. If it were charged only
+   * at its end, all views would then sleep until their share of the cores had paid for it.
+   */
+  <T> void runInSteps(
+      Line line,
+      String party,
+      Function<Runnable, Worker.Job<T>> job,
+      Consumer<T> done,
+      Consumer<Exception> failed) {
     Pool pool = pools.computeIfAbsent(line, unused -> new Pool());
     Worker.Job<Runnable> guarded =
         () -> {
           try {
             Runnable pace =
                 host.beginViewWork(line != Line.BEHIND && line != Line.MERGE && line != Line.COPY);
-            T value = scratch.during(job);
+            T value = scratch.during(job.apply(pace));
             pace.run();
             return () -> done.accept(value);
           } catch (DamagedException | DiskUnavailableException e) {

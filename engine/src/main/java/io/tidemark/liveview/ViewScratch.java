@@ -92,6 +92,15 @@ final class ViewScratch {
       return run;
     }
 
+    boolean needsWriteBack() {
+      return file.needsWriteBack();
+    }
+
+    /** As {@link ScratchFile#writeBack}, for jobs that no alert waits for. */
+    void writeBack() {
+      file.writeBack();
+    }
+
     /** Frees the run once the jobs that may be reading it have ended. */
     void retire(Run run) {
       count(run, -1);

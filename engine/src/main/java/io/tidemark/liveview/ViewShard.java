@@ -267,12 +267,12 @@ final class ViewShard {
   }
 
   private void merge() {
-    if (!isMerging && !isClosed && stepper.store.needsMerge()) {
+    if (!isMerging && !isClosed && stepper.needsTidying()) {
       isMerging = true;
-      context.jobs.run(
+      context.jobs.<Boolean>runInSteps(
           ViewJobs.Line.MERGE,
           plan.outline.name(),
-          stepper.store::merge,
+          pace -> () -> stepper.tidy(pace),
           merged -> {
             isMerging = false;
             merge();

@@ -35,7 +35,9 @@ final class WatchedKeys {
 
   private final Int2ObjectMap<Watched> byHash = new Int2ObjectOpenHashMap<>();
 
-  /** By their highest bits, the hashes that it has or has had. Sorted entries read it in a sweep. */
+  /**
+   * By their highest bits, the hashes that it has or has had. Sorted entries read it in a sweep.
+   */
   private BitSet filter = new BitSet();
 
   private int filterShift = AlertScreen.HASH_BITS;

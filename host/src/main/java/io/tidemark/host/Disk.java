@@ -95,5 +95,11 @@ public interface Disk {
     void truncate(long sizeBytes) throws IOException;
 
     void sync() throws IOException;
+
+    /**
+     * Waits while the operating system writes out what it has cached. It hides errors, even from a
+     * later {@link #sync}, so it is only for scratch files with checksums.
+     */
+    default void writeBack() {}
   }
 }

@@ -37,14 +37,14 @@ public final class FinalEvents {
    * @param neededBeforeMicros it waits until the windows before this are final
    * @param wantedBeforeMicros it reads those before this too, as far as they are final and here
    * @param waitMicros 0 for old windows, whose jobs hold up none that were waited for
-   * @param goesFirst whether its job comes before those of others that wait for the same windows
+   * @param urgency a small number. Of those that wait for the same windows, the highest goes first
    */
   public record Request<T>(
       long fromMicros,
       long neededBeforeMicros,
       long wantedBeforeMicros,
       long waitMicros,
-      boolean goesFirst,
+      int urgency,
       Reading<T> reading,
       Consumer<T> done,
       Consumer<Answer> declined) {}
@@ -75,7 +75,7 @@ public final class FinalEvents {
     } else if (!ownerIsCurrent || request.waitMicros() == 0) {
       decline(request, PendingQueries.CATCHING_UP);
     } else {
-      long threshold = request.neededBeforeMicros() - (request.goesFirst() ? 1 : 0);
+      long threshold = request.neededBeforeMicros() - request.urgency();
       Cancellable sleep = finalBefore.await(threshold, () -> read(request));
       Runnable giveUp =
           () -> {

@@ -286,7 +286,8 @@ public final class Run {
     private byte[] fetchFrom(int start) throws DamagedException {
       long aheadBytes = sweptBytes < 2 * BLOCK_BYTES ? 0 : Math.min(MOST_AHEAD_BYTES, sweptBytes);
       fetchedFrom = start;
-      fetchedUntil = (int) Math.min(parts.get(nextPart - 1).indexOffset(), blockOffset + aheadBytes);
+      fetchedUntil =
+          (int) Math.min(parts.get(nextPart - 1).indexOffset(), blockOffset + aheadBytes);
       return piece().part(start, fetchedUntil - start).readUnchecked();
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScratchFile {
   private static final String FOLDER = "spill";
+  private static final long WRITE_BACK_BYTES = 4 << 20;
 
   /** Bytes that stay as they are until they are freed. */
   public record Piece(Disk.File file, String path, long offset, int lengthBytes) {
@@ -56,6 +58,7 @@ public final class ScratchFile {
   /** The length of each unused stretch before {@code endBytes}, by its offset. None touch. */
   private final TreeMap<Long, Long> holes = new TreeMap<>();
 
+  private final AtomicLong dirtyBytes = new AtomicLong();
   private Disk.@Nullable File file;
   private boolean exists;
   private long endBytes;
@@ -84,6 +87,7 @@ public final class ScratchFile {
       written.add(piece);
       if (isReadSoon) {
         piece.file().write(piece.offset(), bytes, 0, length);
+        dirtyBytes.addAndGet(length);
       } else {
         piece.file().writeOnce(piece.offset(), bytes, 0, length);
       }
@@ -128,6 +132,26 @@ public final class ScratchFile {
       holes.put(offset + length, holeBytes - length);
     }
     return new Piece(file, path, offset, length);
+  }
+
+  /** It never waits, so a loop may call it too. */
+  public boolean needsWriteBack() {
+    return dirtyBytes.get() >= WRITE_BACK_BYTES;
+  }
+
+  /**
+   * Sends what is only in the operating system's cache to the disk, if that is due. Left to itself,
+   * Linux would send gigabytes at once, and the journal's syncs would wait behind them.
+   */
+  public void writeBack() {
+    if (needsWriteBack()) {
+      dirtyBytes.set(0);
+      openFile().ifPresent(Disk.File::writeBack);
+    }
+  }
+
+  private synchronized Optional<Disk.File> openFile() {
+    return Optional.ofNullable(file);
   }
 
   /** Nothing may read the pieces any more. */

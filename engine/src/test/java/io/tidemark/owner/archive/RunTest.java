@@ -7,8 +7,11 @@ import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.wire.WireWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,12 +24,16 @@ class RunTest {
 
   /** Each entry's time and value follow from its key. */
   private Run write(long[] keys) throws DamagedException {
+    return write(keys, key -> key % 7);
+  }
+
+  private Run write(long[] keys, LongUnaryOperator timeOfKey) throws DamagedException {
     return file.tryTo(
             writing -> {
               Run.Writer writer = new Run.Writer(writing);
               for (long key : keys) {
                 WireWriter value = new WireWriter().int64(~key).int64(key);
-                writer.add(key, key % 7, value.array(), 0, value.size());
+                writer.add(key, timeOfKey.applyAsLong(key), value.array(), 0, value.size());
               }
               return writer.finish();
             })
@@ -71,6 +78,44 @@ class RunTest {
                 .filter(key -> key % 7 >= 3)
                 .sorted()
                 .toArray());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 7, 64})
+  void anyNumberOfRunsIsReadByKeyAndThenByTimeUpToTheHighestKey(int count) throws IOException {
+    List<Run> runs = new ArrayList<>();
+    List<List<Long>> written = new ArrayList<>();
+    for (int run = 0; run < count; run++) {
+      long time = random.nextLong(100);
+      long[] keys =
+          random
+              .longs(random.nextInt(20), 0, 9)
+              .map(key -> Long.MAX_VALUE - key)
+              .sorted()
+              .toArray();
+      runs.add(write(keys, key -> time));
+      LongStream.of(keys).forEach(key -> written.add(List.of(key, time)));
+    }
+    written.sort(
+        Comparator.<List<Long>>comparingLong(one -> one.get(0))
+            .thenComparingLong(one -> one.get(1)));
+
+    List<List<Long>> read = new ArrayList<>();
+    Run.readMerged(runs, (key, time, value, offset, length) -> read.add(List.of(key, time)));
+    assertThat(read).isEqualTo(written);
+  }
+
+  @Test
+  void blocksThatWereReadAheadAreCheckedToo() throws IOException {
+    Run run = write(LongStream.range(0, 2_000).toArray());
+    String path = disk.paths().get(0);
+    byte[] sound = new byte[(int) disk.size(path)];
+    disk.open(path).read(0, sound, 0, sound.length);
+    for (long at = 0; at < sound.length; at += 1_000) {
+      disk.corrupt(path, at);
+      assertThatThrownBy(() -> read(run, 0, 2_000)).isInstanceOf(DamagedException.class);
+      disk.open(path).write(0, sound, 0, sound.length);
+    }
   }
 
   @Test

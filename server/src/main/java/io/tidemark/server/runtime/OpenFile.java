@@ -217,6 +217,15 @@ final class OpenFile implements Disk.File {
   }
 
   @Override
+  public void writeBack() {
+    try {
+      channel.force(false);
+    } catch (IOException closedOrFailed) {
+      // The file's checksums tell its reader of anything that was lost.
+    }
+  }
+
+  @Override
   public synchronized void close() throws IOException {
     calls.noteClosed(this);
     try (channel) {

@@ -53,6 +53,21 @@ class SqlScriptTest {
   }
 
   @Test
+  void onlyComparisonsThatMustAllHoldNarrowThePossibleAmounts() {
+    View.Amounts all = new View.Amounts(Long.MIN_VALUE, Long.MAX_VALUE);
+    assertThat(amountsOf("amount >= 0 AND amount <= 200 AND amount <= 900"))
+        .isEqualTo(new View.Amounts(0, 200));
+    assertThat(amountsOf("amount = -5")).isEqualTo(new View.Amounts(-5, -5));
+    assertThat(amountsOf("amount <> 5")).isEqualTo(all);
+    assertThat(amountsOf("amount > 5 OR key = 'm'")).isEqualTo(all);
+    assertThat(amountsOf("NOT (amount > 5 AND amount < 9)")).isEqualTo(all);
+  }
+
+  private static View.Amounts amountsOf(String where) {
+    return apply(VIEW.replace("amount > 0", where)).views().get(0).possibleAmounts();
+  }
+
+  @Test
   void wordsThatSqlReservesMayBeNames() {
     View view =
         apply(
