@@ -97,6 +97,7 @@ We saw no leak, though `spill/` can't level off in such a run, since two views a
 Totals took 279 ms at p99, against 110 without views, and 39,436 copies among 349 million events were refused as `overloaded` and sent again.
 The cores waited 4,027 s for their host, perhaps for the 21 GB of fresh memory that the store took, and uploads ran too. We have not told those causes from the views' own.
 With two views on six nodes and a quiet host, alerts came 50 ms after the pairs ([against Flink](views-against-flink.md)).
+Two causes in the views themselves were [found later](views-with-full-windows.md).
 
 ## What went wrong
 
