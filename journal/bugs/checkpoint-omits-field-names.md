@@ -11,3 +11,6 @@
 | **Print their number and their hash** | One more line. A statement before the frontier that it does not cover gets a note |
 
 **Test.** `ForgedHistoryTest.fieldsCannotBeRenamedOrSwappedNorAViewChanged`.
+
+**A note was too little.** A forger could append a backdated `DROP VIEW` or a laxer `HAVING` to that list, and the audit passed without the alerts.
+An uncounted statement must now be in an entry that the checkpoint's hashes cover, as every honest one is. What remains is to pass off a rejected one as accepted, which gets the note.

@@ -9,6 +9,7 @@ import io.tidemark.lane.store.StoredEntry;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -127,18 +128,46 @@ final class CheckpointCheck {
         : "This part's share of the hashes is sound. The logs match the checkpoint only if all parts pass.";
   }
 
-  /** The checkpoint's source may have had an entry a moment before it had a statement in it. */
-  private void compareStatements() {
+  /**
+   * The checkpoint's source may have had an entry a moment before it had accepted a statement in
+   * it. So one that it does not count must be in an entry that its hashes cover.
+   */
+  private void compareStatements() throws IOException {
     List<Proposal> stated = Statements.before(checkpoint.frontierMicros(), source.layout());
     int covered = Math.min(checkpoint.statements().count(), stated.size());
     if (!Statements.of(stated.subList(0, covered)).equals(checkpoint.statements())) {
       findings.checkpointMismatch("the fields or the views are not those that it commits to");
     }
     for (Proposal other : stated.subList(covered, stated.size())) {
-      findings.note(
-          "The checkpoint does not vouch for the statements of %d: %s."
-              .formatted(other.timeMicros(), other.change().describe(source.layout().cluster())));
+      String what =
+          "the statements of %d (%s)"
+              .formatted(other.timeMicros(), other.change().describe(source.layout().cluster()));
+      if (other.timeMicros() >= fromMicros && isInALane(other)) {
+        findings.note(
+            "The checkpoint shows that " + what + " were sent, but not that they were accepted.");
+      } else {
+        findings.checkpointMismatch(
+            "it does not commit to " + what + ", and the audited logs lack them");
+      }
     }
+  }
+
+  /** A proposal has the time of its lane's frontier. */
+  private boolean isInALane(Proposal wanted) throws IOException {
+    List<Proposal> found = new ArrayList<>();
+    for (int lane : source.countedLanes()) {
+      LaneEntries entries = source.openLane(lane, findings);
+      entries.skipTo(entries.startFor(wanted.timeMicros()));
+      for (long frontier = Micros.BEGINNING;
+          frontier <= wanted.timeMicros() && entries.hasNext(); ) {
+        Optional<StoredEntry> stored = entries.next();
+        if (stored.isPresent()) {
+          stored.get().entry().events(found::add);
+          frontier = stored.get().entry().frontier();
+        }
+      }
+    }
+    return found.contains(wanted);
   }
 
   private void compare(Checkpoint found) {

@@ -204,12 +204,42 @@ class ForgedHistoryTest {
       layouts.add(founding.after(new Proposal(real.timeMicros(), real.id(), change.orElseThrow())));
     }
     for (Layout stated : layouts) {
-      for (int node = 0; node < 3; node++) {
-        FileTamperer.export(ChangesForger.diskWith(stated), folder.resolve("node-" + node));
-      }
+      state(stated, folder);
       assertThat(new Audit(DataFolders.find(List.of(folder))).checkpoint(made).run().findings())
           .hasSize(stated.history().contains(real) ? 0 : 1)
           .allMatch(one -> one.detail().contains("the fields or the views"));
+    }
+  }
+
+  @Test
+  void aStatementThatItDoesNotCountMustBeInTheLogs(@TempDir Path folder) throws IOException {
+    BusyCluster named = new BusyCluster(3, Map.of("horizon", "1s", "partitions", "1"));
+    named.world.runFor(3 * SECOND);
+    named.run("ALTER TABLE events ADD payer STRING");
+    named.world.runFor(2 * SECOND);
+    named.checkpoint(folder);
+    Layout founding = new Layout(named.world.layout().founding());
+    state(founding, folder);
+    Checkpoint early =
+        new CheckpointMaker(DataFolders.find(List.of(folder)), new AuditFindings())
+            .make()
+            .orElseThrow();
+    assertThat(early.statements().count()).isZero();
+
+    Proposal real = named.world.layout().history().get(0);
+    state(founding.after(real), folder);
+    assertThat(new Audit(DataFolders.find(List.of(folder))).checkpoint(early).run().findings())
+        .isEmpty();
+
+    state(founding.after(new Proposal(real.timeMicros() - 1, real.id(), real.change())), folder);
+    assertThat(new Audit(DataFolders.find(List.of(folder))).checkpoint(early).run().findings())
+        .singleElement()
+        .matches(one -> one.detail().contains("does not commit to the statements"));
+  }
+
+  private static void state(Layout layout, Path folder) throws IOException {
+    for (int node = 0; node < 3; node++) {
+      FileTamperer.export(ChangesForger.diskWith(layout), folder.resolve("node-" + node));
     }
   }
 
