@@ -7,3 +7,4 @@ In the first seed, partitions 4 to 7 became incomplete one step before 0 to 3. T
 
 **Fix.** For such views it now holds each partition to what its own owners said. It used to skip announced ends altogether, and now demands every alert of the final partitions there, with the right values.
 It also refuses an announcement for which no owner gave a reason.
+That holds for all views now. For those that cross partitions, a subscription could have skipped any end by announcing it.

@@ -14,11 +14,19 @@ import java.util.Set;
 
 /**
  * All nodes must accept one list of changes. Only the record of a loss may shorten it, and only by
- * statements, or by the end of a move. {@link LossChecker} requires that no survivor knew those.
+ * statements, or by the end of a move. No node that has those may have that record in force.
  */
 public final class ChangeChecker {
-  /** A list as it was before a loss, how many changes were kept, and when the lost time ends. */
-  record Lost(Layout layout, int kept, long untilMicros) {}
+  /** A list as it was before a loss, how many changes were kept, and the record of that loss. */
+  record Lost(Layout layout, int kept, LossRecord by) {
+    long untilMicros() {
+      return by.lostStatements().end();
+    }
+
+    boolean isIn(Layout other) {
+      return other.version() > kept && layout.fits(other.history());
+    }
+  }
 
   private final World world;
   private final Set<Long> records = new HashSet<>();
@@ -42,8 +50,7 @@ public final class ChangeChecker {
 
   /** Whether it has a statement that the cluster has gone on without. */
   public boolean isGivenUp(Layout layout) {
-    return lost.stream()
-        .anyMatch(one -> layout.version() > one.kept() && one.layout().fits(layout.history()));
+    return lost.stream().anyMatch(one -> one.isIn(layout));
   }
 
   private boolean adopted(int node, Layout layout) {
@@ -74,6 +81,15 @@ public final class ChangeChecker {
         inForce.agreed().stream().allMatch(record -> keptOf(layout, record) == layout.version()),
         "node %d has a statement that its own records give up",
         node);
+    Promise.MEMBERS_AGREE.require(
+        lost.stream()
+            .noneMatch(
+                one ->
+                    one.isIn(layout)
+                        && inForce.agreed().stream()
+                            .anyMatch(record -> record.id() == one.by().id())),
+        "node %d has a change that was lost, and has the record of that loss in force",
+        node);
   }
 
   private void giveUpBy(LossRecord record, Layout ofFirstToStart) {
@@ -86,15 +102,14 @@ public final class ChangeChecker {
           "a change to the members was lost: only %d of %s are kept",
           kept,
           history);
-      giveUp(new Lost(before, kept, record.lostStatements().end()));
+      giveUp(new Lost(before, kept, record));
     }
     if (kept == record.changes().accepted().size() + 1 && ofFirstToStart.version() < kept) {
       Proposal last = before.history().get(kept - 1);
       if (last.change() instanceof MemberChange.Settle
           && record.lostStatements().contains(last.timeMicros())
           && !record.changes().undecided().contains(last)) {
-        perhapsLost =
-            Optional.of(new Lost(world.layout(), kept - 1, record.lostStatements().end()));
+        perhapsLost = Optional.of(new Lost(world.layout(), kept - 1, record));
       }
     }
   }

@@ -213,6 +213,16 @@ public final class ViewChecker {
     Promise promise = Promise.GAPLESS_SUBSCRIPTIONS;
     String what = "a subscriber";
     ViewOutline view = requireNonNull(outlines.get(id));
+    int partitions = world.layout().partitions();
+    Ranges unfounded =
+        IntStream.of(view.partitions(partitions))
+            .mapToObj(partition -> calledIncomplete(id, partition))
+            .reduce(announced, Ranges::without);
+    promise.require(
+        unfounded.isEmpty(),
+        "%s was told that the ends %s are incomplete, but no owner said so",
+        what,
+        unfounded);
     if (announced.isEmpty() || !view.followsEvents()) {
       requireAlerts(promise, id, from, to, key -> true, announced, got, what);
       return;
@@ -220,20 +230,16 @@ public final class ViewChecker {
     List<AlertPosition> places = got.stream().map(AlertPosition::behind).toList();
     promise.require(
         places.equals(places.stream().sorted().toList()), "%s got alerts out of order", what);
-    int partitions = world.layout().partitions();
-    Ranges unfounded = announced;
     for (int partition : view.partitions(partitions)) {
       Predicate<ViewKey> isHere = key -> view.partitionOf(key, partitions) == partition;
-      Ranges said = incompleteEnds.getOrDefault(new Share(id, partition), Ranges.NONE);
+      Ranges said = calledIncomplete(id, partition);
       List<ViewResult> own = got.stream().filter(alert -> isHere.test(alert.key())).toList();
       requireAlerts(promise, id, from, to, isHere, announced.within(said), own, what);
-      unfounded = unfounded.without(said);
     }
-    promise.require(
-        unfounded.isEmpty(),
-        "%s was told that the ends %s are incomplete, but no owner said so",
-        what,
-        unfounded);
+  }
+
+  private Ranges calledIncomplete(long view, int partition) {
+    return incompleteEnds.getOrDefault(new Share(view, partition), Ranges.NONE);
   }
 
   private void judgeRemoval(Query.OfView query, long askedAtMicros, Answer removed, String what) {
