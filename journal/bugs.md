@@ -521,7 +521,9 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [set-aside-entries-return-after-loss](bugs/set-aside-entries-return-after-loss.md): Entries whose loss was accepted came back from an old `*.damaged` file
 - [shared-changes-missed-at-wrap](bugs/shared-changes-missed-at-wrap.md): Shared provisional results missed changes when a token's count wrapped round
 - [short-horizon-shuts-clients-out](bugs/short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
+- [simulated-burst-exceeds-any-request](bugs/simulated-burst-exceeds-any-request.md): A simulated producer sent a request of 475 MB
 - [simulated-loss-had-no-bound](bugs/simulated-loss-had-no-bound.md): The simulation let a forced lane give up any windows
+- [simulated-operator-skips-the-restore](bugs/simulated-operator-skips-the-restore.md): The simulated operator did not restore a cluster that had lost every disk
 - [simulator-asks-a-start-for-too-much](bugs/simulator-asks-a-start-for-too-much.md): The simulation asked a lane to start without one holder, beside a disk that was known to be old
 - [simulator-waits-for-a-forgotten-joiner](bugs/simulator-waits-for-a-forgotten-joiner.md): The simulation waited for a joining node that a restore of all others had forgotten
 - [sink-bad-name-blocks-offsets](bugs/sink-bad-name-blocks-offsets.md): One record with a bad name stopped the Kafka sink's offsets for good

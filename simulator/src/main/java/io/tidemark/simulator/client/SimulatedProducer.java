@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 /** Sends batches to any node, and sends again to any other, often without waiting to hear. */
 public final class SimulatedProducer {
   private static final int MAX_ATTEMPTS = 3;
+  private static final int USUAL_EVENTS = 12;
 
   /** A burst fills whole pages of an owner, but is dear to check by brute force. */
   private static final int BATCHES_PER_BURST = 2_000;
@@ -39,7 +40,7 @@ public final class SimulatedProducer {
    * holdGapMicros}.
    */
   public void start(long meanGapMicros, long holdGapMicros) {
-    repeat(meanGapMicros, () -> send(anyNode(), mixedBatch(), 1));
+    repeat(meanGapMicros, () -> sendInRequests(anyNode(), mixedBatch()));
     repeat(Micros.SECOND, this::reuseAnId);
     repeat(holdGapMicros, this::workUnderHold);
   }
@@ -69,9 +70,21 @@ public final class SimulatedProducer {
                   case 6 -> generator.invalid();
                   default -> generator.plain();
                 })
-        .limit(draws.oneIn(BATCHES_PER_BURST) ? draws.roughly(100, 2_000) : draws.roughly(1, 12))
+        .limit(
+            draws.oneIn(BATCHES_PER_BURST)
+                ? draws.roughly(100, 2_000)
+                : draws.roughly(1, USUAL_EVENTS))
         .flatMap(generator::withTwin)
         .toList();
+  }
+
+  /** Where each byte stands for thousands, a burst in one piece would be far over any request. */
+  private void sendInRequests(int node, List<Event> batch) {
+    int most = nodes.world().costs() == null ? batch.size() : 2 * USUAL_EVENTS;
+    send(node, batch.subList(0, Math.min(most, batch.size())), 1);
+    if (batch.size() > most) {
+      later(20 * Micros.MILLI, () -> sendInRequests(node, batch.subList(most, batch.size())));
+    }
   }
 
   private void send(int node, List<Event> batch, int attempt) {

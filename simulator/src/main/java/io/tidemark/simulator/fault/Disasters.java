@@ -212,10 +212,12 @@ final class Disasters {
     }
     Map<Integer, Harm> harms = drawHarms(victims);
     harm(harms);
+    // A removed node that still runs may yet hand on the identity, but has nothing else to give.
+    boolean needsBackups = !backups.hasAnyToTake();
     lags.forEach(Cancellable::cancel);
     resender.resendNewest();
     startAgain(harms);
-    if (!backups.hasAnyToTake()) {
+    if (needsBackups) {
       world.runFor(draws.roughly(Micros.SECOND, 6 * Micros.SECOND));
       Promise.FOUNDED_ONLY_ON_REQUEST.require(
           members().stream().noneMatch(node -> nodes.notReady(node).isEmpty()),
