@@ -23,3 +23,10 @@ A step of a minute can be too large for one message, and each shard sorts keys i
 Steps are kept by themselves for 30 s longer, since a new shard begins a little in the past.
 
 **What it costs.** An owner that copied is no independent witness of those steps. After a restart of all three owners, catching up is as slow as before.
+
+**An owner that was cut off or paused had the same problem,** since its shards live on. After an hour away, each would have had that hour of all events read, even for a view of ten minutes.
+A shard that was current, and could gain a minute or a tenth of its window, now asks the other owners for a recent step (`Overtaking`). If one has it, the shard starts anew with a copy.
+To start anew without asking would be simpler. But after a stall of the whole cluster, all three owners would throw their windows away together.
+
+**On real processes.** Six nodes took 16,000 events a second, with three views of 100 to 300 MB a node. We killed, emptied and paused owners, killed one source during a copy, and replaced a `HAVING`.
+Each owner had its views within 6 to 17 s of its start, and the audit gave exactly the 19,451 alerts that the subscribers got. Seeds find the plants `open-step-is-copied` and `copied-step-counts-twice` within 14 tries.

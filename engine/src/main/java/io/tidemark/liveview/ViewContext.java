@@ -65,6 +65,10 @@ final class ViewContext {
         });
   }
 
+  List<Integer> otherOwnersOf(int partition) {
+    return ownersOf(partition).stream().filter(node -> node != host.self()).toList();
+  }
+
   void forgetOwners() {
     owners.clear();
   }

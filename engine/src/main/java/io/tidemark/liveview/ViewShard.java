@@ -27,6 +27,7 @@ final class ViewShard {
   private static final long STRANDED_MICROS = 6 * Timing.GIVE_UP_MICROS;
 
   final int partition;
+  final Overtaking overtaking;
 
   /** If not null, it has only this key, and no alerts. */
   final @Nullable ViewKey onlyKey;
@@ -79,6 +80,7 @@ final class ViewShard {
     lastEndMicros = plan.startOf(plan.stepOf(storedBeforeMicros));
     feed = new PartialFeed(context, plan, partition, onlyKey, storedBeforeMicros);
     copy = new StepCopy(context, plan, partition, feed, copiesFrom);
+    overtaking = new Overtaking(context, plan, partition, feed.id);
     stepper =
         new Stepper(
             context, plan, storedBeforeMicros, onlyKey == null ? firstEndMicros : Micros.NEVER);
@@ -183,6 +185,7 @@ final class ViewShard {
 
   void take(int node, StepMessages.Reply reply) {
     lastReplyBytes = reply.sizeBytes();
+    overtaking.take(reply);
     copy.take(node, reply, lastReplyBytes == 0 || backlog.hasRoomFor(lastReplyBytes));
     goOn();
   }

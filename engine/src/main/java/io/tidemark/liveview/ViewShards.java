@@ -91,8 +91,10 @@ final class ViewShards {
       ViewShard shard = requireNonNull(live.get(place));
       ViewPlan plan = plans.get(place.view());
       Answer.Removed removed = shard.feed().removed();
-      if (closeUnless(
-          shard, goesOn(shard, plans, computed) && removed == null && !shard.isStranded())) {
+      shard.overtaking.review(shard.storedBeforeMicros());
+      boolean isWorthKeeping =
+          removed == null && !shard.isStranded() && !shard.overtaking.hasHappened();
+      if (closeUnless(shard, goesOn(shard, plans, computed) && isWorthKeeping)) {
         live.remove(place);
         if (shard.copy().isTorn()) {
           untried.put(place, shard.copy().owners());
@@ -127,16 +129,10 @@ final class ViewShards {
                       partition,
                       null,
                       firstEnd,
-                      untried.getOrDefault(place, otherOwners(partition))));
+                      untried.getOrDefault(place, context.otherOwnersOf(partition))));
         }
       }
     }
-  }
-
-  private List<Integer> otherOwners(int partition) {
-    return context.ownersOf(partition).stream()
-        .filter(node -> node != context.host.self())
-        .toList();
   }
 
   private static boolean goesOn(ViewShard shard, Map<Long, ViewPlan> plans, PartitionSet computed) {

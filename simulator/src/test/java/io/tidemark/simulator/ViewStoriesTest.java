@@ -25,6 +25,7 @@ import io.tidemark.simulator.client.AlertSubscriber;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
 import io.tidemark.views.AlertScreen;
 import io.tidemark.views.LiveView;
 import io.tidemark.views.LiveViews;
@@ -108,6 +109,35 @@ class ViewStoriesTest {
       world.runFor(15 * SECOND);
       checkPresentAt(1, view);
     }
+  }
+
+  @Test
+  void anOwnerThatWasCutOffForLongCatchesUpWithoutTheEventsThatItMissed() {
+    ViewOutline view = create("overtaken", 120, DEVICE, KEY, 6);
+    List<AlertSubscriber> subscribers = List.of(follow(view, 1));
+    send(5, 20, 200);
+    Cancellable cut = world.network().isolate(1);
+    send(90, 20, 200);
+    int partialsKind = 1;
+    Cancellable withheld =
+        world
+            .network()
+            .drop(
+                (from, to, message) ->
+                    to == 1
+                        && message[0] == MessageTopic.VIEWS.code()
+                        && message[1] == partialsKind);
+    cut.cancel();
+    send(15, 20, 200);
+
+    Map<String, Long> lags = new HashMap<>();
+    nodes.call(1, node -> lags.putAll(node.viewLoad().lagMicros()));
+    world.runFor(100 * MILLI);
+    assertThat(lags.get("overtaken")).isLessThan(20 * SECOND);
+    withheld.cancel();
+    world.runFor(15 * SECOND);
+    checkPresentAt(1, view);
+    end(subscribers, 200);
   }
 
   private long eventsRead(int node) {
