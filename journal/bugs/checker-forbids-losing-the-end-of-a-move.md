@@ -4,4 +4,4 @@ In seed 930164 of `simulate --cold --disasters`, two nodes accepted that a move 
 The cluster rightly went on without that change, but `MEMBERS_AGREE` let a record drop only statements.
 
 It now lets one drop the end of a move too, if that was the last change, lies in the record's lost time, and no node has it afterwards.
-At first "afterwards" ended with the next change, so a slow survivor that had it was only told to empty its folder. Now no node may ever start with both the record and the lost change.
+At first "afterwards" ended with the next change, so a survivor that had it, and that a fault had stopped meanwhile, was only told to empty its folder. Now no node may ever start with both the record and the lost change.

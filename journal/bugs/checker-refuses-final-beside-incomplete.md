@@ -8,3 +8,10 @@ In the first seed, partitions 4 to 7 became incomplete one step before 0 to 3. T
 **Fix.** For such views it now holds each partition to what its own owners said. It used to skip announced ends altogether, and now demands every alert of the final partitions there, with the right values.
 It also refuses an announcement for which no owner gave a reason.
 That holds for all views now. For those that cross partitions, a subscription could have skipped any end by announcing it.
+
+**Two more false alarms,** at f2fa4ee2:
+
+- In seed 4303760 the view crossed partitions. Four gave an end as final before a loss, and the other four as incomplete after it. All views are now judged by partition.
+  A final alert at an announced end must be right, and come after all that its partition owes there.
+- In seed 4303856 an incomplete count lacked an event that was sent again after the loss. Its owners rightly took it for a repeat of a copy that a disk had brought back.
+  The check of totals already owed only the copies that count beside such ones. That of views now does the same.

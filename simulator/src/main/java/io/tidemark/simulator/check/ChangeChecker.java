@@ -14,7 +14,7 @@ import java.util.Set;
 
 /**
  * All nodes must accept one list of changes. Only the record of a loss may shorten it, and only by
- * statements, or by the end of a move. No node that has those may have that record in force.
+ * statements, or by the end of a move. {@link LossChecker} requires that no survivor knew those.
  */
 public final class ChangeChecker {
   /** A list as it was before a loss, how many changes were kept, and the record of that loss. */

@@ -374,7 +374,7 @@ public final class SimulatedCluster {
     receipts.compareWithLogs(oracle);
     Oracle forFinals = new Oracle(world.layout().settings(), withoutRevived());
     answers.compareWith(forFinals, oracle);
-    views.compareWith(forFinals);
+    views.compareWith(forFinals, oracle);
     replication.requireNoNumberUsedTwice();
     for (int node : world.layout().members()) {
       Promise.MEMBERS_AGREE.require(

@@ -23,6 +23,7 @@ import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -99,6 +100,9 @@ public final class ViewChecker {
   private final List<Runnable> checks = new ArrayList<>();
   private long resultsChecked;
 
+  /** A copy that counts among all that were ever saved also counts among any fewer. */
+  private Set<Event> countedAmongAll = Set.of();
+
   ViewChecker(
       World world, ReplicationChecker replication, LossChecker losses, ChangeChecker changes) {
     this.changes = changes;
@@ -174,7 +178,7 @@ public final class ViewChecker {
     boolean isNearLoss = losses.mayTouch(end - view.sizeMicros(), end);
     List<Event> owed =
         got.status() == Status.INCOMPLETE
-            ? losses.keptAt(heardAtMicros, all)
+            ? losses.keptAt(heardAtMicros, all.stream().filter(countedAmongAll::contains).toList())
             : all.stream()
                 .filter(
                     event -> !isNearLoss && event.savedStamp().midpoint() < completeBeforeMicros)
@@ -205,8 +209,9 @@ public final class ViewChecker {
   }
 
   /**
-   * A subscriber is told of an end at which any partition is incomplete. If the view groups by
-   * {@code key}, the other partitions are final there, and owe it each of their alerts.
+   * A subscriber is told of an end at which any partition is incomplete. Others may be final there,
+   * if the view groups by {@code key} or they answered before the loss, and owe it each of their
+   * alerts.
    */
   private void judgeSubscriber(
       long id, AlertPosition from, AlertPosition to, Ranges announced, List<ViewResult> got) {
@@ -223,7 +228,7 @@ public final class ViewChecker {
         "%s was told that the ends %s are incomplete, but no owner said so",
         what,
         unfounded);
-    if (announced.isEmpty() || !view.followsEvents()) {
+    if (announced.isEmpty()) {
       requireAlerts(promise, id, from, to, key -> true, announced, got, what);
       return;
     }
@@ -232,9 +237,21 @@ public final class ViewChecker {
         places.equals(places.stream().sorted().toList()), "%s got alerts out of order", what);
     for (int partition : view.partitions(partitions)) {
       Predicate<ViewKey> isHere = key -> view.partitionOf(key, partitions) == partition;
-      Ranges said = calledIncomplete(id, partition);
-      List<ViewResult> own = got.stream().filter(alert -> isHere.test(alert.key())).toList();
-      requireAlerts(promise, id, from, to, isHere, announced.within(said), own, what);
+      Ranges incomplete = announced.within(calledIncomplete(id, partition));
+      AlertPosition start = from;
+      List<ViewResult> own = new ArrayList<>();
+      for (ViewResult alert : got.stream().filter(one -> isHere.test(one.key())).toList()) {
+        own.add(alert);
+        if (alert.status() == Status.FINAL && incomplete.contains(alert.endMicros())) {
+          // It came before the loss, and so must all that precede it at this end.
+          AlertPosition behind = AlertPosition.behind(alert);
+          Ranges earlier = incomplete.within(Micros.BEGINNING, alert.endMicros());
+          requireAlerts(promise, id, start, behind, isHere, earlier, own, what);
+          start = behind;
+          own.clear();
+        }
+      }
+      requireAlerts(promise, id, start, to, isHere, incomplete, own, what);
     }
   }
 
@@ -263,7 +280,7 @@ public final class ViewChecker {
                 removed));
   }
 
-  void compareWith(Oracle oracle) {
+  void compareWith(Oracle oracle, Oracle withRevived) {
     if (checks.isEmpty()) {
       return;
     }
@@ -274,14 +291,18 @@ public final class ViewChecker {
       fromMicros = lost.untilMicros();
     }
     addRevisions(world.layout(), fromMicros, saved);
-    List<Event> counted =
-        oracle.keysByWindow(Micros.BEGINNING, Micros.NEVER).values().stream()
-            .flatMap(Set::stream)
-            .distinct()
-            .flatMap(key -> oracle.counted(key).stream())
-            .toList();
+    List<Event> counted = countedBy(oracle);
+    countedAmongAll = new HashSet<>(countedBy(withRevived));
     saved.forEach((id, view) -> truths.put(id, truthOf(view, counted)));
     checks.forEach(Runnable::run);
+  }
+
+  private static List<Event> countedBy(Oracle oracle) {
+    return oracle.keysByWindow(Micros.BEGINNING, Micros.NEVER).values().stream()
+        .flatMap(Set::stream)
+        .distinct()
+        .flatMap(key -> oracle.counted(key).stream())
+        .toList();
   }
 
   /** A list of changes decides from that time on. A list that was lost decided until then. */
