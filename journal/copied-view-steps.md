@@ -26,6 +26,7 @@ Steps are kept by themselves for 30 s longer, since a new shard begins a little 
 
 **An owner that was cut off or paused had the same problem,** since its shards live on. After an hour away, each would have had that hour of all events read, even for a view of ten minutes.
 A shard that was current, and could gain a minute or a tenth of its window, now asks the other owners for a recent step (`Overtaking`). If one has it, the shard starts anew with a copy.
+After a pause of 115 s in the rig below, the nearest owner read 6.3 million events in all with this, and 10.9 million without. Catching up took about 11 s and 15 s. That is one run of each.
 To start anew without asking would be simpler. But after a stall of the whole cluster, all three owners would throw their windows away together.
 
 **On real processes.** Six nodes took 16,000 events a second, with three views of 100 to 300 MB a node. We killed, emptied and paused owners, killed one source during a copy, and replaced a `HAVING`.

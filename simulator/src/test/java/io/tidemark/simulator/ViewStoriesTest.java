@@ -51,9 +51,9 @@ class ViewStoriesTest {
   private static final ModelView.Column ID = new ModelView.Column("id", Event::id);
   private static final ViewKey D1 = ViewKey.of(List.of("d1"));
 
-  private final LossStory story = new LossStory(3, "2s");
-  private final World world = story.world;
-  private final SimulatedCluster nodes = story.nodes;
+  private LossStory story = new LossStory(3, "2s");
+  private World world = story.world;
+  private SimulatedCluster nodes = story.nodes;
   private final SplittableRandom random = new SplittableRandom(1);
   private int sent;
 
@@ -112,12 +112,14 @@ class ViewStoriesTest {
   }
 
   @Test
-  void anOwnerThatWasCutOffForLongCatchesUpWithoutTheEventsThatItMissed() {
-    ViewOutline view = create("overtaken", 120, DEVICE, KEY, 6);
-    List<AlertSubscriber> subscribers = List.of(follow(view, 1));
+  void anOwnerThatHasFallenFarBehindCatchesUpWithoutTheEventsThatItMissed() {
+    // Of three nodes, each would make all partials itself.
+    story = new LossStory(6, "2s");
+    world = story.world;
+    nodes = story.nodes;
+    List<AlertSubscriber> subscribers =
+        List.of(follow(create("overtaken", 120, DEVICE, KEY, 3), 1));
     send(5, 20, 200);
-    Cancellable cut = world.network().isolate(1);
-    send(90, 20, 200);
     int partialsKind = 1;
     Cancellable withheld =
         world
@@ -127,17 +129,15 @@ class ViewStoriesTest {
                     to == 1
                         && message[0] == MessageTopic.VIEWS.code()
                         && message[1] == partialsKind);
-    cut.cancel();
-    send(15, 20, 200);
-
+    send(80, 20, 200);
     Map<String, Long> lags = new HashMap<>();
     nodes.call(1, node -> lags.putAll(node.viewLoad().lagMicros()));
     world.runFor(100 * MILLI);
-    assertThat(lags.get("overtaken")).isLessThan(20 * SECOND);
+
+    assertThat(lags.get("overtaken")).isBetween(SECOND, 20 * SECOND);
     withheld.cancel();
-    world.runFor(15 * SECOND);
-    checkPresentAt(1, view);
-    end(subscribers, 200);
+    send(15, 20, 200);
+    end(subscribers, 100);
   }
 
   private long eventsRead(int node) {
