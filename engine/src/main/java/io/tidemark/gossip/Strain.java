@@ -10,16 +10,15 @@ import io.tidemark.wire.WireWriter;
  * @param waitMillis the {@link UsualWait} of its feeds' messages, plus that of its journal's writes
  * @param ownerLoad of the events that it computes
  * @param laneLoad of its journal's writes
- * @param shedsRelay whether it has lately waited so long that another node had better relay for it
  */
-record Strain(int waitMillis, int ownerLoad, int laneLoad, boolean shedsRelay) {
-  static final Strain NONE = new Strain(0, 0, 0, false);
+record Strain(int waitMillis, int ownerLoad, int laneLoad) {
+  static final Strain NONE = new Strain(0, 0, 0);
 
   static Strain read(WireReader in) {
-    return new Strain(in.below(2 * UsualWait.LIMIT_MILLIS), in.natural(), in.natural(), in.bool());
+    return new Strain(in.below(2 * UsualWait.LIMIT_MILLIS), in.natural(), in.natural());
   }
 
   void writeTo(WireWriter out) {
-    out.varint(waitMillis).varint(ownerLoad).varint(laneLoad).bool(shedsRelay);
+    out.varint(waitMillis).varint(ownerLoad).varint(laneLoad);
   }
 }

@@ -29,9 +29,6 @@ final class StrainCheck {
    */
   private static final int WORTH_MOVING_MILLIS = 300;
 
-  /** A relay is half of a hub node's messages, and costs little to move. So that goes at once. */
-  private static final long WITHOUT_RELAY_MICROS = 3 * Timing.GIVE_UP_MICROS;
-
   /** Each prompt second takes this off the sum. */
   private static final int FORGIVEN_MILLIS = SLUGGISH_MILLIS / 2;
 
@@ -59,7 +56,6 @@ final class StrainCheck {
   private long snapshotBytes;
   private long copiedAtMicros = Micros.BEGINNING;
   private int waitedMillis;
-  private long waitedAtMicros = Micros.BEGINNING;
   private Strain own = Strain.NONE;
 
   /** A rate that rises quickly and falls slowly, since a node suffers on after a flood. */
@@ -112,15 +108,12 @@ final class StrainCheck {
         wait < SLUGGISH_MILLIS ? Micros.NEVER : Math.min(waitingSinceMicros, nowMicros);
     int counted = wait < SLUGGISH_MILLIS || hasExcuse() ? -FORGIVEN_MILLIS : wait;
     waitedMillis = Math.max(0, Math.min(WORTH_MOVING_MILLIS, waitedMillis + counted));
-    waitedAtMicros = counted > 0 ? nowMicros : waitedAtMicros;
     // Gossip need not carry a wait that is prompt beside any sluggish node's.
     own =
         new Strain(
             wait * PROMPT_FACTOR <= SLUGGISH_MILLIS ? 0 : wait,
             ownerLoad.after(elapsedMicros),
-            laneLoad.after(elapsedMicros),
-            nowMicros - waitedAtMicros < host.layout().settings().paced(WITHOUT_RELAY_MICROS)
-                && spares() > 0);
+            laneLoad.after(elapsedMicros));
   }
 
   private void noteUnusualWork(long nowMicros) {

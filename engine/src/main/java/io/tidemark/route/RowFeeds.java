@@ -137,7 +137,6 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     return Availability.of(
         node ->
             inService.isAvailable(node)
-                && !detector.shedsRelay(node)
                 && !(spares && node == host.self() && detector.isStarting(node)),
         inService::hasRoomToStandIn);
   }

@@ -265,17 +265,6 @@ final class RowMerge {
           .toArray();
     }
 
-    /** The lanes that this hub hears last are read from the next holder too. */
-    @Override
-    public int racers() {
-      Layout layout = host.layout();
-      long oneWayMicros = layout.cluster().roundTripMicros(host.self(), lane) / 2;
-      return layout.placement().hasHubs()
-              && oneWayMicros > layout.fedAfterMicros(host.self()) - 8 * Micros.MILLI
-          ? 2
-          : 1;
-    }
-
     /** The others are asked only once a holder has sent all it has, or each would send that too. */
     private void noteHolders(StreamMark mark) {
       if (!mark.stale() && IntStream.of(mark.holders()).allMatch(host.layout()::isMember)) {

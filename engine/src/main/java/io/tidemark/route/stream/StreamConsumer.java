@@ -65,11 +65,6 @@ public final class StreamConsumer {
     /** The nodes that can serve the source as of now, in order of preference. */
     int[] servers();
 
-    /** How many of the first servers are always asked, so that no one pause delays the source. */
-    default int racers() {
-      return 1;
-    }
-
     /** What to ask a server for, as of now. */
     StreamRequest request();
 
@@ -354,9 +349,7 @@ public final class StreamConsumer {
         } else if (receiver.isSendingBacklog(nowMicros)
             || nowMicros - primary.get().sinceMicros()
                 > PROBATION_MICROS / host.layout().settings().pace()) {
-          int racers = receiver.mark().current() ? listener.racers() : 1;
-          closeIf(other -> rank(other) > rank(receiver) && rank(other) >= racers);
-          servers.intStream().limit(racers).skip(1).forEach(this::ask);
+          closeIf(other -> rank(other) > rank(receiver));
           trial = Trial.NONE;
         }
         return;
