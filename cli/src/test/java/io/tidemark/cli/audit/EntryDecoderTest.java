@@ -27,7 +27,7 @@ class EntryDecoderTest {
       Map<Integer, List<Event>> written = new TreeMap<>();
       for (int i = 0; i < count; i++) {
         int partition = random.nextBoolean() ? 7 : random.nextInt(40);
-        Event event = anyEvent().withFields(i % 50 == 9 ? List.of("EUR") : List.of());
+        Event event = anyEvent(partition == 7 ? 2 : 125).withFields(i % 50 == 9 ? List.of("EUR") : List.of());
         content.events().add(partition, event);
         written.computeIfAbsent(partition, first -> new ArrayList<>()).add(event);
       }
@@ -46,12 +46,13 @@ class EntryDecoderTest {
     }
   }
 
-  private Event anyEvent() {
+  /** Short keys repeat, so their blocks list them. */
+  private Event anyEvent(int longestKey) {
     String id =
         random.nextInt(4) == 0
             ? new UUID(random.nextLong(), random.nextLong()).toString()
             : text(ALPHABETS.get(random.nextInt(ALPHABETS.size())), 64);
-    String key = "shop " + text("a\u00e9", 125);
+    String key = "shop " + text("a\u00e9", longestKey);
     Event event =
         random.nextBoolean()
             ? Event.signal(id, key)
