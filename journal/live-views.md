@@ -111,3 +111,23 @@ A third of the simulator's seeds make, change and drop random views under all th
 `ViewStoriesTest` has what seeds are too small for. At first, statements stopped before a disaster, and provisional values were not checked. That hid [one bug](bugs/lost-field-gets-another-name.md) and [another](bugs/provisional-view-outside-its-bounds.md).
 
 On four real processes, one was killed under load, and then all were. A subscriber that resumed over HTTP got exactly the 245 alerts that `reference/views.py` finds in the audit's export.
+
+## Far too many views
+
+`bench/probes/neighbours.py MODE 100000 35` has six nodes with heaps of 1.5 GB on 24 cores. In the mode `views` it makes a hundred views with two distinct counts each, a few seconds before the timing begins. All of them fall behind.
+Each row is one run of 25 windows, so p99 is the worst window. The machine had a load of 50 to 70 on 32 cores, so only large differences mean anything.
+
+| Beside the events | Totals, ms: median, worst | Pairs | Refused as overloaded |
+|---|---|---|---|
+| Nothing | 97, 111 | 155, 166 | |
+| `audit --url`, again and again, 10.6 million copies in all | 101, 109 | 164, 178 | |
+| The views, with half of the cores | 218, 2,851 and 503, 1,542 | 250, 2,817 and 698, 1,542 | 877,000 in the second |
+| Late views get less while the node's loop is 20 ms late (`ViewPacer`) | 438, 1,640 | 467, 1,641 | 1,281,000 |
+| The same at 5 ms, for 22 windows and under a profiler | 342, 2,354 | 450, 2,354 | 772,000 |
+| **At 10 ms, and a job that has queued for a second is no longer urgent** | 120, 821 | 172, 821 | 0 |
+
+The pacer alone did nothing, and a profile showed why. Every view is current when it is made, so its first rounds were queued as urgent, and that queue lasted the whole run. Its garbage kept the JVMs paused for 7 to 11 s of it.
+The last change was not timed without the pacer.
+
+It is not solved. One window still took 0.8 s, and 33,000 events were refused as `unavailable` and sent again. The cause of that was not traced.
+The nodes' loops also took 1.9 cores in place of 0.7, probably for feeds that ask again and again.

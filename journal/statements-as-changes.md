@@ -45,3 +45,9 @@ A look-up's answer has a `status` of its own, and so do many payments. Refusing 
 |---|---|
 | 112ade22, before | 4.13, 3.52, 3.53 |
 | 2ce884ba, with fields | 3.49, 3.38, 3.26 |
+
+## A slow first statement
+
+A test once found no field ten seconds after it had posted a script. It had ignored the answer. With six clusters of three nodes on two cores, twelve first scripts took 7 to 15 s, and all were answered with 200.
+In six more, a script that is refused, and so only compiled, took 11 to 12 s, and the next two 2 to 4 s each. So most of the time is the first use of Calcite in that process.
+It is not loaded ahead, since most nodes never get a statement. The test's own answer is not known. It was probably a 503, which none of these 30 calls gave.

@@ -27,7 +27,8 @@ class EntryDecoderTest {
       Map<Integer, List<Event>> written = new TreeMap<>();
       for (int i = 0; i < count; i++) {
         int partition = random.nextBoolean() ? 7 : random.nextInt(40);
-        Event event = anyEvent(partition == 7 ? 2 : 125).withFields(i % 50 == 9 ? List.of("EUR") : List.of());
+        Event event =
+            anyEvent(partition == 7 ? 2 : 125).withFields(i % 50 == 9 ? List.of("EUR") : List.of());
         content.events().add(partition, event);
         written.computeIfAbsent(partition, first -> new ArrayList<>()).add(event);
       }

@@ -1,6 +1,7 @@
 package io.tidemark.owner.answers;
 
 import io.tidemark.host.ThresholdWaiters;
+import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.PageScope;
@@ -111,12 +112,15 @@ public final class FinalEvents {
     long keptFrom = Math.min(until, Math.max(all.keptFromMicros(), state.exactFromMicros()));
     PageScope scope = new PageScope(first, keptFrom, until, all.kept());
     boolean isCold = !context.catalog.coverage().cold().within(first, until).isEmpty();
+    // With too many views, the queue holds many seconds of work that was urgent when it came.
+    long urgentUntilMicros =
+        context.loop.nowMicros() + Math.min(request.waitMicros(), Timing.REFRESH_MICROS);
     jobs.tryToRead(
         isCold
             ? ShardJobs.Line.COLD
             : request.waitMicros() > 0 ? ShardJobs.Line.VIEWS : ShardJobs.Line.OLD_VIEWS,
         archive -> {
-          Runnable pace = context.host.beginViewWork(request.waitMicros() > 0);
+          Runnable pace = context.host.beginViewWork(context.loop.nowMicros() < urgentUntilMicros);
           archive.beforeEachStep(events -> pace.run());
           T value = request.reading().from(archive, scope, until);
           pace.run();

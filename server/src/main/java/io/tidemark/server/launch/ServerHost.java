@@ -19,6 +19,7 @@ import io.tidemark.server.runtime.NettyLoop;
 import io.tidemark.server.runtime.PoolWorker;
 import io.tidemark.server.runtime.ReadShare;
 import io.tidemark.server.runtime.SecurityConfig;
+import io.tidemark.server.runtime.ViewPacer;
 import io.tidemark.server.transport.PeerSetup;
 import io.tidemark.time.Loop;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class ServerHost implements Host {
   private final String commandOptions;
   private final Network transport;
   private final NettyLoop loop;
+  private final ViewPacer viewPacer;
   private final Map<Integer, NettyLoop> ownerLoops = new ConcurrentHashMap<>();
   private final ForwardingNetwork network;
   private final FolderDisk disk;
@@ -79,6 +81,7 @@ final class ServerHost implements Host {
           }
         };
     loop = new NettyLoop(setup.thread(), halt);
+    viewPacer = new ViewPacer(loop);
     Settings settings = layout().settings();
     long heapBytes = Runtime.getRuntime().maxMemory();
     tuning = Tuning.forHeap(heapBytes / shared.nodes());
@@ -173,7 +176,7 @@ final class ServerHost implements Host {
 
   @Override
   public Runnable beginViewWork(boolean keepsUp) {
-    return keepsUp ? ReadShare.OF_VIEWS.beginUrgent() : ReadShare.OF_VIEWS.begin();
+    return viewPacer.begin(keepsUp);
   }
 
   @Override

@@ -26,16 +26,25 @@ public final class ReadShare {
   /** Views read events too. With a share of their own, a costly one holds up no other read. */
   public static final ReadShare OF_VIEWS = ofCores(SharedThreads.cores() / 2);
 
-  private final double cores;
+  /** What views that are behind get of that. It {@linkplain #adapt adapts} to the node's loop. */
+  static final ReadShare OF_LATE_VIEWS = ofCores(SharedThreads.cores() / 2);
+
+  /** After so many calls of {@link #adapt} without trouble, any share is whole again. */
+  private static final int STEPS_TO_RECOVER = 100;
+
+  private final double mostCores;
   private final LongSupplier nowNanos;
   private final LongSupplier threadCpuNanos;
   private final LongConsumer sleep;
+
+  private double cores;
 
   /** When the share will have paid for all work so far. */
   private long paidAtNanos = Long.MIN_VALUE;
 
   ReadShare(double cores, LongSupplier nowNanos, LongSupplier threadCpuNanos, LongConsumer sleep) {
     this.cores = cores;
+    this.mostCores = cores;
     this.nowNanos = nowNanos;
     this.threadCpuNanos = threadCpuNanos;
     this.sleep = sleep;
@@ -70,6 +79,12 @@ public final class ReadShare {
         sleep.accept(Math.max(0, charge(usedNanos) - advanceNanos));
       }
     };
+  }
+
+  /** Halves the share if other work is suffering, and else gives a little back. */
+  synchronized void adapt(boolean othersSuffer) {
+    double wanted = othersSuffer ? cores / 2 : cores + mostCores / STEPS_TO_RECOVER;
+    cores = Math.min(mostCores, Math.max(LEAST_CORES, wanted));
   }
 
   /** Returns how long to wait. */

@@ -8,7 +8,7 @@ class ReadShareTest {
   private static final long MILLI = 1_000_000;
   private long nowNanos;
   private long cpuNanos;
-  private final ReadShare share =
+  private ReadShare share =
       new ReadShare(0.25, () -> nowNanos, () -> cpuNanos, nanos -> nowNanos += nanos);
 
   @Test
@@ -19,6 +19,20 @@ class ReadShareTest {
 
     nowNanos += 3_600_000 * MILLI;
     assertThat(millisToWork(1_000)).isBetween(3_500L, 3_700L);
+  }
+
+  @Test
+  void troubleHalvesTheShareDownToAQuarterOfACoreAndCalmRestoresIt() {
+    share = new ReadShare(1, () -> nowNanos, () -> cpuNanos, nanos -> nowNanos += nanos);
+    for (long expected : new long[] {2_000, 4_000, 4_000}) {
+      share.adapt(true);
+      millisToWork(1_000);
+      assertThat(millisToWork(1_000)).isEqualTo(expected);
+    }
+    for (int look = 0; look < 100; look++) {
+      share.adapt(false);
+    }
+    assertThat(millisToWork(1_000)).isEqualTo(1_000);
   }
 
   private long millisToWork(int millis) {
