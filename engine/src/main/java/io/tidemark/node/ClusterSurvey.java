@@ -15,9 +15,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -45,14 +47,23 @@ final class ClusterSurvey {
 
   private final Host host;
   private final Supplier<PeerStatus> self;
+  private final LongSupplier estimateMicros;
   private final BooleanSupplier hasCluster;
   private final Map<Long, Poll> polls = new HashMap<>();
 
-  /** {@code self} gives this node's clock as it reads, not relative to anything. */
-  ClusterSurvey(Host host, Supplier<PeerStatus> self, BooleanSupplier hasCluster) {
+  /**
+   * {@code self} gives this node's clock as it reads, not relative to anything. {@code
+   * estimateMicros} gives its best idea of the true time.
+   */
+  ClusterSurvey(
+      Host host,
+      Supplier<PeerStatus> self,
+      LongSupplier estimateMicros,
+      BooleanSupplier hasCluster) {
     this.host = host;
     this.hasCluster = hasCluster;
     this.self = self;
+    this.estimateMicros = estimateMicros;
   }
 
   void all(Consumer<List<PeerStatus>> done) {
@@ -99,6 +110,11 @@ final class ClusterSurvey {
   }
 
   private static List<PeerStatus> relativeToMedian(Collection<PeerStatus> seen) {
+    long median = medianMicros(seen).orElse(0);
+    return seen.stream().map(one -> shifted(one, -median)).toList();
+  }
+
+  private static OptionalLong medianMicros(Collection<PeerStatus> seen) {
     long[] midpoints =
         seen.stream()
             .map(one -> one.clockTrusted() ? one.narrowed() : one.clock())
@@ -106,8 +122,9 @@ final class ClusterSurvey {
             .mapToLong(Stamp::midpoint)
             .sorted()
             .toArray();
-    long median = midpoints.length == 0 ? 0 : midpoints[midpoints.length / 2];
-    return seen.stream().map(one -> shifted(one, -median)).toList();
+    return midpoints.length == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(midpoints[midpoints.length / 2]);
   }
 
   /** A poll of its own, so that the answers' journeys are timed from this question. */
@@ -149,9 +166,26 @@ final class ClusterSurvey {
       askEach(row, Timing.ROUND_TRIP_MICROS, seen -> answer(from, id, now, seen));
     } else if (polls.containsKey(id)) {
       Poll poll = polls.get(id);
-      long answeredAt = now - (now - poll.askedAtMicros() - in.varint()) / 2;
-      record(id, in.list(one -> shifted(read(one), -answeredAt)));
+      long bothWaysMicros = now - poll.askedAtMicros() - in.varint();
+      List<PeerStatus> seen = in.list(ClusterSurvey::read);
+      long answeredAt = now - wayBackMicros(from, bothWaysMicros, seen);
+      record(id, seen.stream().map(one -> shifted(one, -answeredAt)).toList());
     }
+  }
+
+  /**
+   * Only the distance is the same both ways. Any further time may have gone by on either, as when
+   * the question waited for a connection's handshakes. The clocks must then tell on which.
+   */
+  private long wayBackMicros(int from, long bothWaysMicros, List<PeerStatus> answer) {
+    long ours = estimateMicros.getAsLong();
+    OptionalLong theirs = medianMicros(answer);
+    if (ours == Micros.BEGINNING || theirs.isEmpty()) {
+      return bothWaysMicros / 2;
+    }
+    long distance = host.layout().cluster().roundTripMicros(host.self(), from);
+    long least = Math.min(distance, bothWaysMicros) / 2;
+    return Math.max(least, Math.min(bothWaysMicros - least, ours - theirs.getAsLong()));
   }
 
   private static PeerStatus read(WireReader in) {

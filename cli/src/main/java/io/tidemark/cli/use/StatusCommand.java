@@ -108,7 +108,8 @@ public final class StatusCommand implements Callable<Integer> {
     }
     options
         .out()
-        .println("CLOCK is measured against the median node's, to within half a round trip.");
+        .println(
+            "CLOCK is measured against the median node's, to within half a round trip. A slow answer can hide an offset.");
   }
 
   private static String waitedFor(JsonNode status) {
