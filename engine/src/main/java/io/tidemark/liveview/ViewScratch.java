@@ -54,6 +54,10 @@ final class ViewScratch {
     files.keySet().retainAll(views);
   }
 
+  private synchronized List<ScratchFile> files() {
+    return List.copyOf(files.values());
+  }
+
   /** What would be free if the views had nothing. */
   long roomBytes() throws IOException {
     return disk.freeBytes() + heldBytes.get();
@@ -96,9 +100,13 @@ final class ViewScratch {
       return file.needsWriteBack();
     }
 
-    /** As {@link ScratchFile#writeBack}, for jobs that no alert waits for. */
+    /**
+     * As {@link ScratchFile#writeBack}, for jobs that no alert waits for. It takes all views'
+     * files, since their own turns may be behind a long merge.
+     */
     void writeBack() {
       file.writeBack();
+      files().forEach(ScratchFile::writeBack);
     }
 
     /** Frees the run once the jobs that may be reading it have ended. */

@@ -19,7 +19,8 @@ class StepMergeTest {
   private final List<ViewKey> keys =
       IntStream.range(0, 5_000).mapToObj(i -> ViewKey.of(List.of("k".repeat(i % 1_031)))).toList();
 
-  private final ViewScratch.Share scratch = new ViewScratch(new SimulatedDisk(1), 1).open(1);
+  private final ViewScratch views = new ViewScratch(new SimulatedDisk(1), 1);
+  private final ViewScratch.Share scratch = views.open(1);
   private final StepStore store = new StepStore(scratch, 10, 0, true);
 
   @Test
@@ -40,12 +41,12 @@ class StepMergeTest {
   }
 
   @Test
-  void aWriteBackIsDueAfterAFewMegabytes() throws IOException {
+  void aWriteBackIsDueAfterAFewMegabytesAndAnotherViewsMergeDoesItToo() throws IOException {
     addRound();
     assertThat(scratch.needsWriteBack()).isFalse();
     addRound();
     assertThat(scratch.needsWriteBack()).isTrue();
-    scratch.writeBack();
+    views.open(2).writeBack();
     assertThat(scratch.needsWriteBack()).isFalse();
   }
 
