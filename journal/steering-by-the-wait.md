@@ -2,7 +2,7 @@
 
 The bar: offered three times its capacity, a cluster saves 90% of that capacity, and no final takes over 1 s. Nothing is refused in calm, or for a rise that can be borne.
 
-**It is met on 12 simulated nodes, and for finals in the last run of real processes. [On 48 with one full partition](#the-onset) it is narrowly missed.**
+**It is met on 12 simulated nodes. It is narrowly missed [on 48 with one full partition](#the-onset), and by pairs in [the last run of real processes](hot-owner.md#six-processes).**
 
 ## The collapse on 400 machines
 
@@ -132,7 +132,8 @@ the owners heard their own news last, through their full cards, and so kept the 
 | And a deep cut counts as 0.85 of the mean | 1,276, 1,278 | 768, 727 | 2,033 | 1,134 |
 | Not kept: acting at 150 ms in a surge, without the self-limit | 1,319, 1,265 | 980, 970 | 2,014 | 1,648 |
 
-We took 0.8.
+Before the self-limit, with 0.9 s, three new seeds at 48 nodes saved 2,008 to 2,030 and took 967 to 1,035 ms.
+[One run of real processes](hot-owner.md#six-processes) with 0.8 had slower finals than before all this, so we took 0.75. That has run only on 12 simulated nodes.
 
 ## What is left
 

@@ -29,7 +29,7 @@ final class IngestThrottle {
   private static final long CALM_MEMORY_MICROS = MEMORY_MICROS / 3;
 
   /** A deep cut or a lull says little of capacity, so it counts as this share of the usual rate. */
-  private static final double LEAST_LEARNT = 0.8;
+  private static final double LEAST_LEARNT = 0.75;
 
   /**
    * The limit aims to bring the wait to its target in this time. It would swing if that were not
