@@ -133,7 +133,7 @@ the owners heard their own news last, through their full cards, and so kept the 
 | Not kept: acting at 150 ms in a surge, without the self-limit | 1,319, 1,265 | 980, 970 | 2,014 | 1,648 |
 
 Before the self-limit, with 0.9 s, three new seeds at 48 nodes saved 2,008 to 2,030 and took 967 to 1,035 ms.
-[One run of real processes](hot-owner.md#six-processes) with 0.8 had slower finals than before all this, so we took 0.75. That has run only on 12 simulated nodes.
+[One run of real processes](hot-owner.md#six-processes) with 0.8 had slower finals than before all this, so we took 0.75. That has run only in the simulator. There 12 nodes saved 1,218 within 778 ms, and two new seeds at 48 saved 2,067 and 2,015 within 1,126 and 984.
 
 ## What is left
 
