@@ -40,6 +40,17 @@ One that recovers now gets that lane back after 2 s, and only its other work aft
 
 The price is that finals still wait for a sluggish home, though it has little else to do.
 
+## Figures
+
+400 simulated nodes with [noisy neighbours](fleet-tail.md#the-rig), for 22 s. New processes were excused for 10 s instead of 30. One run each, and their spells differ.
+
+| | Verdicts | Takeovers | Changes of holders | Refused as `unavailable` | Totals, mean ms |
+|---|---|---|---|---|---|
+| Before | 8 | 14 | 50 | 276,800 | 229 |
+| After | 1 | 0 | 7 | 0 | 233 |
+
+The one verdict was on the busiest partition's owner. So short a run can't show how many others would follow. By the replay above, a fifth as many as before would.
+
 ## A window that seemed 4.7 s late
 
 `check/run --short` showed that in three runs of five, when a region was cut off or paused. In the two cases that we traced, one of the check's producers had a hold on the victim at that moment.

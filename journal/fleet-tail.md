@@ -40,13 +40,27 @@ It has no probes, and its longest stops are about twice the measured ones. A mea
 
 ## The options
 
-Fewer steps took the mean of totals from 233 to 217 ms, and that of pairs from 260 to 238.
+Means of about 22 windows, in ms, on two seeds with different spells.
+
+| | Totals | Pairs | Usual owner fed: us-west, London, Singapore | Messages for each node and second |
+|---|---|---|---|---|
+| Before | 233, 229 | 260, 258 | 147, 177, 166 | 961 |
+| **Fewer steps** | **217, 215** | **238, 245** | 144, 165, 162 | 888 |
+| With that, the last lanes are read from a second holder too | 216 | 247 | 147, 160, 156 | 920 |
+| With that, a slow node gives up its relay at once | 219 | 238 | 141, 164, 166 | 888 |
+| With both of those (c1151ca2), on the second seed | 218 | 244 | 142, 156, 156 | 922 |
+| With fewer steps, and no mirror for the soonest owner | 210, 219 | 229, 239 | 144, 162, 160 | 886 |
+
+The second holder is only 2 to 10 ms behind the first, so we had expected most from it. But the delay is spread over homes, followers, relays, owners and mirrors, and it adds to the relays' load.
+It would also send two thirds of all events between regions once more. None of the last four rows was kept.
 
 **Fewer steps.** From about 170 nodes on, a lane now takes the steps at 0, 25 and 70 ms, and no longer those at 40 and 55. Such a cluster's stamps were 24 ms wide at p99, so its pairs wait for the step at 25.
 If stamps are 30 to 90 ms wide, pairs now come 15 or 30 ms later.
+When a region of 180 simulated nodes was killed, the slowest window was within 2 ms of before on six seeds without load. On one with load it took 565 ms, against 490.
 
 **Probes only after a loss.** A probe follows any write that is not acknowledged within some milliseconds, and Linux delays most acknowledgements for longer. A node now probes near peers only for a minute after it has lost a packet to one.
-At one loss in 8,000 that is nearly always. A first loss costs a feed the time until its next step. The gain in time was not measured.
+At one loss in 8,000 that is nearly always. A first loss costs a feed the time until its next step. On real TCP, twelve nodes sent no probe in 25 s without losses, and 2,077 at one in 1,000.
+The gain in time was not measured.
 
 **More news in gossip.** A node checks with a lane's five holders whenever its news of that lane has had a gap, in case the lane has gone back. With eight lanes in a message, a large cluster always had such gaps by chance.
 144 calm simulated nodes opened 3,945 connections in about 20 s. With up to 32 lanes in a message, and the same limit for a gap, they opened none.
@@ -54,7 +68,7 @@ At one loss in 8,000 that is nearly always. A first loss costs a feed the time u
 ## The roofline
 
 On these machines, 190 ms at p99 is out of reach. A home's pause can't be raced, since only it can promise its lane's frontier. In the simulator, news of the last home's sync alone reached us-west after 115 ms on average, which is 167 in Tokyo
-before any follower, relay, owner or mirror has run. On quiet machines the same code takes 164.
+before any follower, relay, owner or mirror has run. On quiet machines the same code takes 163.
 
 Receipts in Virginia and us-west need a round trip of 76 ms, up to 8 in the producer, up to 22 for the lane's next slot, and two syncs. That is 112 at worst with no noise at all, so we did not try for 115.
 

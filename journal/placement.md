@@ -69,6 +69,9 @@ We then timed its first 50 s, in which a node and then Virginia restart, alterna
 against 574, 582 and 337. The first of ours was not `sustained`; the host was busy then. Those 50 s restart no hub, and add or remove no node, so the bad run is still not explained.
 One lead comes from the simulator: while London, a hub, was away and returned, nodes sent 1,223 and 1,836 MB, against 230 and 172 with the old placement, though no window took over 278 ms.
 
+At a5a9d4de, on a quiet host, neither came back. In the first 150 s of `maintenance.json`, which have all its faults, nothing was shed, and the slowest window took 571 ms, when the hub London restarted (one run).
+With two hubs killed it took 586 and 839 ms, on seeds 505 and 506. We changed nothing for either, so the busy host is the likely cause of the first.
+
 ## Wrong guesses
 
 - **Hubs in us-west, Frankfurt and Tokyo, for 127 ms.** That sum chose the best hub for each lane and subscriber. But a hub has no final until it has heard from every lane, so Singapore's subscribers
