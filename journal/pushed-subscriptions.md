@@ -31,10 +31,34 @@ Both machines were busy with other work. On the second, the 32 virtual cores wai
 | 1,000 streams | 183 | 272, 442, 302 | 191, 252, 194 |
 | 5,000 streams | 274; none missed | | |
 
-So 1,000 separate clients miss the aim of 10 ms. Each has 24 pushes a window and its pings, and they shared the cores with the nodes. The runs that collapsed look like [a crowd that could not catch up](bugs/late-subscribers-never-catch-up.md).
+So 1,000 separate clients missed the aim of 10 ms. Each has 24 pushes a window and its pings, and they shared the cores with the nodes. The runs that collapsed look like [a crowd that could not catch up](bugs/late-subscribers-never-catch-up.md).
 With shared answers alone, 1,000 streams added 50 to 100 ms on four cores, and printing was the largest part. Texts are now kept for all streams (`EventTexts`). That was not timed by itself.
 
 `everyday.json` on 12 nodes at 60,000 events/s sends 88 bytes an event between regions. That now includes the subscribers' results, which went uncounted on clients' connections before.
+
+## A thousand separate clients
+
+We took those 16 to 42 ms for the probe's own, since its clients share one JVM. That guess was wrong. Six *witnesses* in another process, on a core of their own, subscribed after the crowd and were nearly as late.
+
+**The roofline.** On twelve nodes, each has 167 clients, and 1,000 pushes for them from the sooner owners. One write for each connection, at 12 µs, and 2 µs to cut and encode each push, come to 4 ms.
+A profile gave 9 µs for a push: 4 in flushes, 2.3 to encode and queue it, 1.3 to join the group again, and 1.2 to cut it out. The code showed that a far region paid twice, since a hub served its own crowd before its finals left for the mirrors.
+
+`bench/probes/subscribers`, [as in the benchmarks](../BENCHMARKS.md#subscribers-and-scorers). Cells are the ms added to the median window, which took 216 without the crowd. Each pair of rows took turns.
+
+| | Witnesses, run by run | The last of the crowd |
+|---|---|---|
+| A write for each partition's push | 34, 34, 27 | 38, 39, 37 |
+| Writes in slices, between which more pushes come (d0a86ecc) | 23, 21, 27 on a busy host | 28, 30, 33 |
+| A write for each partition's push, again | 30, 34, 32 | 38, 39, 41 |
+| No write until the pushes are made; other regions' finals first; a follow remembers that its group has its keys (chosen) | 10.3, 10.5, 20 | 30, 26, 31 |
+
+The last three changes were timed only together. A lone subscriber is not held back: six of them had a window after 216.3 to 216.6 ms before, and 216.3 to 216.4 after.
+
+What the crowd has beyond the witnesses is the probe's: a client spends 0.7 ms of CPU on a window, and a region's 167 shared nine cores. In one run on 32 shared cores, witnesses were 9 ms later and the crowd 11.
+In that run 5,000 subscribers on six clients missed nothing, and were 36 ms later. The last of 1,000 HTTP streams, which wait for pairs, had a window after 297 ms. Neither delayed the witnesses.
+
+**Still open.** A thousand clients in a cold JVM fall seconds behind, and catch up. Late clients search for owners, and so connect to more nodes. With a limit of 2,048 connections for four nodes,
+choosing whom to evict then took a tenth of the loops' time. Not tried: making the pushes of the owner that stands by last, which would cost time when the first has failed.
 
 ## What it costs
 

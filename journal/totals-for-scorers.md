@@ -36,9 +36,9 @@ They now name the frontier, and the first window that they cover. A mirror that 
 
 ## Measured
 
-Beside an owner: [the table in the manual](#on-three-nodes). The machine was shared with other work, and with the probe, so the 5 ms were not shown.
+Beside an owner: [the table below](#on-three-nodes). The machine was shared with other work, and with the probe, so the 5 ms were not shown.
 A later run, at a load of about 40 on 32 cores, had pauses of over 100 ms even without reads. Its p99 were 10 ms for single keys in Java, 112 to 178 ms in the other interfaces,
-and 71 to 2,141 ms for 1,000 keys, with one final at 1.6 s. Their cause was not found. A quiet machine must settle it.
+and 71 to 2,141 ms for 1,000 keys, with one final at 1.6 s. Their cause was not found. See [a quieter machine](#on-a-machine-of-their-own).
 
 In the simulator, on twelve nodes, every read in the three regions without owners took under 4.4 ms once the copy had begun, and lacked no event older than 200 ms.
 While the mirror was being cut off, that was 300 ms.
@@ -61,3 +61,22 @@ The CPU is what the nodes use beyond that load. `bench/probes/scorers none java:
 | HTTP | 1,000 | 200,000 | 300,000 | 2.8 | 20 |
 | HTTP | 1 | 5,000 | 20,000 | 0.2 | 6.9 |
 | Binary | 1 | 10,000 | 250,000, in a flood | 0.2 | 6.4 |
+
+## On a machine of their own
+
+[The benchmarks](../BENCHMARKS.md#subscribers-and-scorers) have the figures. Finals are at most 5 ms later, but 5 ms at p99 was met in only one run, by single keys in Java. Their median is 0.8 to 1.2 ms.
+
+**Where the slow reads come from.** We held each read of over 5 ms against the nodes' logs of pauses, and against the time at which the probe had really sent it. In Java they were 1 to 8% of all.
+
+- The probe was seldom late itself: in one phase of 48 it sent a quarter of the slow reads over 2.5 ms late, and elsewhere it was no leading cause.
+- Up to 38% met a pause of a node's collector, and mostly about a fifth. Those take 8 to 15 ms at the median, about every 4 s in each node.
+- The others are spread over the window, and **their cause was not found**. On warm nodes the only tasks with over 2.5 ms of CPU were the owners', in a burst, for up to 3.6 ms. Three nodes shared eight cores with their compilers, and the probe had four.
+
+Asking a second owner would hide the pauses, but it is in another region. ZGC [costs 60% more CPU](where-the-cpu-goes.md).
+
+**The client's thread** is nearly half busy at 200,000 calls a second, so each pause takes as long again to clear. We took three hash tables off each call's way.
+By pairs of runs, p99 went from 25, 5.1 and 7.6 to 22, 4.6 and 7.4, which is within the noise.
+
+**One key in an HTTP request** can't reach the aim. Its system calls alone take 14 µs, which allows 70,000 a second for a core. The other 30 µs on the HTTP thread are spread thinly.
+We stopped formatting the date and encoding fixed headers for each reply, and removed two streams, together a tenth of that thread's profile. **The nodes' CPU showed no gain:** 0.81 to 1.06 cores for 20,000 a second, against 0.76 to 0.95.
+Reads were quicker in five of six pairs of runs, so it stays. The probe's 64 connections each wait for their reply, and are near their limit at that rate, so its p99 is largely their queue.
