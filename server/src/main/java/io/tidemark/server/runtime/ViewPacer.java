@@ -26,16 +26,22 @@ public final class ViewPacer {
     if (keepsUp) {
       return ReadShare.OF_VIEWS.beginUrgent();
     }
+    noteWork();
+    Runnable ofAll = ReadShare.OF_VIEWS.begin();
+    Runnable ofLate = ReadShare.OF_LATE_VIEWS.begin();
+    return () -> {
+      // A merge is one job, which may take minutes.
+      noteWork();
+      ofAll.run();
+      ofLate.run();
+    };
+  }
+
+  private void noteWork() {
     hasWorked.set(true);
     if (!isWatching.getAndSet(true)) {
       loop.execute(() -> lookLater(0));
     }
-    Runnable ofAll = ReadShare.OF_VIEWS.begin();
-    Runnable ofLate = ReadShare.OF_LATE_VIEWS.begin();
-    return () -> {
-      ofAll.run();
-      ofLate.run();
-    };
   }
 
   private void lookLater(int idleLooks) {
