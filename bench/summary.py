@@ -8,12 +8,15 @@ from typing import Any
 Report = dict[str, Any]
 TIMES = {"ack": "ack_ms", "totals": "totals_final_ms", "pairs": "pairs_final_ms", "alerts": "alert_final_ms"}
 BYTES = ["written", "disk", "network", "cross_region"]
+WRONG_ANSWERS = ["wrong", "lost", "doubled", "disagreements", "broken_bounds"]
+OTHER_FAILURES = ["shed", "unacknowledged", "missing_finals", "unresolved", "mishaps"]
 
 
 def tidemark(report: Report) -> list[str]:
     flags = report["flags"]
     parts = [f"{report['workload']} n={flags['nodes']} rate={flags['rate']} seed={flags['seed']}"]
     parts += [f"passed={report['passed']} sustained={report['sustained']} cpu={report['cpu_s_per_million']}"]
+    parts += [f"{name}={report[name]}" for name in WRONG_ANSWERS + OTHER_FAILURES if report.get(name)]
     for name, field in {**TIMES, "provisional": "provisional_ms"}.items():
         if report.get(field, {}).get("p50") is not None:
             parts += [f"{name}={report[field]['p50']:.0f}/{report[field]['p99']:.0f}"]
