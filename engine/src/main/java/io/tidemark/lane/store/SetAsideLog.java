@@ -70,6 +70,10 @@ public final class SetAsideLog {
    * @param suffice whether the word of some holders is enough to tell that an entry was torn
    */
   public Optional<TermEnd> endBeforeDamage(Predicate<IntPredicate> suffice) {
+    if (tails.isEmpty()) {
+      // Every report asks.
+      return Optional.empty();
+    }
     awaitedTails().forEach(tail -> tail.giveUpIfTorn(log, suffice));
     return awaitedTails().stream().map(SetAsideTail::end).max(BY_TERM_AND_NUMBER);
   }
