@@ -30,3 +30,15 @@ The goal is missed by a sixth. Collecting garbage is not in the table; for the w
 - We expected about 125 ns for parsing and receipts, as a prototype had on one hot body. Remembering the text between values was to halve the parsing, and took off a tenth.
   What is left is scanning strings and numbers, where each position depends on the last, and touching fresh arrays.
 - The body is copied as it grows, and the reply once more into Netty's buffer: together about 50 ns. Trusting a declared length would spare the first, but let a client claim memory for free.
+
+## The last sixth
+
+Ids now stay in the body until their receipts are written, a kind is matched as two words like the text before it, and a receipt is two copies.
+Two nodes ran side by side on four shared cores, one run for each rate. These are all ns of their HTTP threads, for each event:
+
+| Events a second | Before | After | Events/s for each core |
+|---|---|---|---|
+| 500,000 | 535 | 491 | **2.04 million** |
+| 200,000 | 625 | 571 | 1.75 million |
+
+Reading fell from 332 to 267 ns. Receipts did not get cheaper: their time goes on touching the fresh array. At the lower rate, the code that runs once for a request had probably not all been compiled yet.

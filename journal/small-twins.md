@@ -37,3 +37,8 @@ In return, the answers that it gets while a change is unfinished are whole statu
 | A reflective proxy in place of the delegating methods of `PacedHost` | It would save about 65 lines by our estimate, but the compiler would no longer check it, and every call at a `pace` above 1 would be reflective |
 | `NodeService` and `Host` as classes | Tests stand in for both |
 | The hash tables and sorts in `window`, `join` and `owner.state` | They are the loops that look at each event, and are laid out for the processor's caches |
+
+## Later: hosts, and three long files
+
+`PacedHost` and `HostWithNetwork` now share `ForwardingHost`, whose default methods the compiler still checks. The three real hosts keep their seeds, counters and budget in one `RunResources`.
+`LaneLog` lost its reading (`LaneReader`), its old terms (`OldTerms`) and what starts set aside (`SetAsideLog`). `FencedLane` lost its messages (`LaneInbox`), and `EventsTask` its sending (`RecordSender`).
