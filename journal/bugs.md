@@ -348,6 +348,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [gone-saw-a-passing-loss](bugs/gone-saw-a-passing-loss.md): `members remove --gone` asked for `--accept-loss` when nothing was lost
 - [gone-silences-a-running-node](bugs/gone-silences-a-running-node.md): A holder that had just started marked a running node as gone
 - [gone-stops-a-node-that-just-started](bugs/gone-stops-a-node-that-just-started.md): `--gone` could stop a named node that had just started
+- [gone-takes-silence-for-safety](bugs/gone-takes-silence-for-safety.md): `--gone --dry-run` named no event at risk if no node had answered
 - [gossip-forgets-rollback](bugs/gossip-forgets-rollback.md): Gossip forgot the entry that proved a rollback
 - [half-restored-folder-founds-a-cluster](bugs/half-restored-folder-founds-a-cluster.md): A node that started on half of its backup founded a new cluster unasked
 - [healthy-node-halts-after-a-loss](bugs/healthy-node-halts-after-a-loss.md): After an accepted loss, a healthy node halted as if it had been replaced

@@ -426,3 +426,17 @@ In other jobs, `IncidentsTest` had one second to place a hold, and eight to noti
 
 **Two more, under a load of 147.** `restore` called a node stopped that it had just started, probably because a process has no command line while `setsid` turns into Java. A start now waits for that.
 `EndedCallTest` counted on one `System.gc()`, which the JVM may skip, and now asks up to 100 times. Both causes are from reading.
+
+## A second reading of those
+
+A reader who had written none of these changes compared each with the test that it replaced.
+
+| Test | As strict as before? |
+|---|---|
+| `EndedCallTest` | Yes. The simulated world stands still between the collections, so nothing can let the query go. With the old leak put back, both cases fail. Beside a thread that runs a `Deflater`, Java 17 skipped 93 of 100 calls of `System.gc()`, and none without it |
+| `PageTest` | Yes. It awaits the same six texts, and "with 1 down" can't be left over from the double cut |
+| `IncidentsTest`, `RealRunTest`, `DashboardTest`, `BackupsTest` | Yes. Only their preparations or deadlines changed. `RealRunTest`'s faults keep their times from the load's start |
+| `AnotherClusterTest` | Stricter. The client's change is sound too: it withdraws an attempt only if its connection was never welcomed, and nothing but the hello leaves before that |
+| Statements that are repeated after a 503 | In their answers, yes. They no longer show that the first call succeeds while a node is cut off. `StatementsTest` requires that in simulated time |
+
+The second survey of `members remove --gone` had [a hole](bugs/gone-takes-silence-for-safety.md).

@@ -1,8 +1,10 @@
 package io.tidemark.cli.members;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.server.runtime.SetupException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -41,12 +43,11 @@ public final class RemoveGoneMembers {
 
   /** Says what would be done. Fails by {@link SetupException} if it would be refused. */
   public ObjectNode dryRun() {
-    MembersResponse members = list();
-    EventsAtRisk risk = requireAllowed(members);
+    EventsAtRisk risk = requireAllowed();
     if (risk.hasEvents()) {
       waiting.say("These saved events may be lost:" + risk.describe());
     }
-    List<String> removable = removable(members);
+    List<String> removable = removable(list());
     return outcome(
             removable.isEmpty() ? body(List.of()) : removal(removable).dryRun(), removable, risk)
         .put("dry_run", true);
@@ -54,13 +55,13 @@ public final class RemoveGoneMembers {
 
   /** Whether any saved events would be given up, or the record of a loss is unfinished. */
   boolean isNeeded() {
-    EventsAtRisk risk = requireAllowed(list());
+    EventsAtRisk risk = requireAllowed();
     return !risk.isEmpty() || risk.isUnfinished();
   }
 
   /** Returns once finals flow, and the nodes that can be removed have been. */
   public ObjectNode declare() {
-    EventsAtRisk lost = requireAllowed(list());
+    EventsAtRisk lost = requireAllowed();
     int lossesBefore = lost.losses();
     if (lost.hasEvents()) {
       String doubt =
@@ -97,6 +98,16 @@ public final class RemoveGoneMembers {
   private MembersResponse note(MembersResponse members) {
     names.stream().filter(members::answered).forEach(back::add);
     return members;
+  }
+
+  private EventsAtRisk requireAllowed() {
+    List<EventsAtRisk> found = new ArrayList<>();
+    waiting.until(
+        () -> {
+          found.add(requireAllowed(list()));
+          return Optional.empty();
+        });
+    return found.get(0);
   }
 
   /**
@@ -157,8 +168,13 @@ public final class RemoveGoneMembers {
     return risk;
   }
 
+  /** Silence must not pass for a survey that found nothing at risk. */
   private EventsAtRisk survey(MembersResponse members, ObjectNode body) {
-    return EventsAtRisk.of(client.postToAll(members.answering(), PATH, body));
+    List<JsonNode> answers = client.postToAll(members.answering(), PATH, body);
+    if (answers.isEmpty()) {
+      throw new MembersClient.Unavailable("No node has said yet which events are at risk.");
+    }
+    return EventsAtRisk.of(answers);
   }
 
   /** Asks all nodes before it tells any, so that a refusal has changed nothing. */

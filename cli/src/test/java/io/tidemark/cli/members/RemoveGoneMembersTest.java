@@ -14,11 +14,14 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** The command, against a server that plays the cluster. */
 class RemoveGoneMembersTest {
+  private static final String BUSY = "{\"code\": \"unavailable\"}";
+
   private final AtomicInteger looksAtTheFrontier = new AtomicInteger();
   private final AtomicInteger removals = new AtomicInteger();
 
@@ -66,12 +69,33 @@ class RemoveGoneMembersTest {
     assertThat(words).isEmpty();
   }
 
+  @Test
+  void aSurveyThatNoNodeAnswersClearsNothing() {
+    AtomicInteger answers = new AtomicInteger();
+    UnaryOperator<String> failSecondSurvey =
+        answer ->
+            answer.contains("at_risk") && answers.getAndIncrement() / 3 == 1
+                ? BUSY
+                : withRisk(answer);
+
+    assertThatThrownBy(() -> run(false, failSecondSurvey, RemoveGoneMembers::dryRun))
+        .hasMessageContaining("--accept-loss");
+  }
+
   private static String withRisk(String answer) {
     return answer.replace(
         "\"at_risk\": []", "\"at_risk\": [{\"lane\": \"a\", \"from\": 1, \"until\": 2}]");
   }
 
   private JsonNode declare(boolean acceptLoss, UnaryOperator<String> change) throws IOException {
+    return run(acceptLoss, change, RemoveGoneMembers::declare);
+  }
+
+  private JsonNode run(
+      boolean acceptLoss,
+      UnaryOperator<String> change,
+      Function<RemoveGoneMembers, JsonNode> command)
+      throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
     String url = "http://127.0.0.1:" + server.getAddress().getPort();
     server.createContext(
@@ -81,16 +105,17 @@ class RemoveGoneMembersTest {
           if (request.has("run")) {
             words.add(request);
           }
-          byte[] body = change.apply(answer(call.getRequestURI().getPath(), url)).getBytes(UTF_8);
-          call.sendResponseHeaders(200, body.length);
+          String answer = change.apply(answer(call.getRequestURI().getPath(), url));
+          byte[] body = answer.getBytes(UTF_8);
+          call.sendResponseHeaders(answer.equals(BUSY) ? 503 : 200, body.length);
           call.getResponseBody().write(body);
           call.close();
         });
     server.start();
     try {
       var client = new MembersClient(List.of(url), null, null);
-      return new RemoveGoneMembers(client, List.of("c"), acceptLoss, new PrintWriter(said))
-          .declare();
+      return command.apply(
+          new RemoveGoneMembers(client, List.of("c"), acceptLoss, new PrintWriter(said)));
     } finally {
       server.stop(0);
     }
