@@ -10,8 +10,10 @@ import io.tidemark.batch.SavedBatch;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.bench.workload.WorkloadFile;
 import io.tidemark.binary.ClusterDirectory;
+import io.tidemark.binary.Confirmation;
 import io.tidemark.binary.ReceiptCodec;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.event.Event;
 import io.tidemark.join.PairCursor;
 import io.tidemark.query.Answer;
@@ -27,6 +29,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -103,6 +106,20 @@ final class Codecs {
         in -> ClusterDirectory.read(in).layout(),
         (out, directory) -> directory.write(out),
         List.of(SeedSamples.directory()));
+  }
+
+  /** Its list of changes is also what a frozen node is sent while a loss is recorded. */
+  static FuzzTarget confirmation() {
+    ClusterDirectory founded = SeedSamples.directory();
+    List<Proposal> changes =
+        List.of(new Proposal(1, 1, SeedSamples.view()), new Proposal(2, 2, SeedSamples.join()));
+    var changed =
+        new ClusterDirectory(founded.founding(), changes, List.of("a:1", "b:2", "c:3", "d:4"));
+    return wire(
+        in ->
+            Optional.ofNullable(Confirmation.read(in).newer()).ifPresent(ClusterDirectory::layout),
+        (out, confirmation) -> confirmation.write(out),
+        List.of(new Confirmation(false, null), new Confirmation(true, changed)));
   }
 
   static FuzzTarget pairCursor() {

@@ -1,6 +1,7 @@
 package io.tidemark.fuzz;
 
 import com.sun.management.ThreadMXBean;
+import io.tidemark.cli.audit.LaneEntries;
 import io.tidemark.client.ClientReplies;
 import io.tidemark.history.HistoryDecoders;
 import io.tidemark.server.runtime.ClusterFiles;
@@ -20,6 +21,7 @@ public final class Fuzz {
   static final List<Listed> TARGETS =
       List.of(
           new Listed("peer-messages", 2, PeerMessages::new),
+          new Listed("view-messages", 1, ViewMessages::new),
           new Listed("restart", 1, DataFolder::restart),
           new Listed("saved-events", 3, SavedEvents::new),
           new Listed("http", 30, HttpRequests::new),
@@ -39,6 +41,8 @@ public final class Fuzz {
           new Listed("query", 200, Codecs::query),
           new Listed("answer", 200, Codecs::answer),
           new Listed("saved-batch", 200, Codecs::savedBatch),
+          new Listed("lane-entry", 200, LaneEntries::new),
+          new Listed("confirmation", 100, Codecs::confirmation),
           new Listed("receipts", 100, Codecs::receipts),
           new Listed("pair-cursor", 100, Codecs::pairCursor));
 

@@ -1,5 +1,6 @@
 package io.tidemark.fuzz;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.host.MessageTopic;
@@ -35,6 +36,20 @@ class FuzzCoverageTest {
           return message;
         });
     assertThat(seen).isEqualTo(EnumSet.complementOf(EnumSet.of(MessageTopic.LINK)));
+  }
+
+  @Test
+  void aViewsPartialsAndCopiedStepsPassThroughTheEditsWithEntries() {
+    Set<Integer> kinds = new HashSet<>();
+    ViewMessages.play(
+        message -> {
+          if (message[0] == MessageTopic.VIEWS.code()
+              && new String(message, ISO_8859_1).contains("signal")) {
+            kinds.add((int) message[1]);
+          }
+          return message;
+        });
+    assertThat(kinds).containsOnly(1, ViewMessages.KINDS - 1);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tidemark.fuzz;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.EventBatch;
@@ -73,6 +74,10 @@ final class LiveCluster {
 
   Node node(int number) {
     return nodes.get(number);
+  }
+
+  void propose(MemberChange change) {
+    world.machine(0).host().loop().execute(() -> node(0).propose(change, outcome -> {}));
   }
 
   private void submit(Node node) {

@@ -1,7 +1,5 @@
 package io.tidemark.fuzz;
 
-import io.tidemark.cluster.MemberChange;
-import io.tidemark.cluster.Schema;
 import io.tidemark.event.Kind;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.loss.LossRecords;
@@ -10,13 +8,12 @@ import io.tidemark.node.MessageTrailer;
 import io.tidemark.query.Query;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
-import io.tidemark.views.sql.SqlChange;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -28,24 +25,26 @@ final class PeerMessages implements FuzzTarget {
   /** The last topic never reaches a node. {@link LinkMessages} covers it. */
   private static final int TOPICS = MessageTopic.LINK.ordinal();
 
-  private static final String VIEW =
-      "CREATE VIEW v AS SELECT COUNT(DISTINCT id) AS n FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)) GROUP BY kind, window_start, window_end HAVING n > 0";
-
   @Override
   public void read(byte[] input) {
-    List<Deque<Edit>> edits = Stream.<Deque<Edit>>generate(ArrayDeque::new).limit(TOPICS).toList();
-    Edit.parse(input).forEach(edit -> edits.get(edit.subject() % TOPICS).add(edit));
-    int[] passed = new int[TOPICS];
-    play(
-        message -> {
-          int topic = MessageTopic.of(message[0]).ordinal();
-          Edit next = edits.get(topic).peek();
-          if (next == null || passed[topic]++ < next.skip()) {
-            return message;
-          }
-          passed[topic] = 0;
-          return edit(message, edits.get(topic).remove());
-        });
+    play(editor(input, TOPICS, message -> MessageTopic.of(message[0]).ordinal()));
+  }
+
+  /** Each subject's edits go to its messages in turn. */
+  static UnaryOperator<byte[]> editor(byte[] input, int subjects, ToIntFunction<byte[]> subjectOf) {
+    List<Deque<Edit>> edits =
+        Stream.<Deque<Edit>>generate(ArrayDeque::new).limit(subjects).toList();
+    Edit.parse(input).forEach(edit -> edits.get(edit.subject() % subjects).add(edit));
+    int[] passed = new int[subjects];
+    return message -> {
+      int subject = subjectOf.applyAsInt(message);
+      Edit next = edits.get(subject).peek();
+      if (next == null || passed[subject]++ < next.skip()) {
+        return message;
+      }
+      passed[subject] = 0;
+      return edit(message, edits.get(subject).remove());
+    };
   }
 
   /**
@@ -70,12 +69,8 @@ final class PeerMessages implements FuzzTarget {
         layout ->
             world.loop().execute(() -> world.machines().get(world.machines().size() - 1).start()));
     world.runFor(1_600 * Micros.MILLI);
-    MemberChange view =
-        SqlChange.compile(VIEW, Schema.EMPTY, world.layout().settings(), 0).orElseThrow();
-    world.machine(0).host().loop().execute(() -> cluster.node(0).propose(view, outcome -> {}));
-    MemberChange join =
-        new MemberChange.Join(List.of(new MemberChange.Joiner("n3", 0, Map.of("peer", "h:1"))));
-    world.machine(0).host().loop().execute(() -> cluster.node(0).propose(join, outcome -> {}));
+    cluster.propose(SeedSamples.view());
+    cluster.propose(SeedSamples.join());
     world.machine(1).crash();
     String oldest =
         world.machine(1).disk().paths().stream()

@@ -4,6 +4,8 @@ import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.binary.Frame;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
@@ -25,6 +27,7 @@ import io.tidemark.result.Stage;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import io.tidemark.views.sql.SqlChange;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +55,18 @@ public final class SeedSamples {
           .withStamp(new Stamp(WINDOW, WINDOW + 9));
   private static final PairCounts COUNTS = new PairCounts(1, 2, 3, 4);
 
+  private static final String VIEW =
+      "CREATE VIEW v AS SELECT COUNT(DISTINCT id) AS n FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)) GROUP BY kind, window_start, window_end HAVING n > 0";
+
   private SeedSamples() {}
+
+  static MemberChange view() {
+    return SqlChange.compile(VIEW, Schema.EMPTY, Settings.DEFAULTS, 0).orElseThrow();
+  }
+
+  static MemberChange join() {
+    return new MemberChange.Join(List.of(new MemberChange.Joiner("n3", 0, Map.of("peer", "h:1"))));
+  }
 
   static byte[] events(long now) {
     EventWriter run = new EventWriter(64);
