@@ -2,7 +2,7 @@
 
 [That of live views, mirrors and checkpoints](#live-views-mirrors-and-checkpoints) is the latest. What comes before [the check of 0.2.0](#the-check-of-020), and the table of each promise, are about the code up to 926ea8bf.
 
-The first 120 promises in [ALL-PROMISES.md](../check/ALL-PROMISES.md) were judged. **117 were kept. P38 and P42 were broken, and so was P94, which was then fixed.**
+The first 120 promises of [the list](../check/PROMISES.md) were judged. **117 were kept. P38 and P42 were broken, and so was P94, which was then fixed.**
 No saved event was lost, and no final was wrong. "Kept" means only that the evidence below showed no breach. These runs do not make the faults of the README's known issues, which still stand against the promises.
 The checker wrote none of the code. Fixes were still coming in, so most of this ran at 95de744a and some at 13d03029. **Neither is the final code.**
 **A [later, partial check](#a-later-check) found P14 and P115 broken too.** P38's fault has since been [fixed](bugs/pause-loses-hold.md), and its reproduction passes.

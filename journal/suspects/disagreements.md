@@ -1,6 +1,6 @@
 # Where the documents disagreed
 
-[ALL-PROMISES.md](../../check/ALL-PROMISES.md#where-a-document-weakens-or-contradicts-the-brief-or-another-document) lists 19 places where a document of b356b388 was weaker than the brief, or than another document.
+`check/ALL-PROMISES.md`, as of 1151e705, lists 19 places where a document of b356b388 was weaker than the brief, or than another document.
 Each was read again against the documents and the code of 95de744a. Plain numbers are those of [check/PROMISES.md](../../check/PROMISES.md), and "outside" is the check with real power cuts. [The check's page](../promise-check.md) says how they fared.
 
 The stronger promise is still not kept in W5 and W6. Each has an expected failure, and a line under the README's known issues.

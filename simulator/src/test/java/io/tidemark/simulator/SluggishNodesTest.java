@@ -59,6 +59,19 @@ class SluggishNodesTest {
   }
 
   @Test
+  void aSlowPeerMovesNoWorkButANodeThatHearsAllOthersLateIsSpared() {
+    world.network().slowSending(VICTIM, 50 * MILLI);
+    world.runFor(VERDICT_MICROS);
+    assertThat(impairments()).isZero();
+
+    world.network().heal();
+    world.network().slow(VICTIM, 50 * MILLI);
+    cluster.await("its work to move", () -> lanesOf(VICTIM).equals(List.of(VICTIM)));
+    assertThat(impaired()).isEqualTo(Map.of("node-" + VICTIM, Trouble.SLUGGISH));
+    assertReadyAndTakingEvents();
+  }
+
+  @Test
   void shortSpellsMoveNoWork() {
     long holderChanges = count(Counter.LANE_HOLDER_CHANGES);
     for (int spell = 0; spell < 2; spell++) {
