@@ -176,8 +176,8 @@ def main() -> int:
     parser.add_argument("--rate", type=int, default=60_000, help="events a second")
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--lose-one-in", type=int, default=0, metavar="PACKETS", help="default: lose none")
-    # Off by default, so that figures compare with earlier ones. It shows what TLS adds to a loss, and has no gain to measure. Turn it on
-    # after a change to the transport. See journal/lost-packets.md.
+    # Off by default, so that figures compare with earlier ones. It shows what TLS adds to a loss, and has no gain to
+    # measure. Turn it on after a change to the transport. See journal/lost-packets.md.
     parser.add_argument("--secure", action="store_true", help="with TLS and tokens")
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--sysctl", action="append", default=[], help="of net.ipv4, as tcp_slow_start_after_idle=0")
