@@ -26,6 +26,16 @@ A script played a journal, with a direct write and a sync every 5 ms, beside a w
 A view's file is now written back after 4 MB, by the worker that merges. Direct writes would not do, since one suspect key takes about 70 small reads, and those must come from the cache.
 The price is that a short run now pays for its writes too.
 
+An owner's spilled ids go through the cache as well, so its line of merges now writes them back in the same way. We ran `one-key.json` at 250,000 events a second with `memory_mb=100`, six nodes in one process,
+twice each on a crowded machine. After a minute we synced the spill files, as Linux does once pages are old.
+
+| Spilled ids | That sync, ms | The slowest receipt | Receipts at p99 | The slowest totals |
+|---|---|---|---|---|
+| Left to Linux | 273, 330 | 191, 287 | 45, 67 | 98, 113 |
+| **Written back after 4 MB** | 14, 11 | 116, 67 | 42, 31 | 128, 53 |
+
+It was not timed at millions of events a second, where a slow disk would now slow the merges.
+
 **Long merges.** Every twelve minutes `card_day` merges twelve steps, which took 2 CPU s for each partition. Views have half of a node's cores, here 1.3, and a job was charged only at its end.
 The next round then found a debt of 1.5 s, of which it may ignore 1 s, and slept. The merge of 144 steps would have stopped all alerts for about 17 s. A merge now pays after each 2 MB, and so sleeps by itself.
 

@@ -153,7 +153,10 @@ public final class Run {
     return new Cursor(fromKey, toKey);
   }
 
-  /** One run of all the entries that do not expire before that time. It tells of each key. */
+  /**
+   * One run of all the entries that do not expire before that time. It tells of each key, and
+   * writes the file back as it goes.
+   */
   public static Run merge(
       List<Run> runs, long fromMicros, ScratchFile.Writing file, LongConsumer onKey)
       throws IOException {
@@ -164,6 +167,7 @@ public final class Run {
           if (timeMicros >= fromMicros) {
             writer.add(key, timeMicros, value, offset, length);
             onKey.accept(key);
+            file.writeBack();
           }
         });
     return writer.finish();

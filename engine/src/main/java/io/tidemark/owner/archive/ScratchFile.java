@@ -93,6 +93,10 @@ public final class ScratchFile {
       }
       return piece;
     }
+
+    void writeBack() {
+      ScratchFile.this.writeBack();
+    }
   }
 
   /** What a job writes, all or nothing. */

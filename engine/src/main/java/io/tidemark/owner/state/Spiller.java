@@ -159,7 +159,7 @@ final class Spiller {
         written -> written.ifPresent(run -> state.ids.thaw(slice, run)));
   }
 
-  /** Starts a merge if one is due. */
+  /** Starts a merge or a write-back if one is due. No spill waits for either. */
   void merge() {
     if (!merges.mayStart()) {
       return;
@@ -177,6 +177,14 @@ final class Spiller {
           0,
           writing -> Run.merge(listings, fromWindow, writing, key -> {}),
           written -> written.ifPresent(run -> state.listings.replace(listings, run)));
+    } else if (file.needsWriteBack()) {
+      merges.start(
+          0,
+          writing -> {
+            file.writeBack();
+            return true;
+          },
+          done -> {});
     }
   }
 

@@ -106,6 +106,16 @@ class RunTest {
   }
 
   @Test
+  void aMergeLeavesLittleToBeWrittenBack() throws DamagedException {
+    List<Run> runs = List.of(write(LongStream.range(0, 250_000).toArray()));
+    assertThat(file.needsWriteBack()).isTrue();
+
+    assertThat(file.tryTo(writing -> Run.merge(runs, 0, writing, key -> {}))).isPresent();
+
+    assertThat(file.needsWriteBack()).isFalse();
+  }
+
+  @Test
   void blocksThatWereReadAheadAreCheckedToo() throws IOException {
     Run run = write(LongStream.range(0, 2_000).toArray());
     String path = disk.paths().get(0);
