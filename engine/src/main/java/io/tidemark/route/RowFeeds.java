@@ -414,7 +414,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         noteCurrent(mark);
       }
       if (frontier.isKnown() && !mark.frontier().isClosed() && mark.frontier().isAfter(frontier)) {
-        surge.fed(fedBytes, (mark.frontier().micros() - frontier.micros()) / rows.size());
+        surge.fed(fedBytes, mark.frontier().micros() - frontier.micros(), rows.size());
       }
       if (mark.frontier().isClosed()) {
         finish();

@@ -23,6 +23,9 @@ final class Surge {
   private double recent;
   private double usual;
 
+  /** What the usual rate is the mean of. The time before the feeds were opened was no lull. */
+  private long seenMicros = 1;
+
   Surge(Tuning tuning) {
     least =
         (double) LEAST_PER_TRICKLE
@@ -30,10 +33,15 @@ final class Surge {
             / Micros.SECOND;
   }
 
-  /** So many bytes have come, and have moved the mean of the rows' frontiers by so much. */
-  void fed(long bytes, long advanceMicros) {
-    recent += (bytes - recent * advanceMicros) / (advanceMicros + RECENT_MICROS);
-    usual += (bytes - usual * advanceMicros) / (advanceMicros + USUAL_MICROS);
+  /** So many bytes have come, and have moved the frontier of one of the rows by a step. */
+  void fed(long bytes, long stepMicros, int rows) {
+    long advanceMicros = stepMicros / rows;
+    // A long step ends a stall, whose events have come ahead of it.
+    double allBytes =
+        stepMicros > Timing.RETRY_MICROS ? Math.max(bytes, usual * advanceMicros) : bytes;
+    recent += (allBytes - recent * advanceMicros) / (advanceMicros + RECENT_MICROS);
+    usual += (allBytes - usual * advanceMicros) / (advanceMicros + seenMicros);
+    seenMicros = Math.min(USUAL_MICROS, seenMicros + advanceMicros);
   }
 
   boolean isOn() {

@@ -13,7 +13,7 @@ class SurgeTest {
   private boolean feed(long megabytesPerSecond, int millis) {
     boolean wasOn = false;
     for (int left = millis; left > 0; left -= 20) {
-      surge.fed(megabytesPerSecond * 20 * MILLI, 20 * MILLI);
+      surge.fed(megabytesPerSecond * 20 * MILLI, 20 * MILLI, 1);
       wasOn |= surge.isOn();
     }
     return wasOn;
@@ -38,7 +38,25 @@ class SurgeTest {
   @Test
   void theBacklogOfAPauseIsNone() {
     feed(20, 10_000);
-    surge.fed(20 * 3_000 * MILLI, 3_000 * MILLI);
+    surge.fed(20 * 3_000 * MILLI, 3_000 * MILLI, 1);
     assertThat(surge.isOn()).isFalse();
+  }
+
+  @Test
+  void aSteadyLoadIsNoneToFeedsThatHaveJustBeenOpened() {
+    assertThat(feed(30, 3_000)).isFalse();
+  }
+
+  @Test
+  void aSteadyLoadIsNoneAfterAStall() {
+    feed(30, 10_000);
+    surge.fed(0, 4_000 * MILLI, 1);
+    assertThat(feed(30, 3_000)).isFalse();
+  }
+
+  @Test
+  void aFloodIntoAnIdleClusterIsOne() {
+    surge.fed(0, 1_000 * MILLI, 1);
+    assertThat(feed(30, 200)).isTrue();
   }
 }
