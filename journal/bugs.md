@@ -598,6 +598,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [slow-path-never-ends](bugs/slow-path-never-ends.md): After one shortage of memory, short windows never got running totals again
 - [slow-query-pins-evicted-pages](bugs/slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
 - [sluggish-node-kept-full-ones-at-work](bugs/sluggish-node-kept-full-ones-at-work.md): One sluggish node kept six full ones at work
+- [snapshot-chunk-outgrows-the-heap](bugs/snapshot-chunk-outgrows-the-heap.md): A slow copy of a snapshot ran both of its sources out of heap
 - [snapshot-computes-lost-windows](bugs/snapshot-computes-lost-windows.md): An owner that started from a snapshot stored lost windows as final zeros
 - [snapshot-never-catches-a-hot-partition](bugs/snapshot-never-catches-a-hot-partition.md): A snapshot never caught up with a hot partition
 - [snapshot-repeats-an-adoption](bugs/snapshot-repeats-an-adoption.md): A snapshot of a folder that had just been adopted passed for current, despite `mark_dir`
@@ -623,6 +624,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [status-blames-absent-region](bugs/status-blames-absent-region.md): In a rolling restart, status said that a region was away
 - [status-overlooks-the-only-history](bugs/status-overlooks-the-only-history.md): Status said "Nothing is lost" of the only disk with a lane's history
 - [status-promises-survival-in-a-stall](bugs/status-promises-survival-in-a-stall.md): Status said `survives: two-nodes` while a lane had no majority
+- [steady-load-taken-for-a-surge](bugs/steady-load-taken-for-a-surge.md): A new owner took a steady load for a surge
 - [stopped-nodes-stay-full](bugs/stopped-nodes-stay-full.md): Full nodes that had been stopped made all others refuse events for good
 - [stored-pairs-listed-without-lost-signal](bugs/stored-pairs-listed-without-lost-signal.md): After an accepted loss, a stored window's pairs were listed without their lost signal
 - [status-shows-far-clock-ahead](bugs/status-shows-far-clock-ahead.md): `status` showed a right clock in a far region 288 ms ahead

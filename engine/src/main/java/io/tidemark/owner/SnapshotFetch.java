@@ -46,8 +46,6 @@ final class SnapshotFetch {
   /** Chunks grow until the copy is this many times as fast as the partition's events come in. */
   private static final int MIN_SPEED = 4;
 
-  private static final int MAX_GROWTH = 32;
-
   /** The copy is given up after so many large chunks in a row with under half of that speed. */
   private static final int SLOW_CHUNKS = 2;
 
@@ -213,12 +211,14 @@ final class SnapshotFetch {
     long grownBytes = node == source ? reply.fedBytes() - sourceFedBytes : 0;
     long wantedBytes = Math.max(MIN_SPEED * grownBytes, chunkBytes - chunkBytes / DECAY);
     long leastBytes = host.tuning().get(SizeLimit.SNAPSHOT_CHUNK_BYTES);
-    long mostBytes = Math.min(SnapshotMessages.MAX_CHUNK_BYTES, MAX_GROWTH * leastBytes);
+    long mostBytes = SnapshotMessages.mostChunkBytes(host);
+    long gotBytes = chunk.events().sizeBytes();
+    boolean isAtSourcesLimit = gotBytes >= leastBytes && gotBytes < chunkBytes;
     boolean isSlow =
         state == State.COPYING
             && !chunk.isLast()
-            && chunkBytes >= mostBytes / 2
-            && chunk.events().sizeBytes() < MIN_SPEED / 2 * grownBytes;
+            && (chunkBytes >= mostBytes / 2 || isAtSourcesLimit)
+            && gotBytes < MIN_SPEED / 2 * grownBytes;
     slowChunks = isSlow ? slowChunks + 1 : 0;
     chunkBytes = (int) Math.max(leastBytes, Math.min(mostBytes, wantedBytes));
     source = node;
@@ -227,7 +227,7 @@ final class SnapshotFetch {
     cursor = chunk.next();
     levelAtMicros = chunk.isLast() ? host.loop().nowMicros() : Micros.BEGINNING;
     levelWith = chunk.isLast() ? reply.position() : levelWith;
-    host.counters().add(Counter.SNAPSHOT_BYTES_COPIED, chunk.events().sizeBytes());
+    host.counters().add(Counter.SNAPSHOT_BYTES_COPIED, gotBytes);
 
     shard.gather(chunk.events());
     shard.deliver(checkedBeforeMicros, false);

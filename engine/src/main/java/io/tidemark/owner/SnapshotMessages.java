@@ -1,6 +1,9 @@
 package io.tidemark.owner;
 
+import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Network;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.owner.state.Snapshot;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
@@ -12,9 +15,17 @@ import java.util.Optional;
 
 /** The two requests by which a node copies a snapshot and checks it, and their replies. */
 final class SnapshotMessages {
-  static final int MAX_CHUNK_BYTES = Network.MAX_MESSAGE_BYTES / 4;
+  private static final int MAX_CHUNK_BYTES = Network.MAX_MESSAGE_BYTES / 4;
+  private static final int MAX_GROWTH = 32;
 
   private SnapshotMessages() {}
+
+  /** The most that a node asks for or makes. A chunk takes several times its size on the way. */
+  static int mostChunkBytes(Host host) {
+    long leastBytes = host.tuning().get(SizeLimit.SNAPSHOT_CHUNK_BYTES);
+    long roomBytes = Math.min(MAX_CHUNK_BYTES, host.memory().reserveBytes(MemoryBudget.Use.LINKS));
+    return (int) Math.max(leastBytes, Math.min(roomBytes, MAX_GROWTH * leastBytes));
+  }
 
   /**
    * @param timeoutMicros how long the asker waits for the reply. It drops one that comes later

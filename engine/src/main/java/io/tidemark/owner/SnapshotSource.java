@@ -47,13 +47,14 @@ final class SnapshotSource {
     ShardHandle shard = group.get().flush(partition);
     FeedPosition position = group.get().position();
     long fedBytes = shard.fedBytes();
+    int maxBytes = Math.min(request.maxBytes(), SnapshotMessages.mostChunkBytes(host));
 
     shard.readSnapshot(
         ShardJobs.Line.SNAPSHOT,
         request.cursor().completeBeforeMicros(),
         (snapshot, archive) ->
             snapshot
-                .chunk(archive, request.cursor(), request.maxBytes())
+                .chunk(archive, request.cursor(), maxBytes)
                 .map(chunk -> new ChunkReply(request.id(), Optional.of(chunk), fedBytes, position))
                 .map(reply -> reply.toMessage(partition).toBytes()),
         message ->

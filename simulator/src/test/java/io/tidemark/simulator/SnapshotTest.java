@@ -306,6 +306,39 @@ class SnapshotTest {
     checkResults();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noChunkOutgrowsTheMemoryOfEitherEnd(boolean areSourcesSmall) {
+    boot(3, Map.of("away_after", "30s", "window", "100ms", "partitions", "1"), 10 * Micros.MILLI);
+    world.runFor(10 * SECOND);
+    loseArchives(owners[0]);
+    int linkBytes = 8_000;
+    for (int node : owners) {
+      SimulatedMachine machine = world.machine(node);
+      boolean isSmall = areSourcesSmall == (node != owners[0]);
+      machine.setTuning(
+          size ->
+              switch (size) {
+                case SNAPSHOT_CHUNK_BYTES -> 2_000;
+                case LINK_MEMORY_BYTES -> isSmall ? linkBytes : size.usual();
+                default -> size.usual();
+              });
+      machine.setMemoryBudget(Long.MAX_VALUE);
+    }
+    world.network().slowSending(owners[0], 400 * Micros.MILLI);
+    List<Integer> sizes = new ArrayList<>();
+    world
+        .network()
+        .drop((from, to, message) -> isChunkOfPartition(message) && !sizes.add(message.length));
+    world.machine(owners[0]).start();
+    world.runFor(15 * SECOND);
+
+    assertThat(sizes).as("too slow, so soon given up").hasSizeBetween(2, 8);
+    assertThat(sizes).allMatch(size -> size < linkBytes);
+    world.network().heal();
+    checkResults();
+  }
+
   @Test
   void aSourceSendsNoChunkThatWouldComeTooLateToBeTaken() {
     boot(6, Map.of("away_after", "30s"));

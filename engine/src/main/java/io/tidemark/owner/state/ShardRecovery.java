@@ -140,12 +140,12 @@ public final class ShardRecovery {
 
     PageSlot slot = new PageSlot(view);
     IdTable table = state.ids.table();
-    int[] firstEmpty = new int[view.count()];
+    int[] matchCounts = new int[view.count()];
     boolean[] isSeen = new boolean[view.count()];
-    table.probe(identities, view.count(), firstEmpty, isSeen);
+    table.probe(identities, view.count(), matchCounts, isSeen);
     int firstLocator = table.locatorOf(slot);
     for (int i = 0; i < view.count(); i++) {
-      if (isSeen[i] || !table.addProbed(identities[i], firstLocator + i, firstEmpty[i])) {
+      if (isSeen[i] || !table.addProbed(identities[i], firstLocator + i, matchCounts[i])) {
         table.add(identities[i], slot, i);
         thin(state, new SavedCopy(CopyPlace.in(slot, i), events, i, view.marks()), identities[i]);
       }
@@ -176,9 +176,11 @@ public final class ShardRecovery {
       ids.shrinkFilters();
     } else if (ids.table().isFull()
         || (isShort && diskTakesIds && ids.spillableBytes() > MIN_SPILL_BYTES)) {
-      // So there are never more crowds than the table on the heap allows.
-      crowds.clear();
       RecentIds.Slice slice = ids.freeze(share.sliceBytes());
+      if (slice.number() == 0) {
+        // So there are never more crowds than the table on the heap allows.
+        crowds.clear();
+      }
       Optional<RecentIds.Filtered> written =
           scratch.tryTo(file -> RecentIds.write(slice, Micros.BEGINNING, file));
       written.ifPresent(run -> ids.thaw(slice, run));
