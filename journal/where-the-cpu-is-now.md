@@ -3,7 +3,7 @@
 ## The problem
 
 Six nodes with three holders took 3.2 to 3.6 CPU s per million events of `everyday.json` at 2,000,000 a second. The aim was 1.4, a skeleton takes 0.92, and the roofline is 0.27.
-[The last attempt](after-the-columns.md) ended without knowing where its gains had gone. **This one accounts for the time, removes about a tenth, and does not reach the aim either.**
+[The last attempt](after-the-columns.md) ended without knowing where its gains had gone. **This one accounts for the time, and saves a tenth of the bytes. An owner by itself got a tenth cheaper, but [the whole cluster](#the-whole-on-a-quiet-machine) costs what 926ea8bf did.**
 
 ## The account
 
@@ -59,6 +59,25 @@ Java 25 can save a run's classes and profiles (`-XX:AOTCache`). We trained one o
 | With the cache | 0.70 | 0.18 | 0.05 | 0.02 |
 
 The same methods are compiled, a little sooner. That does not pay for 65 MB and a loaded cluster in every build, so it was left out. A cache with machine code would.
+
+## The whole, on a quiet machine
+
+`bench/probes/threads.py ./tidemark bench workloads/everyday.json --nodes 6`, three runs each in turn, on 32 cores of an AMD EPYC. All figures above are from an Intel Xeon. Every answer was right.
+The new side is e3543cc7 as it was before a rebase, so it has other changes too, to the join and the collector's flags among them.
+
+| | 926ea8bf | Now |
+|---|---|---|
+| CPU s per million | 4.15, 3.29, 3.23 | 3.37, 3.33, 3.03: **1.01 times the median** |
+| Cores in seconds 40 to 50: owners' loops | 2.06 to 2.25 | **2.42 to 2.82** |
+| workers | 1.32 to 1.40 | 1.37 to 1.58 |
+| nodes' loops | 1.10 to 1.22 | 1.27 to 1.43 |
+| Both compilers, cores in the first ten seconds | 13.3 to 15.1 | 2.9 to 3.1 |
+| Runs that were sustained | none | all |
+| Receipts, p99, ms | 2,329 to 3,760 | 34 to 36 |
+| Totals, p50; p99, ms | 32 to 263; 382 to 992 | 34 to 46; 52 to 70 |
+
+**The owners' loops cost a fifth to a third more than those that took rows,** even with the buckets, and we do not know why. This run does not show whether the buckets gain or lose on that processor,
+since their parent was not timed there. We repeated the last attempt's mistake, and tuned by a benchmark of one owner on a busy machine. The next step is a profile of both commits' owners on a quiet one.
 
 ## What is left
 
