@@ -1,24 +1,24 @@
 package io.tidemark.server.launch;
 
 /**
- * Touches most of the heap with which the process starts. A virtual machine may take 2 ms for each
- * new megabyte, and that should not happen in a collector's pause. {@code AlwaysPreTouch} would
- * also touch all that the heap grows by, in one pause. See journal/hot-owner.md.
+ * Touches the heap with which the process starts. A virtual machine may take 2 ms for each new
+ * megabyte, and that should not happen in a collector's pause. {@code AlwaysPreTouch} would also
+ * touch all that the heap grows by, in one pause. See journal/hot-owner.md.
  */
 final class FirstHeap {
-  private static final int SMALL_BYTES = 64 << 10;
-
-  /** Kept only so that the compiler keeps the arrays. */
-  static volatile byte[] last = {};
+  /** Kept only so that the compiler keeps the array. */
+  static volatile long[] filler = {};
 
   private FirstHeap() {}
 
-  /** G1 puts a large array where old objects will go, and small ones where young objects do. */
+  /**
+   * G1 puts a large array at the bottom of the heap, and new objects at the top. So the program
+   * touches the top by itself, and the array must reach up to there, past where survivors go.
+   */
   static void touch() {
-    int bytes = (int) Math.min(1 << 30, Runtime.getRuntime().totalMemory() / 100 * 45);
-    last = new byte[bytes];
-    for (int left = bytes; left > 0; left -= SMALL_BYTES) {
-      last = new byte[SMALL_BYTES];
-    }
+    long bytes = Runtime.getRuntime().totalMemory() / 5 * 4;
+    filler = new long[(int) Math.min(1 << 30, bytes / Long.BYTES)];
+    filler = new long[0];
+    System.gc();
   }
 }

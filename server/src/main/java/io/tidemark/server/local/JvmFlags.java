@@ -54,9 +54,11 @@ public final class JvmFlags {
             "-XX:+ExitOnOutOfMemoryError",
             "-Dio.netty.leakDetection.level=disabled"));
     List<String> extra = flagsIn(List.of("TIDEMARK_JAVA_OPTS"), environment);
-    ChosenHeap chosen =
-        ChosenHeap.of(
-            Stream.concat(flagsIn(JAVA_VARIABLES, environment).stream(), extra.stream()).toList());
+    List<String> users =
+        Stream.concat(flagsIn(JAVA_VARIABLES, environment).stream(), extra.stream()).toList();
+    List<String> collectors = users.stream().filter(JvmFlags::choosesCollector).toList();
+    boolean otherCollector = !collectors.stream().allMatch("-XX:+UseG1GC"::equals);
+    ChosenHeap chosen = ChosenHeap.of(users);
     long heap =
         chosen.maxMib().orElse(Math.max(heapMib(nodes, processes), chosen.startMib().orElse(0)));
     flags.add("-Xmx" + heap + "m");
@@ -70,17 +72,15 @@ public final class JvmFlags {
       flags.add("-XX:G1HeapRegionSize=" + regionMib(heap) + "m");
       if (processes == 1 || 2 * processes <= Runtime.getRuntime().availableProcessors()) {
         // On a crowded machine, memory matters more than the time of its first touch.
-        flags.add(
-            chosen.startMib().isPresent() || start >= heap
-                ? "-XX:+AlwaysPreTouch"
-                : "-Dtidemark.touch=true");
+        boolean mayGrowMuch = chosen.startMib().isEmpty() && heap >= 2 * start;
+        flags.add(mayGrowMuch && !otherCollector ? "-Dtidemark.touch=true" : "-XX:+AlwaysPreTouch");
       }
     }
     if (processes > CROWD || processes >= 3 * Runtime.getRuntime().availableProcessors()) {
       // So many optimising compilers would keep the cores from the nodes for minutes.
       flags.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1"));
     }
-    if (extra.stream().anyMatch(JvmFlags::choosesCollector)) {
+    if (!collectors.isEmpty()) {
       flags.removeIf(JvmFlags::choosesCollector);
     }
     // The JVM rounds a size up, so the user's own could be less than the start that follows from

@@ -33,6 +33,13 @@ class JvmFlagsTest {
         .contains("-XX:G1HeapRegionSize=" + regionMib + "m");
   }
 
+  @ParameterizedTest
+  @CsvSource({"TIDEMARK_JAVA_OPTS", "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS"})
+  void theUsersCollectorIsTheOnlyOne(String variable) {
+    assertThat(JvmFlags.forNodes(1, 1, Map.of(variable, "-XX:+UseZGC")))
+        .doesNotContain("-XX:+UseG1GC", "-Dtidemark.touch=true");
+  }
+
   @Test
   void aHeapThatJavaRefusesIsNamed() {
     assertThatThrownBy(() -> JvmFlags.forNodes(1, 1, Map.of("TIDEMARK_JAVA_OPTS", "-Xmx2gb")))
