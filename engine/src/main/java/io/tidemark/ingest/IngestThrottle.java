@@ -46,7 +46,7 @@ final class IngestThrottle {
    */
   private static final double FIRST_GUESS = 0.7;
 
-  private static final double MOST_FIRST_GUESS = 2.2;
+  private static final double MOST_FIRST_GUESS = 1.3;
 
   /** The least share of the usual rate that is taken, however long the wait. */
   private static final double LEAST_SHARE = 0.25;

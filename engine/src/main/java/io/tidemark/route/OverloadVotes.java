@@ -18,21 +18,25 @@ import java.util.stream.IntStream;
  * to its relays only the wait that most of them have. No relay could count them, as each hub has
  * its own.
  *
- * <p>Two owners need no second: the last that gives finals, and one whose wait has just begun in a
- * {@link Surge}. Votes cross an ocean and the queues at both ends, while the flood comes in.
+ * <p>Votes cross an ocean and the queues at both ends, while a flood comes in. So in a {@link
+ * Surge} they are cast sooner, and any is enough to second an owner's own, newer wait. Only the
+ * last owner that gives finals needs no second.
  */
 final class OverloadVotes {
 
   /** Shorter waits are usual in calm, and are worth no message. */
   private static final long TOLD_FROM_MICROS = Timing.QUEUE_MICROS / 2;
 
+  /** With much less, one slow owner would find a second in any steep rise. */
+  private static final long TOLD_IN_SURGE_MICROS = TOLD_FROM_MICROS * 7 / 10;
+
   /** For so long after a wait that was too long, the homes are told of shorter ones too. */
   private static final long STEERING_MICROS = Timing.EXPIRY_MICROS;
 
-  /** By then the other owners' votes have come, if they wait too. */
-  private static final long ALONE_MICROS = Timing.FAILOVER_MICROS;
+  /** By then the other owners' votes are up to date, if they wait too. */
+  private static final long ONSET_MICROS = Timing.FAILOVER_MICROS;
 
-  /** A surge's queue grows while its news travels, so the shortest that is told is too long. */
+  /** A surge's queue grows while its news travels. */
   private static final long ONSET_SURCHARGE_MICROS = Timing.QUEUE_MICROS - TOLD_FROM_MICROS;
 
   private record Voter(int node, PartitionSet partitions) {}
@@ -108,7 +112,7 @@ final class OverloadVotes {
      */
     long cast(long waitMicros, boolean isSurge) {
       long now = host.loop().nowMicros();
-      long own = waitMicros < TOLD_FROM_MICROS ? 0 : waitMicros;
+      long own = waitMicros < (isSurge ? TOLD_IN_SURGE_MICROS : TOLD_FROM_MICROS) ? 0 : waitMicros;
       calmAtMicros = own == 0 ? now : calmAtMicros;
       if (told.isOutdatedBy(own, now) || told.needsRepeating(now)) {
         told = new Report(own, now);
@@ -117,14 +121,14 @@ final class OverloadVotes {
       if (now - countedAtMicros >= Timing.BATCH_MICROS && (own > 0 || passedOn.waitMicros() > 0)) {
         countedAtMicros = now;
         forgetLapsed();
-        boolean isOnset = isSurge && own > 0 && now - calmAtMicros < ALONE_MICROS;
         long agreed =
-            isOnset
-                ? own + ONSET_SURCHARGE_MICROS
-                : partitions.stream()
-                    .mapToLong(one -> isLastOwner.test(one) ? own : agreedMicros(one, own))
-                    .max()
-                    .orElse(0);
+            partitions.stream()
+                .mapToLong(one -> isLastOwner.test(one) ? own : agreedMicros(one, own))
+                .max()
+                .orElse(0);
+        if (isSurge && agreed > 0 && now - calmAtMicros < ONSET_MICROS) {
+          agreed = own + ONSET_SURCHARGE_MICROS;
+        }
         if (agreed > Timing.QUEUE_MICROS) {
           steersUntilMicros = now + STEERING_MICROS;
         }

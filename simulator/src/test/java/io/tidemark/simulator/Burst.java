@@ -20,6 +20,8 @@ import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -44,6 +46,7 @@ final class Burst {
   private long sent;
   private long saved;
   private long refused;
+  private final Set<Integer> refusers = new TreeSet<>();
 
   /** With {@code onePartition}, all events go to the same three owners. */
   Burst(long seed, int size, boolean onePartition) {
@@ -101,6 +104,11 @@ final class Burst {
         LongStream.range(-1, seconds - 1).mapToObj(i -> lagMillis(start + i * SECOND)).toList());
   }
 
+  /** The nodes that have refused an event. */
+  Set<Integer> refusers() {
+    return refusers;
+  }
+
   void checkResults() {
     offer(0, 3);
     subscribers.forEach(SimulatedSubscriber::close);
@@ -135,12 +143,16 @@ final class Burst {
     for (owed += rate / EVENT_WEIGHT / 1_000; owed >= 1; owed--) {
       String id = Long.toString(sent++, Character.MAX_RADIX) + CostModel.FILLER;
       Event event = Event.authorization(id, keys.get(world.random().nextInt(keys.size())), 1);
+      int node = (int) (sent % nodes.size());
       nodes.submit(
-          (int) (sent % nodes.size()),
+          node,
           List.of(event.withSent(world.nowMicros())),
           receipts -> {
             saved += receipts.get(0) instanceof Receipt.Saved ? 1 : 0;
-            refused += receipts.get(0) instanceof Receipt.Refused ? 1 : 0;
+            if (receipts.get(0) instanceof Receipt.Refused) {
+              refused++;
+              refusers.add(node);
+            }
           });
     }
   }

@@ -44,6 +44,18 @@ class OverloadTest {
   }
 
   @Test
+  void oneOwnerThatPausesInABearableRiseSlowsNoOtherNode() {
+    Burst burst = new Burst(1, 12, true);
+    burst.offer(100_000, 5);
+    int owner = burst.world.layout().owners(0)[1];
+    burst.world.machine(owner).starve(150 * Micros.MILLI, 300 * Micros.MILLI);
+
+    burst.offer(600_000, 4);
+
+    assertThat(burst.refusers()).isSubsetOf(owner);
+  }
+
+  @Test
   void anOwnerThatIsTooSlowForItsLoadKeepsItsStateAndCatchesUpAfterwards() {
     Burst burst = new Burst(1, 12, true, "30s");
     burst.offer(CAPACITY / 6.0, 3);
