@@ -69,3 +69,9 @@ Clocks were also corrected for drift, and ended within 4 ms of their reference. 
 **Towards the peak,** in the same steps, one generator's log shows 6 million a second taken for 20 s with totals in 285 to 405 ms, and 8 million for about 10 s before it was throttled.
 At 10 million, finals fell 3 to 17 s behind, events were shed, and the last windows had not come 30 s after the load. Again only the busiest merchant's owners were full, and one paused for 1.25 s in a collection.
 That run's answers were not checked.
+
+## The third question
+
+Since then, [calm clusters no longer churn](calm-without-churn.md), [lanes take fewer steps](fleet-tail.md), and [a full owner no longer takes the others with it](bugs/hot-owners-fall-one-by-one.md). The simulator predicts a median of about 215 ms. **Is it right, over five warm minutes?**
+
+One machine has shown that two cores can just hold a merchant of 2 million events a second, with nothing left for a tunnel. **If that merchant's three owners have six cores, do the other 397 machines hold 10 million, also when two holders die?**
