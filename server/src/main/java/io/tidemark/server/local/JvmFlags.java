@@ -83,6 +83,9 @@ public final class JvmFlags {
     if (!collectors.isEmpty()) {
       flags.removeIf(JvmFlags::choosesCollector);
     }
+    if (users.stream().anyMatch(flag -> flag.matches("-Xmn.*|-XX:(Max)?New(Size|Ratio)=.*"))) {
+      flags.removeIf(flag -> flag.startsWith("-XX:NewSize="));
+    }
     // The JVM rounds a size up, so the user's own could be less than the start that follows from
     // it.
     extra.stream().filter(ChosenHeap.SETS_MAX.negate()).forEach(flags::add);

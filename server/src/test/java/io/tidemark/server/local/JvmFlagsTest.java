@@ -41,6 +41,12 @@ class JvmFlagsTest {
   }
 
   @Test
+  void theUsersLimitForNewObjectsIsNotRaised() {
+    assertThat(JvmFlags.forNodes(1, 1, Map.of("TIDEMARK_JAVA_OPTS", "-XX:MaxNewSize=64m")))
+        .noneMatch(flag -> flag.startsWith("-XX:NewSize="));
+  }
+
+  @Test
   void aHeapThatJavaRefusesIsNamed() {
     assertThatThrownBy(() -> JvmFlags.forNodes(1, 1, Map.of("TIDEMARK_JAVA_OPTS", "-Xmx2gb")))
         .hasMessageContaining("Java refuses the heap flags [-Xmx2gb]");
