@@ -323,6 +323,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [final-window-lists-a-repeat](bugs/final-window-lists-a-repeat.md): During a preview, a final window listed a repeat as a counted event
 - [finals-in-parts-slow-a-subscriber](bugs/finals-in-parts-slow-a-subscriber.md): A distant subscriber fell behind when finals were in parts
 - [finals-of-one-window-exhaust-heap](bugs/finals-of-one-window-exhaust-heap.md): The finals of one window could run a partition's owners out of memory
+- [first-heap-is-touched-but-for-survivors](bugs/first-heap-is-touched-but-for-survivors.md): The first heap was touched, except where the collector copies to
 - [flood-seed-8663100](bugs/flood-seed-8663100.md): After a flood, a node took 31.6 s to recover
 - [forced-closed-lane-ends-all-finals](bugs/forced-closed-lane-ends-all-finals.md): After `--accept-loss` had forced a closed lane, no new window became final
 - [forced-closed-lane-looks-rolled-back](bugs/forced-closed-lane-looks-rolled-back.md): A removed node's lane was stopped as having gone back, just after it had been forced
@@ -446,6 +447,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [one-id-many-copies-exhausts-heap](bugs/one-id-many-copies-exhausts-heap.md): Many small copies of one id ran an owner out of memory
 - [one-loss-takes-two-runs](bugs/one-loss-takes-two-runs.md): One loss could take two runs of the command
 - [one-node-refuses-its-backup](bugs/one-node-refuses-its-backup.md): A cluster of one refused a backup that was taken while it ran
+- [one-owner-refuses-a-bearable-rise](bugs/one-owner-refuses-a-bearable-rise.md): One owner's pause made all nodes refuse a bearable rise
 - [one-page-of-pairs-blocks-reads](bugs/one-page-of-pairs-blocks-reads.md): One page of pairs kept every other reader of the partition waiting for minutes
 - [only-witness-of-rollback-is-away](bugs/only-witness-of-rollback-is-away.md): A lane that went back gives finals while the only node that knows is away
 - [other-format-is-mended](bugs/other-format-is-mended.md): A folder of another format was searched for bad sectors, and changed

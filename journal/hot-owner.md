@@ -74,7 +74,22 @@ One key, folders in memory, on 32 cores, one run each. Each cell has bac896f7, a
 | Two cores a node, offered 7 million for 6 s | 2,061; 2,016 | 218, 493; 406, 754 | 496, 930; 559, 1,241 | 67; 38 |
 
 **These show no gain, and later finals.** The first row is no fair comparison: the newer code ran first, on memory that had never been touched, and its processors waited 403 s for the host against 164. In the second row both waited over 190 s.
-The third was quiet. There the newer code took 5% less CPU, and kept a longer queue. We suspect [the throttle's higher guess of capacity](steering-by-the-wait.md#brief-queues), and have not shown it.
+The third was quiet. There the newer code took 5% less CPU, and kept a longer queue. That was [the throttle's higher guess of capacity](steering-by-the-wait.md#a-second-vote-after-all), which is lower now.
 None of the three runs met [the fleet's collapse](bugs/hot-owners-fall-one-by-one.md), with either commit.
 
 On our own machine, unpinned, the newer code held 2.5 million a second of one key for 12 s, with pairs in 139 ms at the median and 280 at most.
+
+## On 30 machines
+
+Two long runs with faults, of bac896f7 and of 74925a52, give the collectors' logs of the same twelve nodes. Their faults differ, and the second has [a bug](bugs/first-heap-is-touched-but-for-survivors.md) that added long pauses.
+
+| | Pauses | Over 20 ms | Over 40 ms | Median young pause on seven nodes, ms |
+|---|---|---|---|---|
+| bac896f7 | 5,193 | 359 | 50 | 9.2 |
+| With a young generation of 400 MB | 2,069 | 321 | 78 | 13.7 |
+
+So a larger generation does make pauses longer, against our guess, but they took 40% less time in all. Here, at a steady 300,000 a second of one key on two cores, they took 24 ms in place of 11, and were under half as many.
+In that one pair of runs the slowest totals took 65 ms against bac896f7's 63, the slowest pairs 123 against 191, and nothing was refused as overload. The flag stays.
+
+While their heaps grew, hot owners paused for up to 350 ms. One that had replayed the lanes had up to 3.1 GB in use, and 1.4 afterwards, against 1.1 on an owner that never stopped.
+G1 kept the larger heap, so its resident memory stayed level at 4.6 GB against 2.9. That is within its limit, and no node had a full collection.

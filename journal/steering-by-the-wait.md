@@ -2,7 +2,7 @@
 
 The bar: offered three times its capacity, a cluster saves 90% of that capacity, and no final takes over 1 s. Nothing is refused in calm, or for a rise that can be borne.
 
-**It is met on 12 simulated nodes. It is narrowly missed [on 48 with one full partition](#the-onset), and by pairs in [the last run of real processes](hot-owner.md#six-processes).**
+**It is met on 12 simulated nodes. It is missed [on 48 with one full partition](#a-second-vote-after-all), and a slow or restarted owner still makes some nodes refuse a bearable load.**
 
 ## The collapse on 400 machines
 
@@ -83,7 +83,7 @@ There a few rows fall much further behind than the median. Probably their relay 
 ## The onset
 
 A trace of 48 nodes, offered 6 million, showed where the 2.3 s came from. An owner knew of its queue 0.8 s into the rise, but had a second vote only at 1.5 s, since votes cross an ocean and the full cards at both ends.
-So an owner now needs no second if its wait has just begun in a *surge*: its events have doubled, by their own time, to over 8 MB a second. A slow machine or a pause makes no surge.
+So we let an owner do without a second if its wait has just begun in a *surge*: its events have doubled, by their own time, to over 8 MB a second. A slow machine or a pause makes no surge.
 
 Each cell has two seeds. The saved rate is of the first 10 s, in thousands a second.
 
@@ -135,10 +135,42 @@ the owners heard their own news last, through their full cards, and so kept the 
 Before the self-limit, with 0.9 s, three new seeds at 48 nodes saved 2,008 to 2,030 and took 967 to 1,035 ms.
 [One run of real processes](hot-owner.md#six-processes) with 0.8 had slower finals than before all this, so we took 0.75. That has run only in the simulator. There 12 nodes saved 1,218 within 778 ms, and two new seeds at 48 saved 2,067 and 2,015 within 1,126 and 984.
 
+## A second vote after all
+
+The lone vote [refused bearable rises](bugs/one-owner-refuses-a-bearable-rise.md). In these runs one owner of 12 simulated nodes is hindered, while the load rises from 100,000 to 600,000 or 780,000 a second.
+Refusals are those of the other nodes in 4 s, in thousands. The floods are threefold, on one partition. Each figure is a seed.
+
+| In a surge | First guess | Refused: it stops for 150 ms of each 450 | Refused: it is three times slower | 12 nodes: saved | 48 nodes: slowest totals, ms |
+|---|---|---|---|---|---|
+| No second vote (d9366001) | 2.2 | 242, 180 | 504, 530 | 1,263, 1,251 | 1,087, 1,089 |
+| Nothing special | none | 0, 0 | 90, 92 | 1,258, 1,271 | 3,054, 3,416 |
+| Any second will do, and votes are cast from 100 ms | none | 0 | 90 | 1,261 | 2,064, 1,351 |
+| From 70 ms | none | | 92, 92 | 1,237, 1,152 | 1,116, 1,409 |
+| From 50 ms | none | 0 | 576 | 1,154 | 940, 935 |
+| From 25 ms | none | 230 | 616 | 1,179 | 1,096, 1,080 |
+| **From 70 ms**, new seeds | 1.3 | 0, 0 | 86, 88 | 1,216, 1,235 | 1,522, 1,267, 2,149 |
+
+So knowing of a surge pays, and we gave up a part of its gain to keep one owner from slowing all. bac896f7 took 2,557 ms at 48 nodes.
+
+The [later finals of real processes](hot-owner.md#six-processes) were real, and came from the first guess. Here six nodes ran in two processes on a core each, on a busy machine. One key rose from 130,000 to 1.7 million a second.
+The first four rows ran in turns. Each figure is a run, and no answer was wrong.
+
+| | Saved, thousands a second | Slowest totals, ms | Slowest pairs, ms |
+|---|---|---|---|
+| bac896f7 | 402, 398 | 277, 297 | 550, 500 |
+| No second vote, a guess of up to 2.2 | 562, 582 | 695, 654 | 772, 662 |
+| The same without a guess | 520 | 102 | 388 |
+| Neither | 489 | 291 | 292 |
+| Votes from 75 ms, and 1.3 | 555 | 339 | 427 |
+| **Votes from 70 ms, and 1.3** | 489, 634 | 196, 497 | 838, 628 |
+
+The slowest pairs did not improve. With no guess at all, ten simulated floods saved 1,153 to 1,259, around the bar of 1,170. With 1.3 they saved 1,223 to 1,308.
+
 ## What is left
 
 - One full partition slows all keys. To refuse only its events, the client would have to keep a line and a window for each partition.
 - If all routes into a node grow longer at once, it takes that for a queue. On 18 simulated nodes, 200 ms more were reported as a wait of 300 ms for 11 s, which is enough to limit intake.
   A pause, a suspended machine, a cut-off hub and a stalled lane gave no wait above 100 ms. One slow relay, or 1% of lost packets, gave about 250 ms on a few nodes, for a tenth of a second at most.
+- Ten seconds after a hot owner's restart, 12 simulated nodes at a third of their capacity refuse about 0.4 s worth of events. So did bac896f7, whose nodes blamed their own links. The cause is not known.
 - Fairness among producers is whatever their windows give.
 - A queue in the links of a few relays is not seen, unless their nodes own the same partition.
