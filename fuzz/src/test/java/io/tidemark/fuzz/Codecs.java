@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -132,8 +133,16 @@ final class Codecs {
   static FuzzTarget workload() {
     return new Codec(
         IllegalArgumentException.class,
-        input -> WorkloadFile.parse(new String(input, UTF_8), Workload.Flags.NONE),
+        input -> parseWorkload(new String(input, UTF_8)),
         Stream.of("steady", "failures", "hot-merchant").map(Codecs::workloadFile).toList());
+  }
+
+  /**
+   * Each node that a workload asks for rightly takes some kilobytes, so thousands are scaled down.
+   */
+  private static void parseWorkload(String text) {
+    boolean isHuge = Pattern.compile("\"nodes\"\\s*:\\s*([\\d.]+[eE]|\\d{4})").matcher(text).find();
+    WorkloadFile.parse(text, new Workload.Flags(isHuge ? 400 : null, null, null, null));
   }
 
   private static byte[] workloadFile(String name) {

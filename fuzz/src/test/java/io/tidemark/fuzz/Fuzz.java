@@ -1,7 +1,7 @@
 package io.tidemark.fuzz;
 
 import com.sun.management.ThreadMXBean;
-import io.tidemark.cli.audit.LaneEntries;
+import io.tidemark.cli.audit.EntryDecoders;
 import io.tidemark.client.ClientReplies;
 import io.tidemark.history.HistoryDecoders;
 import io.tidemark.server.runtime.ClusterFiles;
@@ -41,7 +41,7 @@ public final class Fuzz {
           new Listed("query", 200, Codecs::query),
           new Listed("answer", 200, Codecs::answer),
           new Listed("saved-batch", 200, Codecs::savedBatch),
-          new Listed("lane-entry", 200, LaneEntries::new),
+          new Listed("lane-entry", 200, EntryDecoders::new),
           new Listed("confirmation", 100, Codecs::confirmation),
           new Listed("receipts", 100, Codecs::receipts),
           new Listed("pair-cursor", 100, Codecs::pairCursor));
@@ -69,6 +69,8 @@ public final class Fuzz {
     for (int i = 0; i < seeds.size(); i++) {
       Files.write(Path.of(args[1], "seed-" + i), seeds.get(i));
     }
+    // Instrumenting a whole node's classes must not count against the first input's time.
+    target.read(seeds.get(0));
   }
 
   public static void fuzzerTestOneInput(byte[] input) throws Exception {
@@ -76,10 +78,12 @@ public final class Fuzz {
   }
 
   static void check(FuzzTarget target, byte[] input) throws Exception {
-    // Loading classes allocates too, but only the first time.
-    if (allocatedBy(target, input) > target.allowanceBytes()) {
-      long bytes = allocatedBy(target, input);
-      if (bytes > target.allowanceBytes()) {
+    long bytes = allocatedBy(target, input);
+    // Loading classes allocates too, and a live node may load others for the same input's repeat.
+    for (long loaded = -1; bytes > target.allowanceBytes(); bytes = allocatedBy(target, input)) {
+      long loadedBefore = loaded;
+      loaded = ManagementFactory.getClassLoadingMXBean().getTotalLoadedClassCount();
+      if (loaded == loadedBefore) {
         throw new AssertionError(input.length + " bytes of input made it allocate " + bytes + ".");
       }
     }

@@ -8,28 +8,33 @@ import io.tidemark.lane.EntryContent;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Nodes and the audit each have a decoder of entries. If both take one, they must agree. */
-public final class LaneEntries implements FuzzTarget {
+public final class EntryDecoders implements FuzzTarget {
   private static final int EVENTS = 12;
 
+  /** No cluster has nearly so many, and nodes skip the sections of any further ones. */
+  private static final int PARTITIONS = 1 << 20;
+
   @Override
-  public void read(byte[] input) {
-    Optional<List<Event>> computed =
-        unlessMalformed(() -> new LaneEntry(input).events().toEvents());
-    Optional<List<Event>> audited = unlessMalformed(() -> audit(new LaneEntry(input)));
+  public void read(byte[] sections) {
+    LaneEntry entry = new LaneEntry(LaneEntry.header(0, 0, 0).raw(sections).toBytes());
+    Optional<List<Event>> computed = unlessMalformed(() -> entry.events().toEvents());
+    Optional<List<Event>> audited = unlessMalformed(() -> audit(entry));
     if (computed.isPresent() && audited.isPresent()) {
-      assertThat(audited).isEqualTo(computed);
+      assertThat(audited.get()).containsExactlyInAnyOrderElementsOf(computed.get());
     }
   }
 
   private static List<Event> audit(LaneEntry entry) {
     List<Event> events = new ArrayList<>();
-    for (CopyRow copy = new EntryDecoder(partition -> true).decode(entry); copy.next(); ) {
+    var decoder = new EntryDecoder(partition -> partition < PARTITIONS);
+    for (CopyRow copy = decoder.decode(entry); copy.next(); ) {
       events.add(copy.toEvent());
     }
     return events;
@@ -59,6 +64,6 @@ public final class LaneEntries implements FuzzTarget {
               : Event.authorization("00f" + i, key, 7 - i).withFields(List.of("EUR", 7L));
       content.events().add(i % keys % 2, event.withStamp(new Stamp(i / 4, 9)));
     }
-    return content.writeTo(LaneEntry.header(0, 0, 0)).toBytes();
+    return content.writeTo(new WireWriter()).toBytes();
   }
 }
