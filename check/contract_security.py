@@ -20,7 +20,7 @@ from contract_attacks import all_alive, dial, peer_urls
 from contract_cli import exits
 from contract_refusals import on_own_ports, run_node
 from faults import PATIENCE, STALL
-from polls import ASK, WELCOME, frame, hello, number, read_frame
+from polls import ASK, ERROR, WELCOME, frame, hello, number, read_frame
 from visitor import same
 from web import SECOND, now
 
@@ -200,7 +200,7 @@ def reads_stay_bounded(v):
         return number(len(data)) + data
 
     def finals_of(keys):
-        return b"\0" + later + b"\2\0\0" + number(len(keys)) + b"".join(map(text, keys))
+        return b"\0" + later + b"\2\0\0" + number(len(keys)) + b"".join(map(text, keys)) + number(0)
 
     def ask(node, query, done):
         """Node 0 is asked for every partition, so it owns some. No answer is read."""
@@ -233,6 +233,8 @@ def reads_stay_bounded(v):
     with trusting.wrap_socket(dial(cluster.urls[v.node]), server_hostname="127.0.0.1") as line:
         line.sendall(hello(token(v, "read").encode()))
         yield same("a welcome, without which no ask is read", read_frame(line)[0], WELCOME)
+        line.sendall(frame(ASK, 1, number(0) + number(0) + number(0) + finals_of([b"k"])))
+        yield (reply := read_frame(line))[0] != ERROR, f"Asks that can't be read would test nothing: {reply}"
     statuses, old = set(), v.rules.start(now())
     yield from flood("asks with long keys", ask, [b"\3" + text(b"\xff" * 2**18) + later])
     yield from flood("asks with many keys", ask, [finals_of([b"%064d" % n for n in range(16_000)]), finals_of([b"%c" % (32 + n % 95) for n in range(500_000)])])

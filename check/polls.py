@@ -13,7 +13,7 @@ from web import SECOND, now
 POLLS = 3000  # on each node, all for one partition; within every limit of docs/reference/limits.md
 WATCHED = 30  # windows
 LONGEST_DELAY = 5 * SECOND  # the lag at which docs/alerts.yml calls finals stalled
-MAGIC, HELLO, WELCOME, ASK = b"\xb7TDM", 1, 2, 7
+MAGIC, ERROR, HELLO, WELCOME, ASK = b"\xb7TDM", 0, 1, 2, 7
 VERSION = 2  # of the protocol
 
 
@@ -55,7 +55,7 @@ def open_polls(url):
     kind, welcome = read_frame(line)
     if kind != WELCOME:
         raise ConnectionError(f"No welcome: {welcome}")
-    node, only_x = welcome[1], number(0) + number(0) + number(1) + number(1) + b"x"
+    node, only_x = welcome[1], number(0) + number(0) + number(1) + number(1) + b"x" + number(0)
     changes = number(0) + b"\1" + struct.pack("<q", 0) + only_x + b"\0"
     line.sendall(b"".join(frame(ASK, call, number(node) + number(60 * SECOND) + changes) for call in range(1, POLLS + 1)))
     return line

@@ -131,7 +131,7 @@ def unread_answers(cluster):
 
 def costly_queries(cluster):
     """Each query makes an owner read 2 MB of history to find no key, so no answer is large."""
-    says = asks(cluster, b"\0" + struct.pack("<q", cluster.history()) + b"\2\0\0\1\1x", 12_000, owners=3)
+    says = asks(cluster, b"\0" + struct.pack("<q", cluster.history()) + b"\2\0\0\1\1x\0", 12_000, owners=3)
 
     def flood():
         for _ in range(30):
