@@ -302,6 +302,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [direct-buffer-for-each-write](bugs/direct-buffer-for-each-write.md): A slow disk cost a megabyte of direct memory for each waiting write, for good
 - [duplicate-notices-lack-founding-number](bugs/duplicate-notices-lack-founding-number.md): A replacement that met its old process took a made-up founding number
 - [duration-not-read-back](bugs/duration-not-read-back.md): Some durations were accepted, and could not be read back
+- [emptied-home-stays-unready](bugs/emptied-home-stays-unready.md): An emptied node can stay unready after many overlapping faults
 - [emptied-lane-is-founded-again](bugs/emptied-lane-is-founded-again.md): A lane whose emptied holders started first began again
 - [emptied-node-denies-a-view](bugs/emptied-node-denies-a-view.md): A node with an empty disk said that a live view did not exist
 - [emptied-nodes-ignore-removed-list](bugs/emptied-nodes-ignore-removed-list.md): Emptied nodes founded the cluster anew, though their file listed a removed node
@@ -361,6 +362,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [hot-window-exhausts-heap](bugs/hot-window-exhausts-heap.md): One hot merchant's window ran all its owners out of memory, at every start
 - [http-swallows-engine-failure](bugs/http-swallows-engine-failure.md): A failure of the engine in an HTTP call left the node running
 - [http10-partial-window](bugs/http10-partial-window.md): Over HTTP/1.0, a window's listing could end early and look whole
+- [hung-stand-in-delays-finals](bugs/hung-stand-in-delays-finals.md): A stand-in whose disk hangs just after it takes a lane can delay finals
 - [id-prefixes-collide](bugs/id-prefixes-collide.md): Two files with different `--id-prefix` could share ids
 - [import-calls-cut-windows-final](bugs/import-calls-cut-windows-final.md): An import called windows final whose events the export lacked
 - [init-makes-absolute-data-relative](bugs/init-makes-absolute-data-relative.md): `init` made an absolute data folder relative
