@@ -75,3 +75,43 @@ That run's answers were not checked.
 Since then, [calm clusters no longer churn](calm-without-churn.md), [lanes take fewer steps](fleet-tail.md), and [a full owner no longer takes the others with it](bugs/hot-owners-fall-one-by-one.md). The simulator predicts a median of about 215 ms. **Is it right, over five warm minutes?**
 
 One machine has shown that two cores can just hold a merchant of 2 million events a second, with nothing left for a tunnel. **If that merchant's three owners have six cores, do the other 397 machines hold 10 million, also when two holders die?**
+
+## The third run
+
+The release archive of 1706326b, with default settings, on new machines: 397 with two cores and those three with six. Subscribers had six machines of their own, beside the 12 producers.
+Other tenants took 77 of the 812 cores on average, against 50 in the second run. All results of 595 million events, and then of 849 million, were right, and nothing was shed.
+
+| 2 million events a second, from 10 s on | Second run, 230 s | Third, 300 s | Aim |
+|---|---|---|---|
+| Totals, median and p99, ms | 293, 568 | 284, 570 | p99 190 |
+| Pairs | 336, 591 | 338, 598 | p99 230 |
+| Receipts, p99 | 137 | 160 | 115 |
+| CPU s per million | 51 | 46 | |
+| Messages for each node and second | 923 | 797 | |
+| Refused as `overloaded`; as `unavailable` | 39; 235,427 | 493; 8,144 | |
+| Takeovers | 231 | 23 | |
+
+**The churn is nearly gone, but the times are no better, and the simulator was wrong by 70 ms.** The best window took 217 ms and the worst 1,153. The last minute's median was 264.
+
+- We would like to blame the greater stolen time, but within this run it explains little. Windows in the calmest quarter by stolen time had a median of 279 ms, and those in the worst 289.
+- Retransmissions go with lateness more: 264 ms in the quarter with the fewest (42 around a window's end), and 314 in that with the most (112). The six windows over 500 ms had 99 to 163.
+  They include the tunnels' own, and a paused machine causes them too, so they may be a sign and not the cause.
+- By the stage gauges, delivery from the last owner took 16 ms. So the time now goes before the slowest owner has its events.
+- Hubs were 72% of one core busy, of which the node was 30. We have never run 400 nodes without those tunnels, or on machines with cores of their own.
+
+**The peak was held.** The rate rose in steps, with a fifth on one merchant.
+
+| Median and worst, ms | Totals | Pairs |
+|---|---|---|
+| 6 million a second, for 20 s | 508, 964 | 559, 1,052 |
+| 8 million, for 20 s | 453, 595 | 523, 636 |
+| 10 million, for 29 s | 629, 917 | 728, 1,086 |
+| 10 million, for 17 s more, after both holders at home of two lanes were killed | 651, 1,272 | 758, 1,274 |
+
+- **The aim of 350 ms for pairs is far off.** Partitions without the busy merchant were no quicker, so the fleet as a whole was slow. Collections took 23 ms at the median and 188 at p99.
+- The window of the kill took 779 ms. Two later ones took over 1 s, the first just after the two nodes had been called away.
+- Receipts took 437 ms at p99. Of all copies, 481,000 were refused as `overloaded` and 196,000 as `unavailable`, and were sent again.
+- The busy merchant's owners used 1.5 to 2.1 cores and up to 12 GB, and their tunnels up to 0.9 more. So two cores would not have done.
+- A million events cost 15 CPU s. `survive=two-regions` was not run at this size.
+
+**What we would try next.** Machines with cores of their own and a real network, to learn how much of this is ours. Then fewer, larger hub nodes: a window waits for the slowest of 200, and each sends 10,000 packets a second.

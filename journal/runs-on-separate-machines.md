@@ -10,19 +10,7 @@ Their processors differ by up to a factor of two, and a sync takes under a milli
 A window's time runs from its end until its last subscriber has the final result. Times are in ms, and two with a slash are
 those of the window's totals and of its pairs. *Calm* means without faults, and a *bar* is the target that was set for a figure.
 
-## 400 nodes, 2,000,000 events/s
-
-One run of `everyday.json` for 230 s at commit e5cb3652, from the release archive, with TLS, tokens and default settings. Each node had a machine with two cores, and there were 12 generators.
-Every result of 455 million events was checked, and was right.
-
-| | Median | p99 | bar | |
-|---|---|---|---|---|
-| Windows, from 10 s on | 293 / 336 | 568 / 591 | | |
-| Windows once warm, from 100 to 189 s | 274 / 323 | 347 / 427 | 190 / 230 | **missed** |
-| Receipts | 94 | 137 | 115 | **missed** |
-
-Two holders of one lane were killed together at 205 s, and the slowest window after that took 503 / 521. A million events cost 51 CPU s, and 111 bytes of each crossed regions.
-With `peak.json`'s mix, 6 million events a second were taken for 20 s, and 10 million were not. [The journal](fleet-with-hubs.md) has the causes, as far as they are known, and a worse run.
+The newest runs have pages of their own: [three on 400 machines](fleet-with-hubs.md), and [half an hour of faults on 30](soak.md).
 
 All sections below are of older releases, with three holders.
 
