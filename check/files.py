@@ -10,6 +10,7 @@ from faults import PATIENCE, UNTIL_REPLACED
 from load import KEYS
 
 LONGEST_CHUNK = 180 + PATIENCE  # seconds until a lane with events has closed a chunk
+LARGE_CHUNK = 3 * 2**20  # bytes, so that its thirds lie several blocks apart
 COUNTERS = {"lane": "tidemark_entries_repaired_total", "archive": "tidemark_archive_rebuilds_total"}
 HARMS = ["flip", "cut", "delete"]
 
@@ -161,7 +162,7 @@ def damage_every_copy(faults):
 
     def common():
         time.sleep(0.5)
-        each = [{file.name: file for file in closed(cluster, node, series) if file.stat().st_size > 8 * 2**20} for node in holders]
+        each = [{file.name: file for file in closed(cluster, node, series) if file.stat().st_size > LARGE_CHUNK} for node in holders]
         return next(([found[name] for found in each] for name in each[0] if all(name in found for found in each)), None)
 
     if not (copies := web.eventually(common, 2 * LONGEST_CHUNK)):

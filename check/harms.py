@@ -16,6 +16,7 @@ from processes import exit_code
 from web import SECOND, now
 
 SCRUBBED = 2 * 2**20  # bytes of its journal that a node reads again each second, by docs/internals/storage.md
+BLOCK = 4096
 RESEND_AFTER = 20  # seconds; inside the horizon, and longer than relays keep events
 
 
@@ -34,6 +35,8 @@ def flip_in_journal(cluster, node, word):
     with open(segment, "r+b", buffering=0) as file:
         content = file.read().rstrip(b"\0")
         at = content.find(word) if word in content else len(content) // 2
+        # Each write repeats the journal's last block from memory, and so would undo a flip there.
+        web.eventually(lambda: any(os.pread(file.fileno(), BLOCK, at + BLOCK)), STALL)
         os.pwrite(file.fileno(), bytes([content[at] ^ 0x55]), at)
         os.fsync(file.fileno())
     return segment
