@@ -330,6 +330,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [forced-closed-lane-looks-rolled-back](bugs/forced-closed-lane-looks-rolled-back.md): A removed node's lane was stopped as having gone back, just after it had been forced
 - [forced-lane-stops-at-restart](bugs/forced-lane-stops-at-restart.md): After an accepted loss, an old `*.damaged` file stopped every lane at the next restart
 - [forged-header-stops-lane](bugs/forged-header-stops-lane.md): An event's bytes could pass for a record of a damaged journal
+- [forged-partial-halts-without-a-reason](bugs/forged-partial-halts-without-a-reason.md): A forged partial halts a view's owner by a stray exception. Open
 - [forgotten-address-comes-back](bugs/forgotten-address-comes-back.md): A forgotten address came back, and the cluster never started
 - [forgotten-marks-of-two-starts](bugs/forgotten-marks-of-two-starts.md): Marks from before and after a restart could make an owner count a resend twice
 - [format-changed-again-but-not-raised](bugs/format-changed-again-but-not-raised.md): The formats changed again, and again their versions did not

@@ -1,6 +1,6 @@
 # The promises, checked after the fixes
 
-[That of live views, mirrors and checkpoints](#live-views-mirrors-and-checkpoints) is the latest. What comes before [the check of 0.2.0](#the-check-of-020), and the table of each promise, are about the code up to 926ea8bf.
+[The whole check](#the-whole-check) is the latest. What comes before [the check of 0.2.0](#the-check-of-020), and the table of each promise, are about the code up to 926ea8bf.
 
 The first 120 promises of [the list](../check/PROMISES.md) were judged. **117 were kept. P38 and P42 were broken, and so was P94, which was then fixed.**
 No saved event was lost, and no final was wrong. "Kept" means only that the evidence below showed no breach. These runs do not make the faults of the README's known issues, which still stand against the promises.
@@ -300,6 +300,36 @@ Spare connections need a real round trip of over 10 ms, which loopback lacks, so
 Five forgeries of a real record, of totals and of alerts, were each caught.
 The new readers had two faults of their own. That of alerts sent no token, so it got none in `every`, which has TLS. That of totals asked for more windows than `frenzy`'s horizon has, and was rightly refused.
 Both were corrected with no change to what is judged, and only their author has read that.
+
+## The whole check
+
+All 30 parts of `check/run` ran, and ten scenarios of the outside check. **No saved event was lost but by an accepted loss, and no final or alert was wrong.**
+The trials judged over 9.5 million saved copies one by one, and 447 million by their sums. All had seed 1, heaps of at most 900 MB and only the first compiler. The machine's load was 45 to 220 on 32 cores, so none had `--timed`.
+
+| Commit | `check/run` | The outside check |
+|---|---|---|
+| 1151e705 | The whole contract; `gone`, `stalls`, `warming`, `hubs`; part 0 of `failures`, `members` and `machines` | `two_at_once`, `five_lost`, `reconfigure`, `cold_checkpoints`, `spill` |
+| Between those two | All other parts but one; `hubs` and the idle polls again; clauses 47, 58, 111, 119 and 129 again | `hot`, `journals3` |
+| **f16481cf** | `--short`; `no-spare` 1; `harms` and `files` 2 again | `two_at_once`, `five_lost`, `five_missing`, `reconfigure`, `two_regions`, `far_blackouts` |
+
+Everything held at f16481cf. Four parts had failed before, and each held when it was run once more as described here. Only their author has read the changes to the check.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `hubs`: 62 and 63, and a window that took 13 s | Twelve nodes and a flood shared four cores with other work. For 63, the node's log says that it was starved and so gave up its work. For 62, the holders had been replaced within 6 s, but the lanes' leaders moved while the check asked for them | None. With all cores to choose from, its slowest window took 0.9 s |
+| `stalls`: 87 | The check's filter lacked the list of ranges that the protocol now has, so nodes refused its polls. One flood of 119 had the same fault, and passed without testing much | The filters, and 119 now requires that its ask can be read |
+| `harms`: 103, on one node | Probably the flipped byte lay in the journal's last block, which the next write repeats from memory. That folder was emptied later, so this is not proved | The flip waits until a further block is written |
+| `files`: the fault never began, so neither did one subscriber's reading | It waited for a chunk of 8 MB, and three minutes of the flood now make 5 | It takes one of 3 MB, whose thirds still lie in different blocks |
+
+Three windows were 4.6 to 5.1 s late while a region was paused or cut off. [A hold causes that figure](calm-without-churn.md#a-window-that-seemed-47-s-late), but these records were not kept.
+
+**The fuzzers** had 59 million inputs, in two to five minutes for each of 25 targets, on code from soon after 1151e705. `peer-messages` managed only 289. New are `confirmation`, `view-messages`, and `lane-entry`, which holds the audit's decoder against the nodes', with listed keys and without.
+`view-messages` has [an open finding](bugs/forged-partial-halts-without-a-reason.md). The other reports were the rig's own: instrumenting classes took the first input's 30 s, and a repeat's allowance of memory.
+A workload of 4,001 nodes also passed that allowance, at 8 KB a node, so the target now scales such workloads down.
+
+**The list.** Two lists of 17,000 words became [one of 5,000](../check/PROMISES.md). It keeps every number, and adds P234 to P238. `check/ALL-PROMISES.md` at 1151e705 has the longer wording, and W1 to W28.
+P172 first said that a slow link replaces no node, and no test had one. That can be restored only in part. In the simulator, a peer that sends 50 or 150 ms late moves no work.
+A node whose every link slows down that much is spared after 7 to 10 s, and keeps its own lane. That is as it should be, since every final of its hub waits for it.
 
 ## Each promise
 
