@@ -98,6 +98,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [soak.md](soak.md) | Does a cluster with views and a cold store last through half an hour of faults on real machines? |
 | [a-lost-region.md](a-lost-region.md) | What does a lost region cost on 400 machines now, and what is still too slow? |
 | [earlier-benchmarks.md](earlier-benchmarks.md) | What did earlier code measure, and which bars did it meet? |
+| [release-timings.md](release-timings.md) | How was 0.2.0 timed, and what do those runs not show? |
 | [baseline.md](baseline.md) | How fast was the first whole version, and what has been gained since? |
 | [where-the-cpu-goes.md](where-the-cpu-goes.md) | What does an event cost, and what made it cheaper? |
 | [bytes-per-event.md](bytes-per-event.md) | What limits the rate on one machine, and was it the disk? |
