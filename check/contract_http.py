@@ -187,7 +187,9 @@ def calls(v):
     yield same("a wait that runs out", (v.result("k", soon, wait="1s")["totals"]["status"], now() - began >= 990 * MS), ("provisional", True))
     yield same("parameters left empty", v.cluster.call(v.node, f"{result}/pairs?grade=&limit=&cursor=").status, 200)
     yield same("a stream from the epoch", len(v.finals(1, from_=0)), 1)
-    yield same("a stream with empty parameters", len(v.finals(1, from_=0, key="", provisional="")), 1)
+    yield same("a stream with empty parameters", len(v.finals(1, from_=0, to="", provisional="")), 1)
+    for path in ("/v1/results?key=", "/v1/results?key=k&key=", "/v1/totals?key=k&key="):
+        yield problem(("an empty key", path), v.cluster.call(v.node, path), 400)
     for node in v.cluster.names:
         status = v.cluster.status(node)
         yield same("status", (status["node"], status["ready"], type(status["frontier"]), type(status["held_back_by"])), (node, True, int, list))

@@ -448,10 +448,6 @@ public final class TidemarkClient implements AutoCloseable {
   /** Any query, answered as by {@link HedgedReads#ask}. */
   public CompletableFuture<Answer> ask(Query query, Duration wait) {
     require(nodes.rights().mayRead(), "read");
-    Optional<Answer> fault = Answers.toBadNames(query);
-    if (fault.isPresent()) {
-      return CompletableFuture.completedFuture(fault.get());
-    }
     return onLoop(
         () -> {
           CompletableFuture<Answer> answer = new CompletableFuture<>();
@@ -464,9 +460,13 @@ public final class TidemarkClient implements AutoCloseable {
   /**
    * Delivers each final from {@code from} on exactly once, whichever nodes fail meanwhile. What the
    * listener throws is logged, and that final counts as delivered.
+   *
+   * @throws IllegalArgumentException if a time looks like seconds or milliseconds
    */
   public ResultStream subscribe(Interest interest, Position from, Subscription.Listener listener) {
     require(nodes.rights().mayRead(), "read");
+    requireMicros("from", from.window());
+    requireMicros("to", interest.toMicros());
     ResultStream stream =
         new ResultStream(
             loop,
@@ -482,6 +482,7 @@ public final class TidemarkClient implements AutoCloseable {
 
   AlertStream subscribe(ViewOutline view, AlertPosition from, AlertStream.Listener listener) {
     require(nodes.rights().mayRead(), "read");
+    requireMicros("from", from.endMicros());
     var stream =
         new AlertStream(
             loop, new AlertSubscription(viewReads, view, from), listener, alertStreams::remove);
@@ -556,6 +557,13 @@ public final class TidemarkClient implements AutoCloseable {
     if (closed || !allowed) {
       throw new TidemarkException(
           closed ? CLOSED : "The token lacks the right to " + right + ". Use another.");
+    }
+  }
+
+  private static void requireMicros(String name, long time) {
+    String fault = Micros.unitFault(name, time);
+    if (fault != null) {
+      throw new IllegalArgumentException(fault);
     }
   }
 }

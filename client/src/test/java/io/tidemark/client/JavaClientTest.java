@@ -388,6 +388,18 @@ class JavaClientTest {
   }
 
   @Test
+  void aReadWithATimeInMillisecondsIsRefusedByName() throws Exception {
+    long millis = System.currentTimeMillis();
+    try (TidemarkClient client = connect(cluster.token())) {
+      assertThatThrownBy(() -> client.findEvent("k", Kind.SIGNAL, "s", millis, WAIT).get())
+          .hasMessageContaining("looks like milliseconds");
+      assertThatThrownBy(
+              () -> client.subscribe(Interest.ALL_FINALS.to(millis), Position.at(0), null))
+          .hasMessageContaining("looks like milliseconds");
+    }
+  }
+
+  @Test
   void halfASurrogatePairIsMalformedInARunAndInAHoldsNameToo() throws Exception {
     String cut = "a" + Character.highSurrogate(0x1F600);
     EventWriter run = new EventWriter(64);

@@ -139,7 +139,10 @@ final class LateRecords {
       Kept kept = round.element().kept();
       Late late = kept.late();
       Answer answer = round.element().answer().join();
-      if (answer instanceof Answer.NotFound absent) {
+      if (Micros.mistakenUnit(requireNonNull(late.event().sent())).isPresent()) {
+        // No node saves such a copy, and its look-up is refused for the same reason.
+        giveUp(late, "");
+      } else if (answer instanceof Answer.NotFound absent) {
         if (absent.rulesOut(late.event()) || !late.mayBeOnItsWay()) {
           giveUp(late, "");
         } else {

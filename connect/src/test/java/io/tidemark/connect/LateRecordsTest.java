@@ -131,6 +131,19 @@ class LateRecordsTest {
   }
 
   @Test
+  void aRecordWithSentInMillisecondsIsADeadLetterThoughItsLookUpIsRefused() {
+    var record = new SinkRecord("events", 0, null, null, null, null, 0);
+    Event inMillis = EVENT.withSent(1_800_000_000_000L);
+    late.add(new LateRecords.Late(record, inMillis, true, FutureRecords.FAR_AHEAD));
+    late.advance();
+
+    asked.get(0).complete(new Answer.Invalid("It looks like milliseconds."));
+    late.advance();
+
+    assertThat(dead).containsExactly(0L);
+  }
+
+  @Test
   void oneAnswerSettlesARecordThatHasNoCopyOnItsWay() {
     var record = new SinkRecord("events", 0, null, null, null, null, 0);
     late.add(new LateRecords.Late(record, EVENT, false, FutureRecords.FAR_AHEAD));

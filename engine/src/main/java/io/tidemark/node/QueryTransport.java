@@ -183,6 +183,10 @@ public final class QueryTransport implements QuerySender {
   }
 
   private Cancellable follow(int node, Follow follow, String token, Consumer<Push> pushes) {
+    Push invalid = ifInvalid(follow.query());
+    if (invalid != null) {
+      return host.loop().schedule(0, () -> pushes.accept(invalid));
+    }
     return node == host.self()
         ? askMirror(node, follow, token, pushes)
         : send(new Route(node, token), FOLLOW, follow.query(), follow::writeTo, pushes);
@@ -190,7 +194,10 @@ public final class QueryTransport implements QuerySender {
 
   private Cancellable ask(
       int node, Query query, String token, long waitMicros, Consumer<Answer> reply) {
-    if (node == host.self()) {
+    Push invalid = ifInvalid(query);
+    if (invalid != null) {
+      return replySoon(reply, invalid.answer());
+    } else if (node == host.self()) {
       return askOwner(query, token, waitMicros, reply);
     }
     return send(
@@ -199,6 +206,13 @@ public final class QueryTransport implements QuerySender {
         query,
         out -> QueryCodec.write(out.varint(waitMicros), query),
         push -> reply.accept(push.answer()));
+  }
+
+  /** Every query passes here first, whether it comes from this node's clients or from a peer. */
+  private @Nullable Push ifInvalid(Query query) {
+    String fault = query.fault(host.layout());
+    long position = query instanceof Query.Chained chained ? chained.position() : 0;
+    return fault == null ? null : new Push(Push.Kind.LAST, position, new Answer.Invalid(fault));
   }
 
   private Cancellable send(
@@ -356,6 +370,11 @@ public final class QueryTransport implements QuerySender {
     if (serving.containsKey(origin)) {
       return;
     }
+    Push invalid = ifInvalid(query);
+    if (invalid != null) {
+      reply.accept(invalid);
+      return;
+    }
     long bytes = QUERY_BYTES + QueryCodec.nameBytes(query);
     if (!hasRoom(token, bytes)) {
       reply.accept(
@@ -407,10 +426,6 @@ public final class QueryTransport implements QuerySender {
   private Cancellable askOwner(Query query, String token, long waitMicros, Consumer<Answer> reply) {
     if (shuttingDown) {
       return replySoon(reply, SHUTTING_DOWN);
-    }
-    String fault = query.fault(host.layout());
-    if (fault != null) {
-      return replySoon(reply, new Answer.Invalid(fault));
     }
     return local.ask(query, token, Math.max(0, Math.min(waitMicros, MAX_WAIT_MICROS)), reply);
   }

@@ -8,7 +8,9 @@ import io.tidemark.event.Kind;
 import io.tidemark.host.Host;
 import io.tidemark.host.Network;
 import io.tidemark.query.Answer;
+import io.tidemark.query.Follow;
 import io.tidemark.query.Query;
+import io.tidemark.query.QueryCodec;
 import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
@@ -17,6 +19,7 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,7 +98,12 @@ class ForwardedAsksTest {
 
   @Test
   void oneTokensAsksPutLittleAheadOfALanesMessagesHoweverFastTheyCome() {
-    Query medium = new Query.Finals(0, 0, Stage.FINAL, KeyFilter.only(List.of("k".repeat(5_000))));
+    Query medium =
+        new Query.Finals(
+            0,
+            0,
+            Stage.FINAL,
+            KeyFilter.only(IntStream.range(0, 20).mapToObj("%0250d"::formatted).toList()));
     for (Query query : List.of(LARGE, medium)) {
       sentBytes = 0;
       for (int i = 0; i < 1_000; i++) {
@@ -136,6 +144,60 @@ class ForwardedAsksTest {
     }
 
     assertThat(answers).hasSize(8).hasOnlyElementsOfType(Answer.Invalid.class);
+  }
+
+  @Test
+  void noMalformedQueryReachesAnOwnerFromAClientOrFromAPeer() {
+    List<Query> malformed = malformedQueries();
+    for (Query query : malformed) {
+      ask(0, "forwarded", query);
+      ask(1, "local", query);
+    }
+    assertThat(answers).hasSize(2 * malformed.size()).hasOnlyElementsOfType(Answer.Invalid.class);
+
+    for (Query query : malformed) {
+      WireWriter ask = new WireWriter().int8(0).int64(malformed.indexOf(query)).string("peer");
+      nodes[1].receive(0, new WireReader(QueryCodec.write(ask.varint(0), query).toBytes()));
+    }
+    world.runFor(Micros.SECOND);
+    assertThat(openTokens).isEmpty();
+  }
+
+  @Test
+  void aFollowWithABadKeyEndsBeforeItIsSharedWithOthers() {
+    for (String key : List.of("good", "")) {
+      var query = new Query.Finals(0, 0, Stage.FINAL, KeyFilter.only(List.of(key)));
+      nodes[0].follow(0, new Follow(1, query, true), push -> answers.add(push.answer()));
+    }
+    world.runFor(Micros.SECOND);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.Invalid.class);
+    assertThat(openTokens).hasSize(1);
+  }
+
+  private List<Query> malformedQueries() {
+    String tooLong = "k".repeat(6_000);
+    int its = world.layout().partitionOf(tooLong);
+    int good = world.layout().partitionOf("k");
+    KeyFilter bad = KeyFilter.only(List.of(tooLong));
+    return List.of(
+        new Query.FindEvent(its, tooLong, Kind.SIGNAL, "s", 0L),
+        new Query.FindEvent(good, "k", Kind.SIGNAL, tooLong, 0L),
+        new Query.FindEvent(good, "k", Kind.SIGNAL, "s", world.nowMicros() / Micros.MILLI),
+        new Query.KeyResult(its, tooLong, 0),
+        new Query.KeyResult(good, "k", 1),
+        new Query.Pairs(good, "k", 0, Grade.LIKELY, tooLong, null, 1),
+        new Query.Events(its, tooLong, 0, 1),
+        new Query.Events(good, "k", Long.MIN_VALUE, 1),
+        new Query.RecentTotals(its, List.of(tooLong), Query.RecentTotals.OPEN, 1),
+        new Query.RecentTotals(good, List.of("k"), 1, 1),
+        new Query.Finals(0, 0, Stage.FINAL, bad),
+        new Query.Finals(0, 0, Stage.FINAL, new KeyFilter(4, 4, List.of())),
+        new Query.Changes(0, 0, bad, false),
+        new Query.Page(0, 0, KeyFilter.ALL, tooLong),
+        new Query.Window(0, Micros.NEVER),
+        new Query.Busiest(0, 1_000_000),
+        new Query.Locate(world.layout().partitions()));
   }
 
   private Cancellable ask(int through, String token, Query query) {

@@ -120,9 +120,21 @@ public final class HedgedReads {
    * The same, for an answer that is not due for {@code dueInMicros}, so that silence means nothing.
    */
   Cancellable ask(Query query, long waitMicros, long dueInMicros, Consumer<Answer> reply) {
-    HedgedRead read = new HedgedRead(this, querySender, query, waitMicros, reply);
-    read.start(dueInMicros);
-    return read;
+    return ifValid(
+        query,
+        reply,
+        () -> {
+          HedgedRead read = new HedgedRead(this, querySender, query, waitMicros, reply);
+          read.start(dueInMicros);
+          return read;
+        });
+  }
+
+  private Cancellable ifValid(Query query, Consumer<Answer> reply, Supplier<Cancellable> begin) {
+    String fault = query.fault(layout());
+    return fault == null
+        ? begin.get()
+        : loop.schedule(0, () -> reply.accept(new Answer.Invalid(fault)));
   }
 
   /**
@@ -134,7 +146,9 @@ public final class HedgedReads {
    */
   public Cancellable follow(Query.Chained query, long dueInMicros, Consumer<Answer> reply) {
     long dueAtMicros = loop.nowMicros() + dueInMicros;
-    return shared.ask(new SharedReads.Ask(SharedReads.ANY_OWNER, query, "", dueAtMicros), reply);
+    var ask = new SharedReads.Ask(SharedReads.ANY_OWNER, query, "", dueAtMicros);
+    // Before it is shared, or one reader's bad key would end the chains of all.
+    return ifValid(query, reply, () -> shared.ask(ask, reply));
   }
 
   /** Whether it asks for windows so old that no other is likely to want them now. */

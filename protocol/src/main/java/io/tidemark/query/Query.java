@@ -22,16 +22,14 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Query {
   int partition();
 
-  /** Why no node of that cluster could answer it, or null. */
+  /**
+   * Why no node of that cluster could answer it, or null. Each way in calls this, and the code
+   * behind them relies on it: a query that throws on a loop stops the node.
+   */
   default @Nullable String fault(Layout layout) {
-    return partition() < layout.partitions() ? null : "There is no partition " + partition() + ".";
-  }
-
-  private static @Nullable String keyFault(String key, int partition, Layout layout) {
-    int its = layout.partitionOf(key);
-    return its == partition
-        ? null
-        : "The key is in partition %d, not in %d.".formatted(its, partition);
+    return partition() >= 0 && partition() < layout.partitions()
+        ? QueryFaults.inFields(this, layout)
+        : "There is no partition " + partition() + ".";
   }
 
   /** A question about one window, which is named by its start. */
@@ -67,11 +65,6 @@ public sealed interface Query {
   /** A question about one key, which only that key's partition can answer. */
   sealed interface OfKey extends Query {
     String key();
-
-    @Override
-    default @Nullable String fault(Layout layout) {
-      return keyFault(key(), partition(), layout);
-    }
   }
 
   /**
@@ -194,18 +187,6 @@ public sealed interface Query {
           ? "%d keys in %d windows are over the limit of %d results. Ask for fewer."
               .formatted(keys, last, MAX_RESULTS)
           : null;
-    }
-
-    @Override
-    public @Nullable String fault(Layout layout) {
-      for (String key : keys) {
-        String misplaced = keyFault(key, partition, layout);
-        if (misplaced != null) {
-          return misplaced;
-        }
-      }
-      String fault = keysFault(keys.size());
-      return fault != null ? fault : lastFault(last, keys.size(), layout.settings());
     }
 
     public long firstWindow(Settings settings) {

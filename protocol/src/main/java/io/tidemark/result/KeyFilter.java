@@ -1,11 +1,14 @@
 package io.tidemark.result;
 
 import io.tidemark.cluster.KeyHash;
+import io.tidemark.event.Names;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The keys that a subscriber wants: one of several equal shares of all keys, and some by name. */
 public final class KeyFilter {
@@ -31,6 +34,8 @@ public final class KeyFilter {
   /** A bit for each named key, which turns most others away without a search. */
   private final long[] bitFilter;
 
+  private final @Nullable String fault;
+
   /** With {@code shares} of 0, only the named keys pass. */
   public KeyFilter(int share, int shares, List<String> keys) {
     this(share, shares, HashRanges.ofShare(shares == 1 ? 0 : share, shares), keys);
@@ -49,6 +54,23 @@ public final class KeyFilter {
     }
     this.hashesBeyondRanges =
         LongStream.of(hashes).filter(hash -> !ranges.contains(hash)).distinct().toArray();
+    this.fault = faultOf(share, shares, keys);
+  }
+
+  private static @Nullable String faultOf(int share, int shares, List<String> keys) {
+    if (share < 0 || shares < 0 || (shares > 1 && share >= shares)) {
+      return "There is no share %d of %d. Shares count from 0.".formatted(share, shares);
+    }
+    return keys.stream()
+        .map(key -> Names.keyFault("key", key))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** What is wrong with it, or null. It is worked out once, since a chain asks at every step. */
+  public @Nullable String fault() {
+    return fault;
   }
 
   /** Several shares of any sizes, as a {@link KeyUnion} has them. Its {@link #shares} is 0. */

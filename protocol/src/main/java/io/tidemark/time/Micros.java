@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** All times and durations are microseconds in a {@code long}. */
 public final class Micros {
@@ -43,6 +44,16 @@ public final class Micros {
     }
     boolean isMillis = time >= 1_000_000_000_000L && time < 4_000_000_000_000L;
     return isMillis ? Optional.of("milliseconds") : Optional.empty();
+  }
+
+  /** What is wrong with a client's time if that has a {@link #mistakenUnit}, or null. */
+  public static @Nullable String unitFault(String field, long time) {
+    return mistakenUnit(time)
+        .map(
+            unit ->
+                "'%s' is %d, which looks like %s. Give microseconds since the Unix epoch."
+                    .formatted(field, time, unit))
+        .orElse(null);
   }
 
   /** Reads a duration such as {@code 10ms}, {@code 1.5s} or {@code 0}. */

@@ -3,27 +3,11 @@ package io.tidemark.owner.answers;
 import io.tidemark.history.Ranges;
 import io.tidemark.owner.state.PartitionView;
 import io.tidemark.query.Answer;
-import io.tidemark.time.Micros;
 import java.util.List;
 
 /** The answers for windows that an owner does not have. */
 final class AbsentWindows {
   private AbsentWindows() {}
-
-  /** Returns true, having answered, if there is no such window or this owner does not have it. */
-  static boolean rejects(PartitionView state, PendingQuery pending, long window) {
-    if (window <= Micros.BEGINNING
-        || window >= Micros.NEVER
-        || state.settings().windowOf(window) != window) {
-      pending.answer(
-          new Answer.Invalid(
-              window
-                  + " is not the start of a window. Use a multiple of "
-                  + state.settings().windowMicros()
-                  + "."));
-    }
-    return pending.hasEnded() || lacks(state, pending, window);
-  }
 
   /** Returns true, having answered, if the window has been removed or lies in a gap. */
   static boolean lacks(PartitionView state, PendingQuery pending, long window) {

@@ -119,8 +119,7 @@ public final class PendingQueries {
   private void attempt(PendingQuery pending) {
     pending.frontierMicros = state.frontier();
     Query query = pending.query;
-    if (query instanceof Query.OfWindow one
-        && AbsentWindows.rejects(state, pending, one.window())) {
+    if (query instanceof Query.OfWindow one && AbsentWindows.lacks(state, pending, one.window())) {
       return;
     }
     if (query instanceof Query.Finals finals) {

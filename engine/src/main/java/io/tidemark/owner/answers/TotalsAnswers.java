@@ -63,7 +63,7 @@ final class TotalsAnswers {
 
   void answer(PendingQuery pending, Query.RecentTotals query) {
     long first = query.firstWindow(settings);
-    if (AbsentWindows.rejects(state, pending, first)
+    if (AbsentWindows.lacks(state, pending, first)
         || AbsentWindows.lacks(
             state, pending, Math.min(query.window(), state.gaps().firstFrom(first)))) {
       return;

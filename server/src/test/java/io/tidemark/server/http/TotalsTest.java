@@ -39,6 +39,7 @@ class TotalsTest {
         List.of(
             "",
             "?key=",
+            "?key=a&key=&key=b",
             "?key=%01",
             "?key=" + "k".repeat(257),
             "?key=a" + "&key=a".repeat(1_000),
@@ -48,6 +49,7 @@ class TotalsTest {
     for (String last : List.of("0", "-1", "31", "5s", "9".repeat(30), "1&last=2")) {
       assertRefused("?key=a&last=" + last, "last");
     }
+    assertThat(node.get("/v1/results?from=0&to=0&key=").problem()).isEqualTo("400 malformed");
     assertThat(node.get("/v1/results?key=" + "a&key=".repeat(3_000)).problem())
         .isEqualTo("400 malformed");
   }
