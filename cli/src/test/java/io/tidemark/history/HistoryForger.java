@@ -64,7 +64,7 @@ public final class HistoryForger {
     ColdSeries series = new ColdSeries(store, from.id(), cluster.epochOf(from.id()));
     ColdSeries.Head head = series.refresh();
     ColdUpload upload = new ColdUpload(series, cluster, Tuning.USUAL, head, 1);
-    upload.sweep();
+    upload.sweep(Ranges.NONE);
     upload.copy(
         from,
         from.coverage().local().without(head.usable().ranges()).list().get(0),
@@ -74,7 +74,10 @@ public final class HistoryForger {
 
   /** Deletes the files before that time, which must have been uploaded. */
   public static void leaveToColdStore(Catalog catalog, long beforeMicros) throws IOException {
-    catalog.removal().leaveFilesToColdStore(catalog.coverage().range(), beforeMicros);
+    catalog
+        .removal()
+        .firstFilesWithin(catalog.coverage().range(), beforeMicros)
+        .forEach(catalog.removal()::leaveToColdStore);
     catalog.tidy();
   }
 }

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class CatalogRemoval {
   /** Appends wait while files are deleted, so each call deletes no more than these. */
-  private static final int FILES_PER_DELETION = 64;
+  static final int FILES_PER_DELETION = 64;
 
   private final Catalog catalog;
   private final FileTree tree;
@@ -63,20 +63,18 @@ final class CatalogRemoval {
     }
   }
 
-  /**
-   * Gives up some closed files that lie wholly in a range which the store has, and before a time.
-   * They go a little later. Returns false if there are none.
-   */
-  boolean leaveFilesToColdStore(Range stored, long beforeMicros) throws IOException {
+  /** The oldest few closed files that lie wholly in a range, and before a time. */
+  List<Span> firstFilesWithin(Range stored, long beforeMicros) throws IOException {
     synchronized (catalog) {
-      for (Range range : catalog.coverage().local().within(stored).list()) {
+      Coverage coverage = catalog.coverage();
+      List<Span> files = new ArrayList<>();
+      for (Range range : coverage.local().within(stored).list()) {
         long from =
             tree.at(range.from())
                 .map(ClosedFile::range)
-                .filter(file -> !stored.contains(file.within(catalog.coverage().range())))
+                .filter(file -> !stored.contains(file.within(coverage.range())))
                 .map(Range::until)
                 .orElse(range.from());
-        Optional<Boundary> until = Optional.empty();
         for (ClosedFile file : firstFilesFrom(from)) {
           Optional<Boundary> end =
               file.range().until() > range.until()
@@ -85,27 +83,37 @@ final class CatalogRemoval {
           if (end.isEmpty()) {
             break;
           }
-          until = end;
+          Boundary start =
+              files.isEmpty()
+                  ? catalog.edgeAt(from, coverage.removed())
+                  : files.get(files.size() - 1).end();
+          files.add(new Span(start, end.get()));
         }
-        if (until.isPresent()) {
-          catalog.change(
-              catalog
-                  .coverage()
-                  .withCold(
-                      new Span(catalog.edgeAt(from, catalog.coverage().removed()), until.get())));
-          mayHaveSpareFiles = true;
-          return true;
+        if (!files.isEmpty()) {
+          break;
         }
       }
-      return false;
+      return files;
     }
   }
 
-  /** Makes a gap of a cold span that the store no longer has. */
-  void takeBackFromColdStore(Span gone) {
+  /** Gives up one of {@link #firstFilesWithin}, unless it has changed. It goes a little later. */
+  void leaveToColdStore(Span file) {
+    synchronized (catalog) {
+      if (Ranges.of(file.range()).without(catalog.coverage().local()).isEmpty()) {
+        catalog.change(catalog.coverage().withCold(file));
+        mayHaveSpareFiles = true;
+      }
+    }
+  }
+
+  /** Makes a gap of a cold span that the store no longer has, but for files that are still here. */
+  void takeBackFromColdStore(Span gone) throws IOException {
     synchronized (catalog) {
       if (Ranges.of(gone.range()).without(catalog.coverage().cold()).isEmpty()) {
+        List<Span> files = closed.spansWithin(gone.range());
         catalog.change(catalog.coverage().withGap(gone));
+        files.forEach(span -> catalog.change(catalog.coverage().with(span)));
       }
     }
   }
@@ -190,14 +198,25 @@ final class CatalogRemoval {
    * Deletes the oldest files that are left. They become a gap, so the series keeps its end. It does
    * nothing if the series has gained anything, or been claimed, since the caller found what is safe
    * elsewhere.
+   *
+   * @param provenUntil no file goes that has a later position
    */
-  void release(Ranges safeElsewhere, long claimsSeen) throws IOException {
+  void release(Ranges safeElsewhere, long provenUntil, long claimsSeen) throws IOException {
     synchronized (catalog) {
       if (claims() != claimsSeen || !catalog.inFiles().without(safeElsewhere).isEmpty()) {
         return;
       }
-      setAside.dropFrom(Micros.BEGINNING);
-      List<ClosedFile> files = firstFilesFrom(catalog.coverage().removed().position());
+      boolean isAllProven = catalog.inFiles().end() <= provenUntil;
+      if (isAllProven) {
+        setAside.dropFrom(Micros.BEGINNING);
+      }
+      List<ClosedFile> files =
+          firstFilesFrom(catalog.coverage().removed().position()).stream()
+              .filter(file -> isAllProven || file.range().until() <= provenUntil)
+              .toList();
+      if (files.isEmpty() && !isAllProven) {
+        return;
+      }
       Boundary until = catalog.coverage().end();
       if (files.isEmpty()) {
         active.drop();

@@ -1,11 +1,15 @@
 package io.tidemark.history;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Worker;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -15,6 +19,7 @@ import java.util.function.Supplier;
  * @param uploads runs those that write to the store, which may take long
  * @param uncheckedLanes those of this node that have not been seen to fit the store. It belongs to
  *     the loop
+ * @param mayWrite as {@link History#writeColdOnlyWhile}
  * @param periodMicros how long history waits so that more can be stored with it
  */
 record ColdContext(
@@ -24,10 +29,12 @@ record ColdContext(
     Worker uploads,
     ColdUsers users,
     Set<SeriesId> uncheckedLanes,
+    AtomicReference<BooleanSupplier> mayWrite,
     long periodMicros) {
 
   static Optional<ColdContext> of(Host host, Supplier<ColdStore.Description> cluster) {
     int cacheBytes = host.tuning().get(SizeLimit.COLD_CACHE_BYTES);
+    long periodMicros = ColdStore.periodMicros(host.layout().settings());
     return host.coldStore()
         .map(objects -> new ColdStore(objects, host.counters(), cacheBytes))
         .map(
@@ -37,9 +44,14 @@ record ColdContext(
                     cluster,
                     host.worker("cold-reviews", host.loop()),
                     host.worker("cold-uploads", host.loop()),
-                    new ColdUsers(store, host.self()),
+                    new ColdUsers(store, host.self(), periodMicros),
                     new HashSet<>(),
-                    ColdStore.periodMicros(host.layout().settings())));
+                    new AtomicReference<>(() -> true),
+                    periodMicros));
+  }
+
+  boolean isWritable() {
+    return requireNonNull(mayWrite.get()).getAsBoolean();
   }
 
   /** How long each node of a series waits for the one before it. */

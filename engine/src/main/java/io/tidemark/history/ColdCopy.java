@@ -8,17 +8,35 @@ import java.util.List;
  */
 public final class ColdCopy {
   private final Manifest manifest;
+  private final ColdStore store;
   private final ColdReader reader;
+  private final Coverage coverage;
 
-  /** Reads the newest manifest. */
+  /** Reads the newest manifest, or the last sound one if that is damaged for good. */
   ColdCopy(ColdSeries series) {
-    manifest = series.newest();
-    reader = new ColdReader(series.store(), manifest);
+    this(series.store(), series.newest().usable(), Ranges.NONE);
+  }
+
+  private ColdCopy(ColdStore store, Manifest manifest, Ranges lost) {
+    this.store = store;
+    this.manifest = manifest;
+    reader = new ColdReader(store, manifest);
+    Coverage sound = manifest.coverage();
+    for (Range range : lost.list()) {
+      sound = sound.withGap(new Span(boundaryAt(range.from()), boundaryAt(range.until())));
+    }
+    coverage = sound;
+  }
+
+  /** The same, with a gap for all within those ranges that can't be read back. */
+  public ColdCopy without(Ranges suspects) {
+    Ranges lost = new ColdProof(store, manifest).lostOf(suspects);
+    return new ColdCopy(store, manifest, lost.with(coverage.gaps().within(manifest.ranges())));
   }
 
   /** Its holes are gaps. */
   public Coverage coverage() {
-    return manifest.coverage();
+    return coverage;
   }
 
   public ClusterTimes clusterTimes() {
@@ -34,7 +52,7 @@ public final class ColdCopy {
 
   /** The records of one block, from the first in that range on. None if the range has no more. */
   public List<HistoryRecord> firstRecordsIn(Range range) {
-    Ranges wanted = manifest.ranges().within(range);
+    Ranges wanted = coverage.present().within(range);
     return wanted.isEmpty()
         ? List.of()
         : reader.block(wanted.firstFrom(range.from())).decode().records().stream()

@@ -32,7 +32,7 @@ public final class ColdImport {
   /** Stores what the store lacks of a series without gaps. So it may be repeated. */
   public void upload(Catalog catalog) throws IOException {
     var series = new ColdSeries(store, catalog.id(), cluster.epochOf(catalog.id()));
-    for (ColdSeries.Head head = series.refresh(); ; ) {
+    for (ColdSeries.Head head = series.newest(); ; ) {
       if (!head.stored().epoch().equals(series.epoch())) {
         throw new ColdStoreException("A cluster has been restored from this history already.");
       }
@@ -41,9 +41,12 @@ public final class ColdImport {
         return;
       }
       var upload = new ColdUpload(series, cluster, tuning, head, random.nextLong());
-      upload.sweep();
+      upload.sweep(Ranges.NONE);
       upload.copy(catalog, firstPiece(catalog, lacking.list().get(0)), record -> true);
       head = upload.commit(head.stored().removed());
+      if (head.source() != ColdSeries.Source.READ) {
+        throw series.damaged(head);
+      }
     }
   }
 

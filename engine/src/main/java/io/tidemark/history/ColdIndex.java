@@ -3,12 +3,14 @@ package io.tidemark.history;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Searches and changes the tree below one {@link Manifest}. Its calls block.
@@ -42,6 +44,36 @@ final class ColdIndex {
         .filter(piece -> piece.range().contains(position));
   }
 
+  /** For a position that the manifest has: its piece, or else the page above that can't be read. */
+  ColdRef lowestAt(long position) {
+    ColdRef ref = refAt(manifest.refs(), position).orElseThrow();
+    for (List<ColdRef> below = readableChildren(ref); !below.isEmpty(); ) {
+      ref = refAt(below, position).orElseThrow();
+      below = readableChildren(ref);
+    }
+    return ref;
+  }
+
+  private static Optional<ColdRef> refAt(List<ColdRef> refs, long position) {
+    return refs.stream().filter(ref -> ref.range().contains(position)).findFirst();
+  }
+
+  /** The boundary at that position, if a piece begins or ends there. It reads the fewest pages. */
+  Optional<Boundary> edgeAt(long position) {
+    for (List<ColdRef> refs = manifest.refs(); !refs.isEmpty(); ) {
+      Optional<Boundary> edge =
+          refs.stream()
+              .flatMap(ref -> Stream.of(ref.span().start(), ref.span().end()))
+              .filter(one -> one.position() == position)
+              .findFirst();
+      if (edge.isPresent()) {
+        return edge;
+      }
+      refs = refAt(refs, position).map(this::readableChildren).orElse(List.of());
+    }
+    return Optional.empty();
+  }
+
   /** The first piece that passes a test. All later pieces must pass it too, and their pages. */
   Optional<ColdRef> firstPiece(Predicate<ColdRef> test) {
     Optional<ColdRef> found = manifest.refs().stream().filter(test).findFirst();
@@ -58,7 +90,7 @@ final class ColdIndex {
       List<ColdRef> below = List.of();
       for (ColdRef ref : refs) {
         if (!ref.span().end().isBefore(micros)) {
-          below = ref.level() > 0 && ref.span().start().isBefore(micros) ? children(ref) : below;
+          below = ref.span().start().isBefore(micros) ? readableChildren(ref) : below;
           break;
         }
         edge = edge.orLater(ref.span().end());
@@ -98,26 +130,78 @@ final class ColdIndex {
     return manifest.with(kept, superseded, garbage).with(epoch, removed);
   }
 
+  /**
+   * With a hole for a piece that replaces what is lost. Whatever that touches is superseded, and so
+   * stays until {@code keep} has passed all of it. Its other positions are still read from it.
+   *
+   * @param lostPages the ranges of those that go whole if the span touches them
+   */
+  Manifest without(Span lost, List<Range> lostPages) {
+    List<ColdRef> kept = new ArrayList<>();
+    List<ColdRef> superseded = new ArrayList<>(manifest.superseded());
+    List<String> garbage = new ArrayList<>();
+    for (Deque<ColdRef> left = new ArrayDeque<>(manifest.refs()); !left.isEmpty(); ) {
+      ColdRef ref = left.remove();
+      if (!ref.range().overlaps(lost.range())) {
+        kept.add(ref);
+      } else if (ref.level() > 0 && lostPages.contains(ref.range())) {
+        superseded.add(ref);
+      } else if (ref.level() > 0) {
+        unpack(ref, left, garbage);
+      } else {
+        if (ref.range().from() < lost.range().from()) {
+          kept.add(ref.upTo(lost.start()));
+        }
+        if (ref.range().until() > lost.range().until()) {
+          kept.add(ref.from(lost.end()));
+        }
+        if (!ref.isIdle() && !isAmong(ref, superseded)) {
+          superseded.add(ref);
+        }
+      }
+    }
+    return manifest.with(kept, superseded, garbage);
+  }
+
+  /** Whether its objects serve one of those too. */
+  private static boolean isAmong(ColdRef ref, List<ColdRef> refs) {
+    return refs.stream().anyMatch(one -> one.name().equals(ref.name()));
+  }
+
   /** Without the pieces that lie wholly before a boundary, or the oldest of them. */
   Manifest removeBefore(Boundary first) {
     Boundary removed = manifest.removed().orLater(first);
     List<String> garbage = new ArrayList<>();
     List<ColdRef> refs =
-        dropOldest(manifest.refs(), edge -> edge.position() <= removed.position(), garbage);
+        dropOldest(
+            manifest.refs(),
+            edge -> edge.position() <= removed.position(),
+            ref -> isAmong(ref, manifest.superseded()),
+            garbage);
     List<ColdRef> superseded =
-        dropOldest(manifest.superseded(), edge -> edge.isBefore(removed.latestMicros()), garbage);
+        dropOldest(
+            manifest.superseded().stream()
+                .sorted(Comparator.comparingLong(ref -> ref.span().end().latestMicros()))
+                .toList(),
+            edge -> edge.isBefore(removed.latestMicros()),
+            ref -> isAmong(ref, refs),
+            garbage);
     return manifest.with(refs, superseded, garbage).with(manifest.epoch(), removed);
   }
 
+  /** A page that is lost goes like a piece, and leaves behind the objects that it led to. */
   private List<ColdRef> dropOldest(
-      List<ColdRef> refs, Predicate<Boundary> isRemoved, List<String> garbage) {
+      List<ColdRef> refs,
+      Predicate<Boundary> isRemoved,
+      Predicate<ColdRef> isShared,
+      List<String> garbage) {
     Deque<ColdRef> left = new ArrayDeque<>(refs);
     while (!left.isEmpty() && manifest.garbage().size() + garbage.size() < MAX_GARBAGE) {
       ColdRef ref = left.element();
-      if (ref.level() > 0 && isRemoved.test(ref.span().start())) {
+      if (isRemoved.test(ref.span().start()) && !readableChildren(ref).isEmpty()) {
         unpack(left.remove(), left, garbage);
       } else if (isRemoved.test(ref.span().end())) {
-        left.remove().objects().ifPresent(garbage::add);
+        left.remove().objects().filter(unused -> !isShared.test(ref)).ifPresent(garbage::add);
       } else {
         break;
       }
@@ -162,6 +246,13 @@ final class ColdIndex {
       left.addFirst(children.get(i));
     }
     page.objects().ifPresent(garbage::add);
+  }
+
+  /** None for a piece, and for a page that is missing or damaged. */
+  private List<ColdRef> readableChildren(ColdRef ref) {
+    return ref.level() == 0
+        ? List.of()
+        : ColdStore.unlessDamaged(() -> children(ref)).orElse(List.of());
   }
 
   private List<ColdRef> children(ColdRef page) {

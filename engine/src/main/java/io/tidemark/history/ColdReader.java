@@ -32,6 +32,8 @@ final class ColdReader {
     }
   }
 
+  private record Place(ColdPiece.Part part, int offset) {}
+
   private final ColdStore store;
   private final Manifest manifest;
   private final ColdIndex index;
@@ -74,11 +76,13 @@ final class ColdReader {
         return span.end();
       }
     }
-    ColdRef ref = index.pieceAt(position - 1).orElseGet(() -> pieceAt(position));
-    return Stream.of(ref.span().start(), ref.span().end())
-        .filter(edge -> edge.position() == position)
-        .findFirst()
-        .or(() -> piece(ref).blocks().edgeAt(position))
+    Optional<Boundary> edge = index.edgeAt(position);
+    if (edge.isPresent()) {
+      return edge.get();
+    }
+    return piece(index.pieceAt(position - 1).orElseGet(() -> pieceAt(position)))
+        .blocks()
+        .edgeAt(position)
         .orElseGet(() -> block(position).decode().boundaryAt(position));
   }
 
@@ -124,19 +128,33 @@ final class ColdReader {
         () -> ColdPiece.read(store.read(manifest.folder(), ref)));
   }
 
-  private StoredBlock read(ColdRef ref, Location block, boolean readsAlong) {
-    long offset = block.offset();
+  /** All of a piece's blocks, even those beyond the reference's range. */
+  List<Entry> entriesOf(ColdRef ref) {
+    return piece(ref).blocks().entries();
+  }
+
+  /** The name of the object that has a block, within the series' folder. */
+  String objectOf(ColdRef ref, Location block) {
+    return placeOf(ref, block).part().name();
+  }
+
+  StoredBlock read(ColdRef ref, Location block, boolean readsAlong) {
     if (readsAlong) {
-      readAheadOf(ref, offset);
+      readAheadOf(ref, block.offset());
     }
-    int length = block.header().storedBytes();
+    Place place = placeOf(ref, block);
+    return read(place.part(), place.offset(), block.header(), readsAlong);
+  }
+
+  private Place placeOf(ColdRef ref, Location block) {
+    long offset = block.offset();
     for (ColdPiece.Part part : piece(ref).earlier()) {
-      if (offset + length <= part.bytes()) {
-        return read(part, (int) offset, block.header(), readsAlong);
+      if (offset + block.header().storedBytes() <= part.bytes()) {
+        return new Place(part, (int) offset);
       }
       offset -= part.bytes();
     }
-    return read(lastPart(ref), (int) offset, block.header(), readsAlong);
+    return new Place(lastPart(ref), (int) offset);
   }
 
   /**

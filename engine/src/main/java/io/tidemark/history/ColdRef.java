@@ -46,6 +46,11 @@ record ColdRef(int level, Span span, String name, int offset, int lengthBytes, H
     return new ColdRef(level, new Span(span.start(), end), name, offset, lengthBytes, hash);
   }
 
+  /** The same piece, of which only what lies after a boundary counts. */
+  ColdRef from(Boundary start) {
+    return new ColdRef(level, new Span(start, span.end()), name, offset, lengthBytes, hash);
+  }
+
   /** How many objects a piece has. They are numbered from 0, and it is named after the last. */
   int parts() {
     int from = name.indexOf(PART) + PART.length();
@@ -54,6 +59,11 @@ record ColdRef(int level, Span span, String name, int offset, int lengthBytes, H
 
   /** The prefix that its objects share with those of the manifests with nearly the same number. */
   String neighbours() {
+    return neighboursOf(name);
+  }
+
+  /** The same for any name within a series' folder that {@link ColdUpload#prefixOf} begins. */
+  static String neighboursOf(String name) {
     return name.substring(0, name.indexOf('-') - 1);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.history;
 
+import io.tidemark.history.ColdProof.Finding;
 import io.tidemark.history.ColdSeries.Head;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
@@ -8,27 +9,33 @@ import java.util.Optional;
 
 /**
  * Holds one series' files against its newest manifest, and leaves to the cold store the gaps that
- * this disk need not fill. It runs as one job, and throws {@link MalformedException} if the two do
- * not fit. Nothing is deleted then.
+ * this disk need not fill. It runs in a {@link ColdInspection}, and throws {@link
+ * MalformedException} if the two do not fit. Nothing is deleted then.
  *
  * @param localFromMicros the disk keeps all from this time on
  * @param keptFromMicros this node's {@code keep} has passed all before this time
- * @param unoffered what the disk lacks, and no other node offers
+ * @param wanted what the disk lacks, and is to copy if it can
+ * @param unoffered the part of that which no other node offers
  */
 record ColdReview(
     Catalog catalog,
     ColdSeries series,
     long localFromMicros,
     long keptFromMicros,
+    Ranges wanted,
     Ranges unoffered) {
-  Head run() throws IOException {
-    Head found = series.refresh();
+  /** Other series wait while these are listed. */
+  private static final int PIECES_AT_ONCE = 1024;
+
+  /** Returns the head without what is of another chain. */
+  Head fit(Head found) throws IOException {
     if (!series.epoch().follows(found.stored().epoch())) {
       throw new MalformedException(
           "The cold store's %s was written after a loss that this node has not heard of."
               .formatted(catalog.id()));
     }
-    Head head = new Head(found.stored(), ofThisChain(found.usable()), found.sequences());
+    Head head =
+        new Head(found.stored(), ofThisChain(found.usable()), found.sequences(), found.source());
     Manifest manifest = head.usable();
     ColdIndex index = new ColdIndex(series.store(), manifest);
     takeBackWhatIsGone(manifest);
@@ -39,16 +46,38 @@ record ColdReview(
         catalog.removeBefore(first);
       }
     }
-    Ranges stored = manifest.ranges();
-    Ranges lacking = catalog.coverage().gaps().within(stored);
+    return head;
+  }
+
+  /**
+   * What another node offers is copied, since the store may have lost it. The rest is left to the
+   * store, as far as that lists its objects. Returns whether some is still to be listed.
+   *
+   * @param isShared whether the store may stand for files that have been set aside
+   */
+  boolean leaveGaps(Manifest manifest, ColdProof proof, boolean isShared) throws IOException {
+    ColdDamage damage = series.damage();
+    Ranges lacking =
+        catalog
+            .coverage()
+            .gaps()
+            .within(manifest.ranges())
+            .without(damage.lost().with(damage.suspects()))
+            .without(isShared ? Ranges.NONE : catalog.doubtful());
     if (!lacking.isEmpty()) {
-      Ranges old = Ranges.of(Micros.BEGINNING, index.lastEdgeBefore(localFromMicros).position());
-      for (Range range : lacking.within(old.with(unoffered)).list()) {
-        leaveToStore(manifest, range);
-      }
+      Boundary local = new ColdIndex(series.store(), manifest).lastEdgeBefore(localFromMicros);
+      lacking =
+          lacking.within(
+              Ranges.of(Micros.BEGINNING, local.position()).without(wanted).with(unoffered));
+    }
+    Finding found = proof.list(lacking, PIECES_AT_ONCE);
+    Ranges unreadable = proof.lostOf(found.sound().within(catalog.doubtful()));
+    damage.suspect(found.lost().with(unreadable));
+    for (Range range : found.sound().without(unreadable).list()) {
+      leaveToStore(manifest, range);
     }
     giveUpRemovedStart(manifest);
-    return head;
+    return !lacking.equals(found.examined());
   }
 
   /** After every disk was lost, only the store remembers how far {@code keep} had come. */
@@ -105,17 +134,25 @@ record ColdReview(
             .formatted(catalog.id(), position));
   }
 
-  /** Only {@code keep} and an accepted loss take anything from the store. */
-  private void takeBackWhatIsGone(Manifest manifest) {
+  /** Only {@code keep}, an accepted loss and the mending of a lost page take from a manifest. */
+  private void takeBackWhatIsGone(Manifest manifest) throws IOException {
     Ranges gone = catalog.coverage().cold().without(manifest.ranges());
     long cutFrom = manifest.sequence() == 0 ? Micros.NEVER : series.epoch().partsFrom(Epoch.FIRST);
-    Ranges unexplained = gone.within(manifest.removed().position(), cutFrom);
+    Ranges unexplained =
+        gone.within(manifest.removed().position(), cutFrom)
+            .without(new Ranges(manifest.superseded().stream().map(ColdRef::range).toList()));
+    series.damage().noteManifest(!unexplained.isEmpty());
     if (!unexplained.isEmpty()) {
       throw new MalformedException(
-          "The cold store lacks %s %s, which this node has left to it. Check the setting cold."
+          "The cold store lacks %s %s, which this node has left to it. Check the setting cold. If that history is lost for good, start the node once without it."
               .formatted(catalog.id(), unexplained.list().get(0)));
     }
-    for (Range range : gone.list()) {
+    takeBack(manifest, gone);
+  }
+
+  /** Makes gaps of what the node has left to the store, within those ranges. */
+  void takeBack(Manifest manifest, Ranges lost) throws IOException {
+    for (Range range : catalog.coverage().cold().within(lost).list()) {
       catalog
           .removal()
           .takeBackFromColdStore(

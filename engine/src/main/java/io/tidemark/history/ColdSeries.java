@@ -18,18 +18,32 @@ final class ColdSeries implements RemoteSeries {
 
   private static final int LISTED_MANIFESTS = 32;
 
+  /** How a node has come by the newest manifest. */
+  enum Source {
+    READ,
+    /** It is damaged, but was read before that. */
+    REMEMBERED,
+    /**
+     * It is damaged for good. What stands for it is the last sound one under its number, so it
+     * lacks what was added since.
+     */
+    REBUILT
+  }
+
   /**
    * The newest manifest at some moment.
    *
    * @param usable the same without what this epoch has cut off. The next manifest is made from it
    * @param sequences those of the manifests that were listed, newest first
    */
-  record Head(Manifest stored, Manifest usable, List<Long> sequences) {}
+  record Head(Manifest stored, Manifest usable, List<Long> sequences, Source source) {}
 
   private final ColdStore store;
   private final SeriesId id;
   private final Epoch epoch;
   private final AtomicReference<Optional<Head>> known = new AtomicReference<>(Optional.empty());
+
+  private final ColdDamage damage = new ColdDamage();
 
   ColdSeries(ColdStore store, SeriesId id, Epoch epoch) {
     this.store = store;
@@ -45,23 +59,43 @@ final class ColdSeries implements RemoteSeries {
     return epoch;
   }
 
+  ColdDamage damage() {
+    return damage;
+  }
+
   String manifestName(long sequence) {
     return id + "/manifests/" + ColdStore.countdown(sequence);
   }
 
-  /** Reads the newest manifest. */
+  /** Reads the newest manifest. It fails if that is older than one which it has seen. */
   Head refresh() {
     Optional<Head> before = requireNonNull(known.get());
     List<Long> sequences = sequences();
     long newest = sequences.isEmpty() ? 0 : sequences.get(0);
     long seen = before.map(head -> head.stored.sequence()).orElse(0L);
     if (newest < seen) {
-      throw store.damage(manifestName(seen), "is missing");
+      throw missing(seen);
     }
     Head head =
-        head(newest == 0 ? Manifest.none(id, epoch) : manifestOr(newest, before), sequences);
+        newest == 0
+            ? head(Manifest.none(id, epoch), sequences, Source.READ)
+            : headAt(sequences, before);
     known.updateAndGet(
         other -> other.filter(one -> one.stored.sequence() > newest).or(() -> Optional.of(head)));
+    return head;
+  }
+
+  /** The same, but it also fails if the store's objects show that a later one is missing. */
+  Head newest() {
+    Head head = refresh();
+    long sequence = head.stored.sequence();
+    // An upload may have come between the two listings.
+    if (hasObjectsOfLaterManifests(sequence)) {
+      head = refresh();
+      if (head.stored.sequence() == sequence) {
+        throw missing(sequence + 1);
+      }
+    }
     return head;
   }
 
@@ -93,7 +127,9 @@ final class ColdSeries implements RemoteSeries {
       try {
         return reading.apply(new ColdReader(store, newestReadable()));
       } catch (MalformedException e) {
-        throw new MissingHistoryException(restOfPiece(position), String.valueOf(e.getMessage()));
+        Range rest = restOfPiece(position);
+        damage.suspect(Ranges.of(rest).without(damage.lost()));
+        throw new MissingHistoryException(rest, String.valueOf(e.getMessage()));
       }
     }
   }
@@ -114,21 +150,24 @@ final class ColdSeries implements RemoteSeries {
   /** What the newest manifest has. Its holes are gaps. */
   Coverage coverage() throws MissingHistoryException {
     try {
-      return newest().coverage();
+      Head head = newest();
+      if (head.source != Source.READ) {
+        throw damaged(head);
+      }
+      return head.usable.coverage();
     } catch (MalformedException e) {
       throw new MissingHistoryException(Range.ALL, String.valueOf(e.getMessage()));
     }
   }
 
-  /** For a reader that remembers no manifest: it fails if the store shows that one is missing. */
-  Manifest newest() {
-    Manifest manifest = refresh().usable;
-    // An upload may have come between the two listings.
-    if (hasObjectsOfLaterManifests(manifest.sequence())
-        && refresh().stored.sequence() == manifest.sequence()) {
-      throw store.damage(manifestName(manifest.sequence() + 1), "is missing");
-    }
-    return manifest;
+  private MalformedException missing(long sequence) {
+    damage.noteManifest(true);
+    return store.damage(manifestName(sequence), "is missing");
+  }
+
+  /** What is wrong with a head that could not be read. */
+  MalformedException damaged(Head head) {
+    return store.damage(manifestName(head.stored.sequence()), "is damaged");
   }
 
   /** The next manifest's objects are written before it. Any later ones show that it was written. */
@@ -150,7 +189,11 @@ final class ColdSeries implements RemoteSeries {
       Optional<Head> last = requireNonNull(known.get());
       List<Long> sequences = last.isPresent() ? List.of() : sequences();
       return last.or(
-              () -> sequences.stream().skip(1).findFirst().map(n -> head(manifest(n), sequences)))
+              () ->
+                  sequences.stream()
+                      .skip(1)
+                      .findFirst()
+                      .map(n -> head(manifest(n), sequences, Source.READ)))
           .orElseThrow(() -> damaged)
           .usable;
     }
@@ -165,16 +208,35 @@ final class ColdSeries implements RemoteSeries {
         .toList();
   }
 
-  /** A node that has read a manifest before it was damaged writes the next, and so mends it. */
-  private Manifest manifestOr(long sequence, Optional<Head> remembered) {
+  /** The next manifest takes the place of a damaged one, and so mends the series. */
+  private Head headAt(List<Long> sequences, Optional<Head> before) {
+    long newest = sequences.get(0);
     try {
-      return manifest(sequence);
+      return head(manifest(newest), sequences, Source.READ);
     } catch (MalformedException damaged) {
-      return remembered
-          .map(Head::stored)
-          .filter(one -> one.sequence() == sequence)
+      return before
+          .filter(one -> one.stored.sequence() == newest && one.source != Source.REBUILT)
+          .map(one -> head(one.stored, sequences, Source.REMEMBERED))
+          .or(() -> rebuilt(sequences).map(one -> head(one, sequences, Source.REBUILT)))
           .orElseThrow(() -> damaged);
     }
+  }
+
+  /** Empty unless all manifests after the last sound one are there, and damaged for good. */
+  private Optional<Manifest> rebuilt(List<Long> sequences) {
+    long newest = sequences.get(0);
+    long sound = newest;
+    while (sequences.contains(sound) && store.isDamagedForGood(manifestName(sound))) {
+      sound--;
+    }
+    if (sound == newest || (sound > 0 && !sequences.contains(sound))) {
+      return Optional.empty();
+    }
+    Manifest manifest = sound == 0 ? Manifest.none(id, epoch) : manifest(sound);
+    while (manifest.sequence() < newest) {
+      manifest = manifest.next(0, 0);
+    }
+    return Optional.of(manifest);
   }
 
   private Manifest manifest(long sequence) {
@@ -189,12 +251,13 @@ final class ColdSeries implements RemoteSeries {
         });
   }
 
-  private Head head(Manifest stored, List<Long> sequences) {
+  private Head head(Manifest stored, List<Long> sequences, Source source) {
     return new Head(
         stored,
         stored.epoch().equals(epoch)
             ? stored
             : new ColdIndex(store, stored).cutAt(epoch.partsFrom(stored.epoch()), epoch),
-        sequences);
+        sequences,
+        source);
   }
 }

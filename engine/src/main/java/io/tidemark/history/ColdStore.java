@@ -17,13 +17,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /**
  * One cluster's objects in an {@link ObjectStore}. Any thread may use it, and its calls block. They
@@ -32,7 +32,7 @@ import java.util.function.ToIntFunction;
  *
  * <pre>
  * IDENTITY/cluster/RANK.EPOCH.HASH                                   a {@link Description}
- * IDENTITY/nodes/NUMBER                                              one of the {@link ColdUsers}
+ * IDENTITY/nodes/NUMBER.MOMENT                                       one of the {@link ColdUsers}
  * IDENTITY/lane-3/manifests/COUNTDOWN                                a {@link Manifest}
  * IDENTITY/lane-3/data/THOUSANDS/SEQUENCE-UPLOAD.part0.EPOCH.HASH    some of a {@link ColdPiece}
  * IDENTITY/lane-3/data/THOUSANDS/SEQUENCE-UPLOAD.page0.EPOCH.HASH    a page of the {@link ColdIndex}
@@ -46,6 +46,9 @@ public final class ColdStore {
 
   /** However small the cache is, it has the way down the index to one block. */
   private static final int MIN_CACHED = 8;
+
+  /** Bytes may be harmed on their way, so an object counts as damaged only after so many reads. */
+  private static final int READS = 3;
 
   /** What a reader must know of the cluster, beside the history itself. It never changes. */
   public interface Description {
@@ -77,7 +80,7 @@ public final class ColdStore {
   private long cachedBytes;
   private volatile String root = "";
   private volatile ClusterTimes clusterTimes = ClusterTimes.UNKNOWN;
-  private volatile OptionalLong describedRank = OptionalLong.empty();
+  private volatile boolean honoursConditions;
 
   /** It is of no use before {@link #enter}. */
   public ColdStore(ObjectStore objects, Counters counters, long cacheBytes) {
@@ -124,6 +127,25 @@ public final class ColdStore {
     return this;
   }
 
+  /** The same store, with nothing of what has been read so far. */
+  ColdStore afresh() {
+    ColdStore fresh = new ColdStore(objects, counters, 0);
+    fresh.root = root;
+    return fresh;
+  }
+
+  /** Empty if each of a few tries finds an object damaged or missing. */
+  static <T> Optional<T> unlessDamaged(Supplier<T> reading) {
+    for (int tries = 0; tries < READS; tries++) {
+      try {
+        return Optional.of(reading.get());
+      } catch (MalformedException damaged) {
+        // It has been counted.
+      }
+    }
+    return Optional.empty();
+  }
+
   /** How much of the cache one series may fill with what its reader needs now and next. */
   long aheadBytes(SeriesKind kind) {
     return cacheBytes / 2 / readers.applyAsInt(kind);
@@ -167,16 +189,29 @@ public final class ColdStore {
     return HexFormat.of().toHexDigits(Long.MAX_VALUE - number);
   }
 
-  /** The newest description, if the cluster has stored anything. */
+  /**
+   * The newest description, if the cluster has stored anything. A damaged one is passed over for
+   * another of its rank, but never for an older one.
+   */
   public <T> Optional<T> description(Function<WireReader, T> decoder) {
-    return list(DESCRIPTIONS, 1).stream().findFirst().map(name -> document(name, decoder));
+    List<String> names = list(DESCRIPTIONS, Integer.MAX_VALUE);
+    if (names.isEmpty()) {
+      return Optional.empty();
+    }
+    String first = names.get(0);
+    String rank = first.substring(0, first.lastIndexOf('.') + 1);
+    return names.stream()
+        .filter(name -> name.startsWith(rank))
+        .flatMap(name -> unlessDamaged(() -> document(name, decoder)).stream())
+        .findFirst()
+        .or(() -> Optional.of(document(first, decoder)));
   }
 
-  /** Stores a description, unless this process has done so. It comes before any manifest. */
+  /**
+   * Sees to it that the store has a sound copy of a description. It comes before each manifest,
+   * since none is of any use without it.
+   */
   void describe(Description description) {
-    if (describedRank.equals(OptionalLong.of(description.rank()))) {
-      return;
-    }
     byte[] bytes = sealed(description.writeTo(new WireWriter()).toBytes());
     String name =
         DESCRIPTIONS
@@ -185,13 +220,37 @@ public final class ColdStore {
                 countdown(description.rank()),
                 hex(description.epochNumber()),
                 Hash.of(bytes, 0, bytes.length).toString());
-    put(name, bytes, bytes.length);
+    Optional<byte[]> found = find(name, 0, bytes.length + 1);
+    if (found.isPresent()
+        && !Arrays.equals(found.get(), bytes)
+        && alwaysReadsAs(name, found.get())) {
+      delete(name);
+    }
+    if (found.filter(stored -> Arrays.equals(stored, bytes)).isEmpty()) {
+      put(name, bytes, bytes.length);
+    }
     // Some servers pass over the condition. Two uploaders would then replace each other's
     // manifests.
-    if (create(name, bytes, bytes.length)) {
+    if (!honoursConditions && create(name, bytes, bytes.length)) {
       throw failed("The cold store overwrites objects: it does not honour If-None-Match.");
     }
-    describedRank = OptionalLong.of(description.rank());
+    honoursConditions = true;
+  }
+
+  /** Whether a {@link #sealed} object is damaged in the store, and not just on its way. */
+  boolean isDamagedForGood(String name) {
+    byte[] bytes = read(name, 0, MAX_DOCUMENT_BYTES);
+    try {
+      Checksums.verified(bytes);
+      return false;
+    } catch (MalformedException damaged) {
+      return alwaysReadsAs(name, bytes);
+    }
+  }
+
+  private boolean alwaysReadsAs(String name, byte[] bytes) {
+    return IntStream.range(0, READS)
+        .allMatch(unused -> Arrays.equals(read(name, 0, bytes.length + 1), bytes));
   }
 
   /** Stores an object whose name no other content has, and reads it back. */
@@ -216,10 +275,12 @@ public final class ColdStore {
 
   /** Fewer bytes if the object ends first. */
   byte[] read(String name, long offset, int maxBytes) {
-    byte[] bytes =
-        call(() -> objects.read(root + name, offset, maxBytes))
-            .orElseThrow(() -> damage(name, "is missing"));
-    counters.add(Counter.COLD_BYTES_READ, bytes.length);
+    return find(name, offset, maxBytes).orElseThrow(() -> damage(name, "is missing"));
+  }
+
+  private Optional<byte[]> find(String name, long offset, int maxBytes) {
+    Optional<byte[]> bytes = call(() -> objects.read(root + name, offset, maxBytes));
+    counters.add(Counter.COLD_BYTES_READ, bytes.map(found -> found.length).orElse(0));
     return bytes;
   }
 

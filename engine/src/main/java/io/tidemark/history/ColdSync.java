@@ -1,5 +1,6 @@
 package io.tidemark.history;
 
+import io.tidemark.history.ColdInspection.Outcome;
 import io.tidemark.history.ColdSeries.Head;
 import io.tidemark.history.Message.Inquiry;
 import io.tidemark.history.Message.Statement;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,10 +33,10 @@ import org.slf4j.LoggerFactory;
  * review --> ask the series' other nodes --> upload a piece --> write the manifest
  * </pre>
  *
- * Every node of the series reviews ({@link ColdReview}, {@link ColdHandover}). It goes on only if
- * the manifest is still the one that it saw last, so that no other node is at work. The first of
- * the nodes has its round when the oldest history that is not stored has waited for a period, and
- * each other a turn later. All that only saves work: any number may upload at once.
+ * Every node of the series reviews ({@link ColdInspection}). It goes on only if the manifest is
+ * still the one that it saw last, so that no other node is at work. The first of the nodes has its
+ * round when the oldest history that is not stored has waited for a period, and each other a turn
+ * later. All that only saves work: any number may upload at once.
  */
 final class ColdSync {
   private static final Logger LOG = LoggerFactory.getLogger(ColdSync.class);
@@ -52,8 +54,6 @@ final class ColdSync {
   /** {@code own} covers what this round may store of all that is {@code due}. */
   private record Round(Head base, Ranges due, Testimony own) {}
 
-  private record Reviewed(Head head, Optional<String> whyFilesStay) {}
-
   private final Context context;
   private final ColdContext cold;
   private final Host host;
@@ -62,7 +62,7 @@ final class ColdSync {
   private final SeriesRules rules;
   private final SeriesPolicy policy;
   private final Witnesses witnesses;
-  private final ColdHandover handover;
+  private final ColdInspection inspection;
   private final Runnable onChange;
   private State state = new Idle();
 
@@ -70,7 +70,20 @@ final class ColdSync {
   private Optional<Manifest> manifest = Optional.empty();
 
   private Optional<String> problem = Optional.empty();
-  private Optional<String> whyFilesStay = Optional.empty();
+
+  /** That of the last review that succeeded, and when it ended. */
+  private Optional<Outcome> reviewed = Optional.empty();
+
+  private long reviewedAtMicros;
+
+  /** What the store has lost, and this disk is to upload again. */
+  private Ranges mendable = Ranges.NONE;
+
+  /** On a former node: what it may delete once it has read that back, and what it just has. */
+  private Ranges toProve = Ranges.NONE;
+
+  private Ranges proven = Ranges.NONE;
+  private boolean hasMoreToReview;
   private long sequenceAtLastRound = -1;
   private long roundAtMicros;
   private long restUntilMicros = Micros.BEGINNING;
@@ -110,7 +123,7 @@ final class ColdSync {
     host = context.host();
     series = catalog.coldSeries().orElseThrow();
     witnesses = new Witnesses(context, catalog, rules, () -> isHurried = true);
-    handover = new ColdHandover(catalog, series.store(), cold.users());
+    inspection = new ColdInspection(context, catalog, cold.users());
     noteFit(false);
     unstoredSinceMicros = context.nowMicros();
     roundAtMicros = context.nowMicros() + host.random().nextLong(cold.turnMicros());
@@ -121,9 +134,51 @@ final class ColdSync {
     return witnesses;
   }
 
-  /** What the store is known to have. */
+  /** What the manifest has, whether or not its objects are still there. */
   private Ranges stored() {
     return manifest.map(Manifest::ranges).orElse(Ranges.NONE);
+  }
+
+  /** What nobody should wait for the store to give, whatever a manifest or another node says. */
+  Ranges lost() {
+    return series.damage().lost();
+  }
+
+  /** What must not be given up on another node's word. It is all while the store is unknown. */
+  Ranges mayHave() {
+    boolean isFresh = context.nowMicros() - reviewedAtMicros <= 3 * cold.periodMicros();
+    return manifest.isPresent() && isFresh ? stored() : Ranges.of(Range.ALL);
+  }
+
+  /** As {@link History#doubts}. */
+  Optional<String> doubt() {
+    return Optional.of(
+            "It has left some of %s to the cold store, which does not have that."
+                .formatted(catalog.id().folder()))
+        .filter(unused -> series.damage().lacksManifest() && !catalog.coverage().cold().isEmpty());
+  }
+
+  /** Another node is about to upload that, so it may know that the store has lost it. */
+  void onInquiry(Range range) {
+    series.damage().suspect(catalog.coverage().cold().within(range).without(lost()));
+  }
+
+  /**
+   * For a former node: the part of those positions that has just been read back from the store.
+   * Each proof is given once. The rest is read next.
+   */
+  Ranges takeProof(Ranges wanted) {
+    hasMoreToReview |= !wanted.without(toProve).isEmpty();
+    toProve = wanted;
+    boolean isFresh =
+        context.nowMicros() - reviewedAtMicros <= context.paced(Timing.GIVE_UP_MICROS);
+    Ranges proof = isFresh ? proven.within(wanted) : Ranges.NONE;
+    proven = Ranges.NONE;
+    return proof;
+  }
+
+  private boolean isFormer() {
+    return policy.duty() == SeriesPolicy.Duty.FORMER;
   }
 
   /**
@@ -149,8 +204,10 @@ final class ColdSync {
   }
 
   ColdStatus status() {
-    if (policy.duty() == SeriesPolicy.Duty.FORMER) {
-      return ColdStatus.NOTHING_TO_STORE;
+    if (isFormer()) {
+      return toProve.isEmpty()
+          ? ColdStatus.NOTHING_TO_STORE
+          : new ColdStatus(Micros.NEVER, 0, problems());
     }
     Ranges unstored = unstored();
     Boundary edge =
@@ -161,7 +218,22 @@ final class ColdSync {
     return new ColdStatus(
         hasNothingToDo ? Micros.NEVER : edge.frontierMicros(),
         unstored.isEmpty() ? 0 : context.nowMicros() - unstoredSinceMicros,
-        problem.or(() -> whyFilesStay).stream().toList());
+        problems());
+  }
+
+  private List<String> problems() {
+    Ranges accepted =
+        catalog.id().kind() == SeriesKind.LANE ? rules.lost(catalog.id().number()) : Ranges.NONE;
+    Optional<String> loss =
+        lost().without(accepted).list().stream()
+            .findFirst()
+            .map(
+                range ->
+                    "The cold store has lost objects of %s %s. Nodes keep what they have of that, compute windows again, and upload both. If this lasts, put the objects back."
+                        .formatted(catalog.id(), range));
+    return Stream.of(loss, problem.or(() -> reviewed.flatMap(Outcome::whyFilesStay)))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   /** {@code unoffered} is what this node lacks, and has found on no other. */
@@ -173,18 +245,25 @@ final class ColdSync {
     if (!(state instanceof Idle) || now < restUntilMicros || !cold.store().isEntered()) {
       return;
     }
-    if (policy.duty() == SeriesPolicy.Duty.FORMER) {
+    toProve = isFormer() ? toProve.within(catalog.inFiles()) : Ranges.NONE;
+    if (isFormer()) {
       unstoredSinceMicros = now;
       witnesses.keepOnly(Ranges.NONE);
       noteFit(true);
-      return;
+      if (toProve.isEmpty()) {
+        return;
+      }
     }
     boolean isDue = now >= roundAtMicros && now >= roundAtMicros + rank() * cold.turnMicros();
     if (isDue && !isFlushed) {
       // What is only in memory gets until the next tick to reach the files.
       isFlushed = true;
       rules.onWanted(catalog.id().number());
-    } else if (isDue || isHurried || hasNewGaps(unoffered)) {
+    } else if (isDue
+        || isHurried
+        || hasMoreToReview
+        || !series.damage().suspects().isEmpty()
+        || hasNewGaps(unoffered)) {
       review(unoffered, isDue);
     }
   }
@@ -217,7 +296,12 @@ final class ColdSync {
   private void review(Ranges unoffered, boolean isDue) {
     ColdReview review =
         new ColdReview(
-            catalog, series, policy.localFromMicros(), policy.keptFromMicros(), unoffered);
+            catalog,
+            series,
+            policy.localFromMicros(),
+            policy.keptFromMicros(),
+            policy.wanted(),
+            unoffered);
     boolean goesFirst = isHurried && (rank() == 0 || witnesses.hasRecomputed());
     lastReview = Optional.of(review);
     reviewedGaps = catalog.coverage().gaps();
@@ -226,23 +310,24 @@ final class ColdSync {
     // An archive has no hashes. Only the lanes show that the store is that of a copy of the
     // cluster.
     boolean mayHandOver = catalog.id().kind() == SeriesKind.LANE || cold.uncheckedLanes().isEmpty();
-    int[] nodes = rules.properNodes(catalog.id().number());
+    hasMoreToReview = false;
+    var order =
+        new ColdInspection.Order(
+            review,
+            manifest.filter(known -> known.sequence() > 0).isEmpty(),
+            isDue,
+            cold.isWritable()
+                ? List.of(rules.properNodes(catalog.id().number()), context.laneHolders().get())
+                : List.of(),
+            mayHandOver,
+            Optional.of(toProve).filter(unused -> isFormer()),
+            context.nowMicros());
     run(
         cold.reviews(),
-        () -> {
-          Head head = review.run();
-          return new Reviewed(
-              head,
-              mayHandOver
-                  ? handover.run(head.usable(), review.localFromMicros(), nodes)
-                  : Optional.empty());
-        },
-        reviewed -> {
-          Head head = reviewed.head;
-          if (whyFilesStay.isEmpty()) {
-            reviewed.whyFilesStay.ifPresent(why -> LOG.warn("{}: {}", catalog.id(), why));
-          }
-          whyFilesStay = reviewed.whyFilesStay;
+        () -> inspection.run(order),
+        outcome -> {
+          Head head = outcome.head();
+          note(outcome);
           noteFit(true);
           take(head.usable());
           onChange.run();
@@ -251,7 +336,10 @@ final class ColdSync {
           if (isDue) {
             sequenceAtLastRound = head.stored().sequence();
           }
-          if (goesFirst || (isDue && isUnattended)) {
+          boolean isWanted =
+              (isDue && !mendable.isEmpty())
+                  || (!isFormer() && (goesFirst || (isDue && isUnattended)));
+          if (isWanted && cold.isWritable()) {
             prepare(head);
           } else if (isDue) {
             // The series of a cluster that has just started must not all have their rounds at once.
@@ -266,6 +354,23 @@ final class ColdSync {
           lastReview = Optional.empty();
           noteFit(false);
         });
+  }
+
+  private void note(Outcome outcome) {
+    if (reviewed.flatMap(Outcome::whyFilesStay).isEmpty()) {
+      outcome.whyFilesStay().ifPresent(why -> LOG.warn("{}: {}", catalog.id(), why));
+    }
+    if (!outcome.mendable().without(mendable).isEmpty()) {
+      LOG.warn(
+          "The cold store has lost objects of {} {}, so that is uploaded again.",
+          catalog.id(),
+          outcome.mendable());
+    }
+    reviewed = Optional.of(outcome);
+    reviewedAtMicros = context.nowMicros();
+    mendable = outcome.mendable();
+    proven = outcome.proven();
+    hasMoreToReview |= outcome.hasMore();
   }
 
   private void noteFit(boolean fitsStore) {
@@ -300,7 +405,7 @@ final class ColdSync {
   private void ask(Round round, Optional<Range> range) {
     Set<Integer> others = new TreeSet<>();
     if (range.isPresent()
-        || catalog.coverage().removed().position() > round.base.usable().removed().position()) {
+        || policy.expired().position() > round.base.usable().removed().position()) {
       nodesAtWork().filter(node -> node != host.self()).forEach(others::add);
     }
     if (others.isEmpty()) {
@@ -329,7 +434,7 @@ final class ColdSync {
     boolean isArchive = catalog.id().kind().positionsAreTimes();
     // Files go whole, so this node may still have an expired window that all others have removed.
     witnesses.giveUpBefore(
-        removedByOthers(heard)
+        removedByOthers(heard, context.conditions().isGone().negate())
             .mapToLong(Boundary::position)
             .reduce(policy.keptFromMicros(), Math::min));
     Ranges agreed =
@@ -349,11 +454,13 @@ final class ColdSync {
     ColdUpload upload =
         new ColdUpload(
             series, cold.cluster().get(), host.tuning(), round.base, host.random().nextLong());
+    Ranges lacking = lacking(removed);
+    List<Range> lostPages = reviewed.map(Outcome::lostPages).orElse(List.of());
     Consumer<Exception> abandon = failure -> cold.uploads().submit(upload::abandon, deleted -> {});
     run(
         cold.uploads(),
         () -> {
-          Optional<String> unswept = upload.sweep();
+          Optional<String> unswept = upload.sweep(lacking);
           if (range.isPresent()) {
             upload.copy(catalog, range.get(), isAgreed);
           }
@@ -362,7 +469,7 @@ final class ColdSync {
         unswept ->
             run(
                 cold.uploads(),
-                () -> upload.commit(removed),
+                () -> upload.commit(removed, lostPages),
                 newest -> {
                   afterUpload(round, upload, newest);
                   unswept.ifPresent(this::report);
@@ -371,14 +478,22 @@ final class ColdSync {
         abandon);
   }
 
-  /** Each node has a {@code keep} of its own, and one that is too short must cost no history. */
-  private Boundary removedEverywhere(Map<Integer, Statement> heard) {
-    return removedByOthers(heard).reduce(catalog.coverage().removed(), Boundary::orEarlier);
+  /** As {@link ColdUpload#sweep}. A former node does not know how far the series has come. */
+  private Ranges lacking(Boundary expired) {
+    Coverage coverage = catalog.coverage();
+    return Ranges.of(expired.position(), isFormer() ? Micros.NEVER : coverage.end().position())
+        .without(coverage.local().without(catalog.damaged().with(catalog.unreadable())))
+        .without(rules.lost(catalog.id().number()));
   }
 
-  private Stream<Boundary> removedByOthers(Map<Integer, Statement> heard) {
+  /** Each node has a {@code keep} of its own, and one that is too short must cost no history. */
+  private Boundary removedEverywhere(Map<Integer, Statement> heard) {
+    return removedByOthers(heard, node -> true).reduce(policy.expired(), Boundary::orEarlier);
+  }
+
+  private Stream<Boundary> removedByOthers(Map<Integer, Statement> heard, IntPredicate counts) {
     return IntStream.of(rules.properNodes(catalog.id().number()))
-        .filter(node -> node != host.self() && !context.conditions().isGone().test(node))
+        .filter(node -> node != host.self() && counts.test(node))
         .mapToObj(
             node ->
                 heard.containsKey(node) ? heard.get(node).removed() : catalog.id().kind().origin());
@@ -393,6 +508,10 @@ final class ColdSync {
         newest.stored().sequence(),
         isOwn ? "this node" : "an earlier upload");
     sequenceAtLastRound = isOwn ? newest.stored().sequence() : round.base.stored().sequence();
+    Ranges replaced =
+        isOwn ? new Ranges(upload.span().map(Span::range).stream().toList()) : Ranges.NONE;
+    series.damage().settle(new ColdProof.Finding(replaced, Ranges.NONE));
+    mendable = mendable.without(replaced);
     take(newest.usable());
     upload.span().ifPresent(span -> adjustWait(span, upload.pieceBytes()));
     Ranges rest = round.due.without(passedOver).within(unstored());
@@ -446,7 +565,8 @@ final class ColdSync {
   /** What this disk has, and the store should have, but is not known to. */
   private Ranges unstored() {
     long removed = manifest.map(known -> known.removed().position()).orElse(Micros.BEGINNING);
-    return catalog.coverage().local().within(removed, Micros.NEVER).without(stored());
+    Ranges local = catalog.coverage().local().within(removed, Micros.NEVER);
+    return isFormer() ? local.within(mendable) : local.without(stored().without(mendable));
   }
 
   /** For a position at which a stretch of {@link #unstored} begins. */

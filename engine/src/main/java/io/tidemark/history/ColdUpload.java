@@ -1,6 +1,7 @@
 package io.tidemark.history;
 
 import io.tidemark.history.ColdSeries.Head;
+import io.tidemark.history.ColdSeries.Source;
 import io.tidemark.history.FileIndex.Entry;
 import io.tidemark.history.FileIndex.Location;
 import io.tidemark.host.ColdStoreException;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * One attempt to write a series' next manifest. Its steps block, and run one after another:
@@ -27,9 +30,13 @@ import java.util.function.Predicate;
  *
  * The names of its objects have that manifest's number, and a random id that the manifest repeats.
  * So once a manifest with that number exists, anyone can tell the objects of attempts that have
- * lost or died, and nobody ever deletes an object that may still come to be used.
+ * lost or died, and nobody ever deletes an object that may still come to be used. An attempt whose
+ * manifest has gone missing looks the same, so only a node that has all which the store lacks
+ * deletes those of others.
  */
 final class ColdUpload {
+  private static final Pattern ATTEMPT = Pattern.compile(".*/(\\d{1,18})-([0-9a-f]{16})\\.[^/]*");
+
   private final ColdSeries series;
   private final ColdStore store;
   private final ColdStore.Description cluster;
@@ -65,32 +72,60 @@ final class ColdUpload {
     return newest.uploadOf(newest.sequence()).equals(OptionalLong.of(id));
   }
 
-  /** Returns why it has failed, if so. The upload can go on, and passes the garbage on. */
-  Optional<String> sweep() {
+  /**
+   * Returns why it has failed, if so. The upload can go on, and passes the garbage on.
+   *
+   * @param lacking all that the series has had, and that is not on this node's disk
+   * @throws MalformedException if a manifest is damaged or may be missing, and may have led to some
+   *     of that
+   */
+  Optional<String> sweep(Ranges lacking) {
+    Manifest usable = base.usable();
+    boolean hasTheRest = lacking.without(usable.ranges()).end() <= usable.removed().position();
+    if (base.source() == Source.REBUILT && !hasTheRest) {
+      throw series.damaged(base);
+    }
+    if (usable.sequence() == 0
+        && !hasTheRest
+        && !store.list(usable.folder() + prefixOf(1), 1).isEmpty()) {
+      throw new MalformedException(
+          "The cold store has objects of %s, but no manifest. Only a node that has all of it begins anew."
+              .formatted(usable.series()));
+    }
     try {
-      deleteUnused();
+      // Until a damaged manifest has a successor, it is open which objects that will lead to.
+      if (base.source() == Source.READ) {
+        deleteUnused(hasTheRest);
+      }
       return Optional.empty();
     } catch (ColdStoreException e) {
       return Optional.of(e.getMessage());
     }
   }
 
-  private void deleteUnused() {
+  private void deleteUnused(boolean hasTheRest) {
     Manifest stored = base.stored();
     for (String prefix : stored.garbage()) {
       store.list(stored.folder() + prefix, Integer.MAX_VALUE).forEach(store::delete);
       deletedGarbage++;
     }
-    if (stored.sequence() > 0) {
-      String all = stored.folder() + prefixOf(stored.sequence());
-      String used = all + HexFormat.of().toHexDigits(stored.uploads().get(0));
-      store.list(all, Integer.MAX_VALUE).stream()
-          .filter(name -> !name.startsWith(used))
+    if (hasTheRest && stored.sequence() > 0) {
+      // The neighbours, since an earlier sweep may have failed or been left out.
+      String neighbours = ColdRef.neighboursOf(prefixOf(stored.sequence()));
+      store.list(stored.folder() + neighbours, Integer.MAX_VALUE).stream()
+          .filter(this::isOfALoser)
           .forEach(store::delete);
     }
     base.sequences().stream()
         .skip(ColdSeries.KEPT_MANIFESTS - 1)
         .forEach(sequence -> store.delete(series.manifestName(sequence)));
+  }
+
+  private boolean isOfALoser(String name) {
+    Matcher parts = ATTEMPT.matcher(name);
+    return parts.matches()
+        && base.stored().uploadOf(Long.parseLong(parts.group(1))).stream()
+            .anyMatch(winner -> winner != HexFormat.fromHexDigitsToLong(parts.group(2)));
   }
 
   /**
@@ -130,19 +165,27 @@ final class ColdUpload {
     pieceBytes = parts.bytes();
   }
 
+  Head commit(Boundary removed) {
+    return commit(removed, List.of());
+  }
+
   /**
    * Returns the newest manifest afterwards, whoever has written it.
    *
    * @param removed {@code keep} has passed all before this on every node that should have it
+   * @param lostPages as {@link ColdIndex#without}. This disk must have all of their positions
    */
-  Head commit(Boundary removed) {
+  Head commit(Boundary removed, List<Range> lostPages) {
     Manifest begun = base.usable().next(id, deletedGarbage);
-    Manifest grown = piece.map(begun::with).orElse(begun);
+    Manifest grown =
+        piece
+            .map(one -> new ColdIndex(store, begun).without(one.span(), lostPages).with(one))
+            .orElse(begun);
     Manifest next =
         new ColdIndex(store, new ColdIndex(store, grown).removeBefore(removed))
             .packed(
                 tuning.get(SizeLimit.COLD_PAGE_REFS), page -> put(ColdRef.PAGE, page, page.length));
-    if (next.equals(base.stored().next(id, 0))) {
+    if (next.equals(base.stored().next(id, 0)) && base.source() == Source.READ) {
       return base;
     }
     store.describe(cluster);
@@ -153,7 +196,8 @@ final class ColdUpload {
     store.create(series.manifestName(next.sequence()), bytes, bytes.length);
     // Only a listing shows who has won: the number may have been free because it is long past.
     Head newest = series.refresh();
-    if (newest.stored().uploadOf(next.sequence()).orElse(id) != id) {
+    if (newest.source() == Source.READ
+        && newest.stored().uploadOf(next.sequence()).orElse(id) != id) {
       objects.forEach(store::delete);
     }
     return newest;

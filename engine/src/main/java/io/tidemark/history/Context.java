@@ -13,6 +13,7 @@ import java.util.function.Supplier;
  * @param writer runs the jobs that change files
  * @param throttle limits the copying of old history to {@code copy_mb_per_s}
  * @param archivesUnderWay those of which a piece is being fetched or written
+ * @param laneHolders the nodes that hold any lane, but for those that are gone
  */
 record Context(
     Host host,
@@ -20,7 +21,8 @@ record Context(
     Worker writer,
     Throttle throttle,
     Set<SeriesId> archivesUnderWay,
-    Optional<ColdContext> cold) {
+    Optional<ColdContext> cold,
+    Supplier<int[]> laneHolders) {
   /** How long a peer may take to answer, beside the time on the wire. */
   static final long ANSWER_MICROS = 2 * Timing.RETRY_MICROS;
 

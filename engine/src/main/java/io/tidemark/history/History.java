@@ -23,8 +23,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +67,11 @@ public final class History {
   /** As {@link #restoreRemoved} has found it, for the catalogs that are loaded after that. */
   private long keptFromMicros = Micros.NEVER;
 
-  private History(Host host, Optional<ColdContext> cold) {
+  /** Whether this is a node without the setting {@code cold}. */
+  private final boolean lacksColdStore;
+
+  private History(Host host, Optional<ColdContext> cold, boolean lacksColdStore) {
+    this.lacksColdStore = lacksColdStore;
     this.host = host;
     reader = host.worker("history-reads", host.loop());
     scrubber = new Scrubber(host, reader, catalogs.values());
@@ -77,20 +83,23 @@ public final class History {
             (long) (host.layout().settings().copyBytesPerSecond() / (double) (1 << 20) * megabyte),
             () -> host.counters().add(Counter.COPY_THROTTLE_WAITS, 1));
     Worker writer = host.worker("history-writes", host.loop());
-    context = new Context(host, () -> conditions, writer, throttle, new HashSet<>(), cold);
+    context =
+        new Context(
+            host, () -> conditions, writer, throttle, new HashSet<>(), cold, this::laneHolders);
   }
 
   /** Loads every catalog that the disk lets it read just now. It blocks, and uses no cold store. */
   public static History open(Host host) throws IOException {
-    return load(new History(host, Optional.empty()));
+    return load(new History(host, Optional.empty(), false));
   }
 
   /**
    * The same with the host's cold store, if it has one. No call goes there before {@link #enter}.
+   * If it has none, all that was left to a store is a gap.
    */
   public static History open(Host host, Supplier<ColdStore.Description> cluster)
       throws IOException {
-    return load(new History(host, ColdContext.of(host, cluster)));
+    return load(new History(host, ColdContext.of(host, cluster), host.coldStore().isEmpty()));
   }
 
   private static History load(History history) throws IOException {
@@ -101,12 +110,23 @@ public final class History {
     }
     for (Catalog catalog : history.catalogs.values()) {
       try {
-        catalog.load(Micros.NEVER);
+        history.load(catalog, Micros.NEVER);
       } catch (DiskUnavailableException e) {
         warnUnreadable(catalog.id().folder(), e);
       }
     }
     return history;
+  }
+
+  private void load(Catalog catalog, long keptFrom) throws IOException {
+    catalog.load(keptFrom);
+    if (lacksColdStore && !catalog.coverage().cold().isEmpty()) {
+      LOG.warn(
+          "This node has left some of {} to the cold store, and the setting cold is not set. So it lacks {}.",
+          catalog.id(),
+          catalog.coverage().cold());
+      catalog.forgetCold();
+    }
   }
 
   /**
@@ -118,7 +138,7 @@ public final class History {
     }
     for (Catalog catalog : catalogs.values()) {
       if (catalog.id().kind() == SeriesKind.LANE && !catalog.isLoaded()) {
-        catalog.load(keptFromMicros);
+        load(catalog, keptFromMicros);
       }
     }
   }
@@ -146,7 +166,7 @@ public final class History {
     for (Catalog catalog : rest) {
       reader.attempt(
           () -> {
-            catalog.load(keptFrom);
+            load(catalog, keptFrom);
             return catalog.id().folder();
           },
           folder -> LOG.info("{} has now been read.", folder),
@@ -264,6 +284,11 @@ public final class History {
   /** Begins to use the cold store, once it is confirmed which cluster this node belongs to. */
   public void enter(int identity) {
     context.cold().ifPresent(cold -> cold.store().enter(identity));
+  }
+
+  /** At other times the node only reads the cold store, and leaves no file to it. */
+  public void writeColdOnlyWhile(BooleanSupplier condition) {
+    context.cold().ifPresent(cold -> cold.mayWrite().set(condition));
   }
 
   public Optional<ColdStore> coldStore() {
@@ -400,6 +425,10 @@ public final class History {
     } else if (message instanceof Excerpt excerpt) {
       series(id).ifPresent(one -> one.onExcerpt(from, excerpt));
     } else if (message instanceof Message.Inquiry inquiry) {
+      inquiry
+          .range()
+          .ifPresent(
+              range -> series(id).flatMap(Series::cold).ifPresent(one -> one.onInquiry(range)));
       answer(from, id, inquiry);
     } else if (message instanceof Message.Statement statement) {
       series(id).flatMap(Series::cold).ifPresent(one -> one.onStatement(from, statement));
@@ -416,11 +445,9 @@ public final class History {
     SeriesRules rulesOfKind = requireNonNull(rules.get(id.kind()));
     Optional<Range> range = inquiry.range().filter(unused -> id.kind().positionsAreTimes());
     long maxBytes = 2L * host.tuning().get(SizeLimit.COLD_PIECE_BYTES);
+    Boundary expired = series(id).map(one -> one.policy().expired()).orElse(id.kind().origin());
     Consumer<Testimony> reply =
-        has ->
-            send(
-                asker,
-                new Message.Statement(inquiry.id(), catalog.coverage().removed(), has).toBytes(id));
+        has -> send(asker, new Message.Statement(inquiry.id(), expired, has).toBytes(id));
     reader.attempt(
         () ->
             range.isEmpty()
@@ -447,8 +474,21 @@ public final class History {
 
   private List<LaneStart> laneStarts() {
     return numbers(SeriesKind.LANE).stream()
-        .map(lane -> LaneStart.of(catalog(SeriesId.lane(lane))))
+        .map(SeriesId::lane)
+        .map(
+            id ->
+                LaneStart.of(
+                    catalog(id), series(id).map(Series::mayBeInColdStore).orElse(Ranges.NONE)))
         .toList();
+  }
+
+  private int[] laneHolders() {
+    SeriesRules lanes = requireNonNull(rules.get(SeriesKind.LANE));
+    return IntStream.range(0, host.layout().cluster().size())
+        .flatMap(lane -> IntStream.of(lanes.properNodes(lane)))
+        .distinct()
+        .filter(conditions.isGone().negate())
+        .toArray();
   }
 
   /** A disk that can't be read just now gives an empty excerpt. */

@@ -118,13 +118,14 @@ sealed interface Message {
    * @param removedUpToMicros the reach of the entries that {@code keep} has ever removed from it
    */
   record LaneStart(int lane, long lacksUpToMicros, long removedUpToMicros) {
-    static LaneStart of(Catalog lane) {
+    /** It lacks nothing for certain while the cold store may have entries before its first. */
+    static LaneStart of(Catalog lane, Ranges inStore) {
       Coverage coverage = lane.coverage();
+      long first = coverage.present().firstFrom(Micros.BEGINNING);
       long lacksUpToMicros =
-          coverage
-              .edgeAt(coverage.present().firstFrom(Micros.BEGINNING))
-              .map(Boundary::reachMicros)
-              .orElse(Micros.NEVER);
+          inStore.within(coverage.removed().position(), first).isEmpty()
+              ? coverage.edgeAt(first).map(Boundary::reachMicros).orElse(Micros.NEVER)
+              : Micros.BEGINNING;
       return new LaneStart(
           lane.id().number(), lacksUpToMicros, coverage.furthestRemoval().reachMicros());
     }
@@ -238,7 +239,7 @@ sealed interface Message {
     }
   }
 
-  /** How far a node's {@code keep} has come, and what the node has of that range. */
+  /** How far a node's own {@code keep} has come, and what the node has of that range. */
   record Statement(long id, Boundary removed, Testimony has) implements Message {
     @Override
     public WireWriter writeTo(WireWriter out) {

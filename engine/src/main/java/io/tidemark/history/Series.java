@@ -119,10 +119,9 @@ final class Series {
           "It had decided to delete %s before it needed that again, and waits for its disk."
               .formatted(folder));
     }
-    if (cold.isEmpty() && !catalog.coverage().cold().isEmpty()) {
-      return Optional.of(
-          "It has left some of %s to the cold store, and the setting cold is not set."
-              .formatted(folder));
+    Optional<String> ofStore = cold.flatMap(ColdSync::doubt);
+    if (ofStore.isPresent()) {
+      return ofStore;
     }
     Ranges unreadable = catalog.unreadable();
     if (!unreadable.isEmpty()) {
@@ -145,7 +144,17 @@ final class Series {
   }
 
   private Ranges inColdStore() {
-    return sources.cold().with(cold.map(ColdSync::worthWaitingFor).orElse(Ranges.NONE));
+    return sources
+        .cold()
+        .with(cold.map(ColdSync::worthWaitingFor).orElse(Ranges.NONE))
+        .without(cold.map(ColdSync::lost).orElse(Ranges.NONE));
+  }
+
+  /** As {@link ColdSync#mayHave}. A former node does not look. */
+  Ranges mayBeInColdStore() {
+    return cold.filter(unused -> policy.duty() != SeriesPolicy.Duty.FORMER)
+        .map(ColdSync::mayHave)
+        .orElse(Ranges.NONE);
   }
 
   /** As {@link History#prospect}. */
@@ -211,14 +220,11 @@ final class Series {
     if (catalog.removal().mayExpire(keptFromMicros)) {
       chores.add(() -> catalog.removal().expire(keptFromMicros));
     }
-    Optional<Ranges> releasable = policy.releasable(sources);
-    if (releasable.isPresent()) {
-      long claimsSeen = catalog.removal().claims();
-      catalog.removal().setReleaseDue(true);
-      chores.add(() -> release(releasable.get(), claimsSeen));
-    }
+    policy.releasable(sources).flatMap(this::releaseOf).ifPresent(chores::add);
     Optional<Boundary> removal =
-        policy.wants().isEmpty() ? Optional.empty() : policy.removal(sources, ownLanes.get());
+        policy.wants().isEmpty()
+            ? Optional.empty()
+            : policy.removal(sources, ownLanes.get(), mayBeInColdStore());
     if (removal.isPresent()) {
       chores.add(() -> giveUpBefore(removal.get()));
     }
@@ -233,6 +239,19 @@ final class Series {
       nextRecoveryAtMicros = context.nowMicros() + Timing.EXPIRY_MICROS;
     }
     return chores.isEmpty() && catalog.needsTidying() ? List.of(() -> {}) : chores;
+  }
+
+  /** Where the proper nodes count on the cold store, files go only as they are read back. */
+  private Optional<Chore> releaseOf(Ranges own) {
+    Ranges claimed = own.within(policy.leftToStore(sources));
+    Ranges proven = cold.map(sync -> sync.takeProof(claimed)).orElse(Ranges.NONE);
+    if (!claimed.isEmpty() && proven.isEmpty()) {
+      return Optional.empty();
+    }
+    long provenUntil = claimed.without(proven).firstFrom(Micros.BEGINNING);
+    long claimsSeen = catalog.removal().claims();
+    catalog.removal().setReleaseDue(true);
+    return Optional.of(() -> release(own, provenUntil, claimsSeen));
   }
 
   /** Does the first that the disk allows, so that one which keeps failing holds up no other. */
@@ -267,8 +286,8 @@ final class Series {
     }
   }
 
-  private void release(Ranges safeElsewhere, long claimsSeen) throws IOException {
-    catalog.removal().release(safeElsewhere, claimsSeen);
+  private void release(Ranges safeElsewhere, long provenUntil, long claimsSeen) throws IOException {
+    catalog.removal().release(safeElsewhere, provenUntil, claimsSeen);
     if (!catalog.hasFiles()) {
       LOG.info("This node has deleted its files of {}, which it no longer needs.", catalog.id());
     }

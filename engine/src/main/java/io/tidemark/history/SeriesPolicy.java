@@ -196,10 +196,21 @@ final class SeriesPolicy {
   }
 
   /**
+   * This node's say in what the cold store deletes. What it has given up on the word of others does
+   * not count, or one node's {@code keep} would speak for all.
+   */
+  Boundary expired() {
+    Boundary removed = catalog.coverage().removed();
+    return removed.latestMicros() <= keptFromMicros() ? removed : catalog.id().kind().origin();
+  }
+
+  /**
    * How far the series should be given up, because of a gap that no node has any part of. A removal
    * takes all earlier positions too.
+   *
+   * @param inStore what the cold store has, or may have
    */
-  Optional<Boundary> removal(Sources sources, List<LaneStart> ownLanes) {
+  Optional<Boundary> removal(Sources sources, List<LaneStart> ownLanes, Ranges inStore) {
     Coverage coverage = catalog.coverage();
     List<Inventory> inventories = sources.inventories();
     Ranges elsewhere = sources.possible().with(catalog.doubtful());
@@ -217,6 +228,13 @@ final class SeriesPolicy {
             catalog.id().kind() == SeriesKind.ARCHIVE
                 ? uncomputable(inventories, ownLanes)
                 : removed;
+        accepted =
+            accepted.filter(
+                first ->
+                    inStore
+                        .within(gap.range())
+                        .within(Micros.BEGINNING, first.position())
+                        .isEmpty());
       }
       accepted = accepted.filter(first -> first.position() > gap.start().position());
       if (accepted.isPresent()) {
@@ -270,7 +288,10 @@ final class SeriesPolicy {
     return duty() == Duty.FORMER && catalog.hasFiles();
   }
 
-  /** All that this node has, if every proper node has just said that it has that too. */
+  /**
+   * All that this node has, if every proper node has just said that it has that too, or has {@link
+   * #leftToStore} it.
+   */
   Optional<Ranges> releasable(Sources sources) {
     if (!hasFilesToRelease()) {
       return Optional.empty();
@@ -280,6 +301,13 @@ final class SeriesPolicy {
         IntStream.of(rules.properNodes(number))
             .allMatch(node -> sources.latest(node).filter(has -> covers(has, own)).isPresent());
     return isSafe ? Optional.of(own) : Optional.empty();
+  }
+
+  /** What a proper node has just said that only the cold store has. That is no proof of a copy. */
+  Ranges leftToStore(Sources sources) {
+    return IntStream.of(rules.properNodes(number))
+        .mapToObj(node -> sources.latest(node).map(Inventory::cold).orElse(Ranges.NONE))
+        .reduce(Ranges.NONE, Ranges::with);
   }
 
   /**

@@ -366,7 +366,7 @@ class CatalogTest {
   @Test
   void aReleaseSparesASeriesThatHasGrownSinceItWasJudged() throws IOException {
     appendEntries(lane, 10);
-    lane.removal().release(Ranges.of(0, 5), lane.removal().claims());
+    lane.removal().release(Ranges.of(0, 5), Micros.NEVER, lane.removal().claims());
     assertThat(lane.coverage().present()).isEqualTo(Ranges.of(0, 10));
   }
 

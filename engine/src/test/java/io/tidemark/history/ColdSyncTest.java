@@ -10,8 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.history.HistoryCluster.TestNode;
-import io.tidemark.host.Counters;
-import io.tidemark.testkit.world.SimulatedStore;
 import io.tidemark.testkit.world.SimulatedStore.Trouble;
 import java.io.IOException;
 import java.util.List;
@@ -21,67 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Three nodes of a series, and a cold store. Uploads come every six seconds. */
-class ColdSyncTest {
-  private static final int PAGE_BYTES = 100;
-
-  private HistoryCluster cluster = withHorizon("1s");
-  private SimulatedStore store = cluster.world.store();
-
-  private static HistoryCluster withHorizon(String horizon) {
-    return new HistoryCluster(Map.of("cold", "file:/any", "horizon", horizon, "replicas", "3"));
-  }
-
-  private List<TestNode> holders() {
-    return IntStream.of(cluster.proper).mapToObj(cluster::node).toList();
-  }
-
-  private void appendEverywhere(long until) throws IOException {
-    for (TestNode node : holders()) {
-      appendEntries(node.lane(), until);
-    }
-  }
-
-  private void keepLocalFrom(long second) {
-    for (TestNode node : holders()) {
-      for (SeriesKind kind : SeriesKind.values()) {
-        node.history.keepLocalFrom(kind, second * SECOND);
-      }
-    }
-  }
-
-  /** Entries 0 to 199, of which the nodes have left the first 140 to the store. */
-  private void leaveOldEntries() throws IOException {
-    appendEverywhere(200);
-    keepLocalFrom(150);
-    cluster.runSeconds(25);
-  }
-
-  private Catalog stored(SeriesId id) throws IOException {
-    ColdStore cold = new ColdStore(store, new Counters(), 1 << 20).enter(SampleCluster.IDENTITY);
-    return Catalogs.in(cold, new SampleCluster(cluster.epoch)).open(id);
-  }
-
-  private long dataBytes() {
-    return store.objects().entrySet().stream()
-        .filter(object -> object.getKey().contains(ColdRef.PART))
-        .mapToLong(object -> object.getValue().length)
-        .sum();
-  }
-
-  private static void assertReadable(Catalog lane, long from, long until) throws IOException {
-    try (HistoryReader reader = lane.coldReader()) {
-      for (long position = from; position < until; position++) {
-        assertThat(reader.block(position).boundaryAt(position + 1))
-            .isEqualTo(boundary(position + 1));
-      }
-    }
-  }
-
-  private static ColdStatus status(TestNode node) {
-    return node.history.coldStatus().orElseThrow();
-  }
-
+/** Uploads, reads and deletions, with a store that keeps what it has taken. */
+class ColdSyncTest extends ColdFixture {
   @Test
   void aLaneIsStoredOnceAndItsOldFilesGo() throws IOException {
     leaveOldEntries();
@@ -122,6 +61,7 @@ class ColdSyncTest {
 
   /**
    * With a round every three minutes, 800 series may take 22 each before they make 100 a second.
+   * Each node's signature takes three more, which all of its series share.
    */
   @Test
   void aRoundOfFiveHoldersTakesAboutFifteenRequestsBesideItsObjects() throws IOException {
@@ -139,7 +79,7 @@ class ColdSyncTest {
     }
 
     assertThat(rounds() - firstRound).isBetween(19L, 25L);
-    assertThat((requestsBesideObjects() - before) / (double) (rounds() - firstRound))
+    assertThat((requestsBesideObjects() - before) / (double) (rounds() - firstRound) - 5 * 3)
         .isBetween(13.0, 17.0);
   }
 
@@ -277,14 +217,16 @@ class ColdSyncTest {
     cluster.runSeconds(25);
     Map.Entry<String, byte[]> lost = store.objects().ceilingEntry("00000007/lane-0/data/0/2-");
     store.objects().remove(lost.getKey());
+    store.suffer(Trouble.FULL);
     keepLocalFrom(150);
     cluster.runSeconds(15);
 
     for (TestNode node : holders()) {
       assertThat(node.lane().coverage().cold().size()).isBetween(1L, 139L);
       assertReadable(node.lane(), 0, 200);
-      assertThat(status(node).problems()).singleElement().asString().contains("has lost objects");
+      assertThat(status(node).problems()).first().asString().contains("has lost objects");
     }
+    store.suffer(Trouble.NONE);
     store.objects().put(lost.getKey(), lost.getValue());
     cluster.runSeconds(15);
     assertThat(cluster.node(2).lane().coverage().cold()).isEqualTo(Ranges.of(0, 140));
@@ -356,6 +298,7 @@ class ColdSyncTest {
       appendWindows(archive, node, 0, 20, PAGE_BYTES);
       if (node != 0) {
         archive.removeBefore(Boundary.ofTime(5 * SECOND));
+        cluster.node(node).history.removeBefore(SeriesKind.ARCHIVE, 5 * SECOND);
       }
     }
     cluster.runSeconds(20);

@@ -46,7 +46,7 @@ class ColdUploadTest {
   private ColdUpload begin(ObjectStore store, long from, long until) throws IOException {
     ColdSeries series = series(store);
     ColdUpload upload = new ColdUpload(series, CLUSTER, Tuning.USUAL, series.refresh(), ++uploads);
-    upload.sweep();
+    upload.sweep(Ranges.NONE);
     upload.copy(lane, new Range(from, until), record -> true);
     return upload;
   }

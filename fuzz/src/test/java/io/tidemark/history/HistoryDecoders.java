@@ -97,7 +97,7 @@ public final class HistoryDecoders implements FuzzTarget {
     for (Catalog catalog : List.of(lane, archive)) {
       Message.Fetch fetch = fetch(new Range(0, END));
       Coverage coverage = catalog.coverage();
-      var lanes = List.of(Message.LaneStart.of(lane));
+      var lanes = List.of(Message.LaneStart.of(lane, Ranges.NONE));
       for (Message message :
           List.of(
               fetch,

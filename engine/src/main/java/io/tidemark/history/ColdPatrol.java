@@ -1,0 +1,46 @@
+package io.tidemark.history;
+
+import io.tidemark.history.ColdProof.Finding;
+import io.tidemark.time.Micros;
+
+/**
+ * Looks for what the cold store has lost of one series. Each round lists a few more of the pieces
+ * that the node has left to it, and each review reads back what is under suspicion. Its calls
+ * block, and belong to the worker of the reviews.
+ */
+final class ColdPatrol {
+  /** With a round every three minutes, 13 months take 12 days. */
+  private static final int PIECES_A_ROUND = 32;
+
+  private final Catalog catalog;
+  private final ColdSeries series;
+  private final long maxBytes;
+  private long listedFrom = Micros.NEVER;
+
+  ColdPatrol(Catalog catalog, ColdSeries series, long maxBytes) {
+    this.catalog = catalog;
+    this.series = series;
+    this.maxBytes = maxBytes;
+  }
+
+  /** What is lost is read again in each round, since it may have been put back or replaced. */
+  void run(Manifest manifest, ColdProof proof, boolean isRound) {
+    ColdDamage damage = series.damage();
+    damage.keepOnly(manifest.ranges().within(catalog.coverage().range()));
+    if (isRound) {
+      damage.suspect(damage.suspects().isEmpty() ? damage.lost() : Ranges.NONE);
+      Ranges left = catalog.coverage().cold().within(Micros.BEGINNING, listedFrom);
+      Finding found = proof.list(left, PIECES_A_ROUND);
+      damage.suspect(found.lost());
+      long from = found.examined().firstFrom(Micros.BEGINNING);
+      listedFrom = left.firstFrom(Micros.BEGINNING) < from ? from : Micros.NEVER;
+    }
+    Finding found = proof.read(damage.suspects(), PIECES_A_ROUND, maxBytes);
+    // A later manifest may have had those objects deleted, with good reason.
+    boolean isNews = !found.lost().without(damage.lost()).isEmpty();
+    damage.settle(
+        isNews && series.refresh().stored().sequence() != manifest.sequence()
+            ? new Finding(found.sound(), Ranges.NONE)
+            : found);
+  }
+}
