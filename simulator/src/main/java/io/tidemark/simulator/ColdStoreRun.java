@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ final class ColdStoreRun {
   private final World world;
   private final RandomDraws draws;
   private Cancellable next = Cancellable.NOTHING;
+  private Optional<ColdStoreHarm> harm = Optional.empty();
 
   ColdStoreRun(SimulatedCluster nodes, RandomDraws draws) {
     this.nodes = nodes;
@@ -69,6 +71,12 @@ final class ColdStoreRun {
         SizeLimit.COLD_CACHE_BYTES, (int) draws.roughly(1, 1 << 20));
   }
 
+  /** From now on the store also loses and garbles objects. */
+  void harm(RandomDraws harmDraws, boolean losesArchivesForGood) {
+    harm = Optional.of(new ColdStoreHarm(world, harmDraws, losesArchivesForGood));
+    harm.get().start();
+  }
+
   /** Lets history grow old under load, and then has the store's troubles begin. */
   void age() {
     world.runFor(draws.between(0, AGEING_MICROS / 2));
@@ -86,6 +94,7 @@ final class ColdStoreRun {
 
   void heal() {
     next.cancel();
+    harm.ifPresent(ColdStoreHarm::heal);
     world.store().suffer(Trouble.NONE);
   }
 

@@ -155,6 +155,11 @@ final class SeedRun {
     if (seed % SEEDS_PER_VIEWS == SEEDS_PER_VIEWS - 1) {
       run.viewUsers = Optional.of(new ViewUsers(run.nodes, run.generator, overloadDraws.split()));
     }
+    if (seed % 2 == 0 && scenario.sequence() != FaultSequence.DISASTERS) {
+      boolean keepsAll = scenario.tolerable() && run.settings.keepMicros() == 0;
+      RandomDraws harmDraws = new RandomDraws(new SplittableRandom(Long.reverseBytes(seed)));
+      run.cold.ifPresent(store -> store.harm(harmDraws, keepsAll));
+    }
     return SeedResult.of(seed, world, run::play);
   }
 

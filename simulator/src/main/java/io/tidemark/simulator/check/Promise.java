@@ -45,6 +45,8 @@ public enum Promise {
   GAPLESS_SUBSCRIPTIONS,
   /** No window is removed until its finals have existed for {@code keep} of true time. */
   KEPT_LONG_ENOUGH,
+  /** No node counts on the cold store for what that has lost. */
+  LEFT_ONLY_IF_STORED,
   /** A fault that the cluster can tolerate holds finals for 2 s at most. */
   FINALS_GO_ON,
   /** A node whose disk hangs stops being ready, and gives up the lanes that it leads. */

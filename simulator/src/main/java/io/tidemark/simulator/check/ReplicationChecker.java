@@ -331,8 +331,7 @@ public final class ReplicationChecker {
 
   /** It reads a copy of the store, which has none of its troubles. */
   private Ranges inColdStore(int lane) {
-    SimulatedStore copy = new SimulatedStore(0);
-    copy.objects().putAll(world.store().objects());
+    SimulatedStore copy = world.store().asWritten();
     for (int identity : ColdStore.identitiesIn(copy)) {
       ColdStore store = new ColdStore(copy, new Counters(), 0).enter(identity);
       Optional<ClusterDescription> cluster = store.description(ClusterDescription::read);

@@ -48,6 +48,7 @@ public final class SimulatedMachine {
   private final long[] used = new long[MachineUsage.values().length];
   private long longestWaitMicros;
   private double slowdown = 1;
+  private Optional<SimulatedStore> otherStore = Optional.empty();
 
   SimulatedMachine(World world, int node, SplittableRandom random) {
     this.world = world;
@@ -73,6 +74,15 @@ public final class SimulatedMachine {
 
   public SimulatedDisk disk() {
     return disk;
+  }
+
+  /** Its next processes take this for the cold store, in place of the world's. */
+  public void setStore(SimulatedStore store) {
+    otherStore = Optional.of(store);
+  }
+
+  SimulatedStore store() {
+    return otherStore.orElseGet(world::store);
   }
 
   /** At first it is honest, and within 100 ms of true time. */

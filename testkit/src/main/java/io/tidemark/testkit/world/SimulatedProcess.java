@@ -36,6 +36,7 @@ final class SimulatedProcess implements Host {
   private final SimulatedMachine machine;
   private final World world;
   private final SimulatedDisk disk;
+  private final SimulatedStore store;
   private final RunResources resources;
   private final SimulatedCpu processor;
   private final SimulatedThread loopThread;
@@ -67,6 +68,7 @@ final class SimulatedProcess implements Host {
     world = machine.world;
     var memory = new MemoryBudget(machine.memoryBytes(), machine.memoryBudget(), machine.tuning());
     disk = machine.disk();
+    store = machine.store();
     layout = machine.firstLayout;
     SplittableRandom random = machine.random.split();
     monotonicShiftMicros = random.nextLong(-1L << 40, 1L << 40);
@@ -248,14 +250,12 @@ final class SimulatedProcess implements Host {
 
   @Override
   public Optional<ObjectStore> coldStore() {
-    return layout.settings().cold().text().isEmpty()
-        ? Optional.empty()
-        : Optional.of(world.store());
+    return layout.settings().cold().text().isEmpty() ? Optional.empty() : Optional.of(store);
   }
 
   @Override
   public Worker worker(String name, Loop replyOn) {
-    return new SimulatedWorker(name, this, disk, world.store(), replyOn);
+    return new SimulatedWorker(name, this, disk, store, replyOn);
   }
 
   @Override

@@ -1,17 +1,24 @@
 package io.tidemark.testkit.world;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.ColdStoreException;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.time.Micros;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** A world's object store. It can be slow, down or full, lose answers, and give damaged bytes. */
+/**
+ * A world's object store. It can be slow, down or full, lose answers, give damaged bytes, and
+ * garble what it has.
+ */
 public final class SimulatedStore implements ObjectStore {
   /** What is wrong with it. */
   public enum Trouble {
@@ -34,6 +41,11 @@ public final class SimulatedStore implements ObjectStore {
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private final SplittableRandom random;
   private Trouble trouble = Trouble.NONE;
+  private Consumer<String> afterWrite = name -> {};
+
+  /** What was written under the names that have been garbled since. */
+  private final Map<String, byte[]> ungarbled = new TreeMap<>();
+
   private long owedMicros;
   private long requests;
 
@@ -48,6 +60,26 @@ public final class SimulatedStore implements ObjectStore {
   /** A view, through which a test may harm them. */
   public NavigableMap<String, byte[]> objects() {
     return objects;
+  }
+
+  /** The listener gets the name of each new object, before its writer has the answer. */
+  public void afterEachWrite(Consumer<String> listener) {
+    afterWrite = listener;
+  }
+
+  /** Flips a bit of an object for good. */
+  public void garble(String name) {
+    byte[] bytes = requireNonNull(objects.get(name)).clone();
+    bytes[bytes.length / 2] ^= 1;
+    ungarbled.putIfAbsent(name, requireNonNull(objects.put(name, bytes)));
+  }
+
+  /** Another store with the same objects, but none of them garbled, and no trouble. */
+  public SimulatedStore asWritten() {
+    SimulatedStore copy = new SimulatedStore(0);
+    copy.objects.putAll(objects);
+    ungarbled.forEach(copy.objects::replace);
+    return copy;
   }
 
   public long requests() {
@@ -69,6 +101,10 @@ public final class SimulatedStore implements ObjectStore {
             throw new ColdStoreException("The simulated store is full.");
           }
           boolean isNew = objects.putIfAbsent(name, Arrays.copyOf(content, length)) == null;
+          if (isNew) {
+            ungarbled.remove(name);
+            afterWrite.accept(name);
+          }
           // A client that has lost the first answer asks again, and finds its own object.
           return isNew && !strikes(Trouble.FLAKY);
         });

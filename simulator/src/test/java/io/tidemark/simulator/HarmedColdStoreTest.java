@@ -1,0 +1,87 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.history.Catalog;
+import io.tidemark.history.Ranges;
+import io.tidemark.history.SeriesId;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.lane.store.Journal;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.SimulatedStore;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Whole nodes that leave their history to the cold store as soon as they may. */
+@Tag("slow")
+class HarmedColdStoreTest extends LossStories {
+  private void bootWithAStore(int size) {
+    boot(
+        size,
+        Journal.SEGMENT_BYTES,
+        SizeLimit::usual,
+        Map.of("horizon", "1s", "cold", "file:/simulated", "keep_local", "0"));
+  }
+
+  private SeriesId archive() {
+    return SeriesId.archive(world.layout().partitionOf(KEY));
+  }
+
+  private Ranges leftToStore(int node) throws IOException {
+    return Catalog.open(world.machine(node).disk().snapshot(), archive()).coverage().cold();
+  }
+
+  private long saveAndWait(String id) {
+    long window = save(0, id, 7);
+    world.runFor(100 * SECOND);
+    return window;
+  }
+
+  @Test
+  void finalsThatOnlyTheStoreHadAreComputedAndUploadedAgain() throws IOException {
+    bootWithAStore(4);
+    long window = saveAndWait("lost");
+    for (int owner : ownersOfKey()) {
+      assertThat(leftToStore(owner).contains(window)).isTrue();
+    }
+    world
+        .store()
+        .objects()
+        .keySet()
+        .removeIf(name -> name.contains(archive() + "/data/") && name.contains(".part"));
+    world.runFor(60 * SECOND);
+    world.machines().forEach(SimulatedMachine::kill);
+    world.machines().forEach(SimulatedMachine::start);
+    awaitWhole();
+
+    for (int owner : ownersOfKey()) {
+      assertThat(leftToStore(owner).contains(window)).isTrue();
+      assertThat(finalSum(window, owner)).isEqualTo(7);
+      assertThat(nodes[owner].status().cold().orElseThrow().problems()).isEmpty();
+    }
+  }
+
+  /** They are most of their partition's nodes, and share a store that all have once signed. */
+  @Test
+  void ownersThatAllStayOnAMovedStoreLeaveNothingToIt() throws IOException {
+    bootWithAStore(7);
+    world.runFor(20 * SECOND);
+    world.machines().forEach(SimulatedMachine::kill);
+    SimulatedStore old = world.store().asWritten();
+    for (int owner : ownersOfKey()) {
+      world.machine(owner).setStore(old);
+    }
+    world.machines().forEach(SimulatedMachine::start);
+    awaitWhole();
+    long window = saveAndWait("after the move");
+
+    for (int owner : ownersOfKey()) {
+      assertThat(leftToStore(owner).contains(window)).isFalse();
+      assertThat(nodes[owner].status().cold().orElseThrow().problems())
+          .anyMatch(problem -> problem.contains("Most nodes"));
+    }
+  }
+}
