@@ -96,6 +96,7 @@ public final class FencedLanes {
             polls,
             directory,
             () -> archivedBeforeMicros.getAsLong());
+    store.folder().takeTrustedTime(passedMicros);
     folder = new CopiedFolder(host, store.folder(), byNumber.values());
     home = open(host.self());
     followLayout();

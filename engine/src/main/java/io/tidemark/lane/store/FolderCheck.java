@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
  * a folder of format 8, where the machine has noted any seal       COPY
  * a damaged journal and its own mark end before mark_dir's         COPY
  * the mark is missing or overwritten, here or in mark_dir          NO_MARK
+ * the journal is damaged, and its mark has lost the lanes' ends   NO_MARK
  * </pre>
  */
 public final class FolderCheck {
@@ -132,9 +133,12 @@ public final class FolderCheck {
     }
     boolean lacksOuter =
         markFolder.isPresent()
-            && outer.isEmpty()
-            && (facts.hasOuterMark() || OuterMark.hasOtherThan(markFolder.get(), facts.markId()));
-    return hasRecords && (lacksOuter || SyncedMark.isLost(disk))
+            && (outer.isEmpty()
+                ? facts.hasOuterMark() || OuterMark.hasOtherThan(markFolder.get(), facts.markId())
+                : facts.hasOuterMark() && OuterMark.hasLostASlot(markFolder.get(), facts.markId()));
+    boolean hidesLosses =
+        replay.damaged() && facts.finding() != FolderFinding.ADOPTED && SyncedMark.hasLostEnds(disk);
+    return hidesLosses || (hasRecords && (lacksOuter || SyncedMark.isLost(disk)))
         ? FolderFinding.NO_MARK
         : FolderFinding.NONE;
   }

@@ -1,5 +1,7 @@
 package io.tidemark.lane.store;
 
+import java.util.function.LongSupplier;
+import io.tidemark.time.Micros;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
@@ -45,6 +47,8 @@ public final class FolderGuard {
   private boolean isNoted;
 
   private boolean hasWarnedOfNote;
+  private boolean hasAgreedTime;
+  private LongSupplier passedMicros = () -> Micros.BEGINNING;
 
   /** For a start, before it changes the journal. It blocks, and needs room only if it has news. */
   static Seal judge(Host host, JournalReplay replay) throws IOException {
@@ -143,6 +147,11 @@ public final class FolderGuard {
     }
   }
 
+  /** Takes a time that has surely passed, or {@code BEGINNING} while the clock is not trusted. */
+  public void takeTrustedTime(LongSupplier passedMicros) {
+    this.passedMicros = passedMicros;
+  }
+
   /** Whether it is this start that has found the folder to count as an emptied disk. */
   public boolean isNewlyLost() {
     return isNewlyLost;
@@ -200,7 +209,7 @@ public final class FolderGuard {
       awaitingSeal.clear();
       waiting.forEach(Runnable::run);
     }
-    if (!isTrue || host.loop().nowMicros() - renewedAtMicros >= RENEW_PERIOD_MICROS) {
+    if (!isTrue || isRenewalDue()) {
       renewing = true;
       FolderFinding now = finding;
       List<String> needed = neededFiles();
@@ -220,7 +229,8 @@ public final class FolderGuard {
         new Seal.Facts(now, true, appender.syncedUpTo(), needed, old.markId(), old.hasOuterMark());
     boolean isHolder = holdsEntries();
     SyncedMark proven = isHolder && now == FolderFinding.NONE ? facts.synced() : SyncedMark.START;
-    long leastSerial = isHolder ? SealNote.leastSerial(host.clock()) : 0;
+    long leastSerial = isHolder ? SealNote.leastSerial(agreedMicros()) : 0;
+    hasAgreedTime |= leastSerial > 0;
     worker.attempt(
         () -> {
           clusterFile.requireFolder();
@@ -243,6 +253,21 @@ public final class FolderGuard {
         },
         Runnable::run,
         error -> endRenewal());
+  }
+
+  /** A new folder's first seals may come before it knows the time. */
+  private boolean isRenewalDue() {
+    long ageMicros = host.loop().nowMicros() - renewedAtMicros;
+    return ageMicros >= RENEW_PERIOD_MICROS
+        || (!hasAgreedTime && holdsEntries() && SealNote.leastSerial(agreedMicros()) > 0);
+  }
+
+  /** A node whose clock is not trusted still learns the time from committed frontiers. */
+  private long agreedMicros() {
+    return logs.values().stream()
+        .mapToLong(log -> log.frontierAt(log.committed()))
+        .filter(micros -> micros < Micros.NEVER)
+        .reduce(passedMicros.getAsLong(), Math::max);
   }
 
   private void endRenewal() {

@@ -116,7 +116,7 @@ public final class Journal {
     Map<Integer, LaneState> lanes = replay.lanes();
     boolean hasOtherCopies = host.layout().cluster().replicas() > 1;
     Seal seal = FolderGuard.judge(host, replay);
-    List<Map<Integer, SetAsideTail>> tails = replay.recover(host.disk(), hasOtherCopies);
+    Map<Integer, SetAsideTail> tails = replay.recover(host.disk(), hasOtherCopies);
     host.counters().add(Counter.ENTRIES_REPAIRED, replay.scan().mended().size());
     return new Journal(host, history, segmentBytes, replay, seal, lanes, tails, cuts);
   }
@@ -128,7 +128,7 @@ public final class Journal {
       JournalReplay replay,
       Seal seal,
       Map<Integer, LaneState> lanes,
-      List<Map<Integer, SetAsideTail>> tails,
+      Map<Integer, SetAsideTail> tails,
       List<LogCut> cuts)
       throws IOException {
     this.host = host;
@@ -168,7 +168,7 @@ public final class Journal {
             host.worker("cold-entries", host.loop()),
             () -> cacheBytesPerLane,
             stalls::isStalled,
-            QuarantinedSegments.lastCommittedEntries(host.disk()),
+            QuarantinedSegments.lastCommittedEnds(host.disk()),
             lane -> lostByLane.apply(lane));
     rules = new ChunkRules(host, history, this::log);
     shareCache();
@@ -181,7 +181,11 @@ public final class Journal {
     for (LaneLog log : logs.values()) {
       log.recover();
     }
-    tails.forEach(ofFile -> ofFile.forEach((lane, tail) -> log(lane).setAside().resume(tail)));
+    resume(tails);
+    // One file at a time, since they are never deleted, and few of their tails are still awaited.
+    for (String path : QuarantinedSegments.allPaths(host.disk())) {
+      resume(QuarantinedSegments.tails(host.disk(), path));
+    }
     folder = new FolderGuard(host, seal, clusterFile, appender, logs);
     var salvage = new GapSalvage(host, history, maintenance, stalls::isStalled);
     tailCheck = new TailCheck(host, logs, salvage, folder);
@@ -198,6 +202,10 @@ public final class Journal {
   /** This node's copy of any lane. One that it has never held is empty. */
   public LaneLog log(int lane) {
     return logs.computeIfAbsent(lane, first -> newLog(lane, new LaneState()));
+  }
+
+  private void resume(Map<Integer, SetAsideTail> tails) {
+    tails.forEach((lane, tail) -> log(lane).setAside().resume(tail));
   }
 
   private void cut(LogCut cut, LaneState state) throws IOException {

@@ -101,14 +101,14 @@ record JournalReplay(
    * room, so a node can start on a full disk. A damaged segment is left as it is, so that a power
    * cut loses nothing more of it before a checkpoint has taken its place.
    *
-   * @return the tails that the folder has set aside, by lane
+   * @return the tails that it has set aside in no file, by lane
    */
-  List<Map<Integer, SetAsideTail>> recover(Disk disk, boolean hasOtherCopies) throws IOException {
-    List<Map<Integer, SetAsideTail>> tails = new ArrayList<>();
+  Map<Integer, SetAsideTail> recover(Disk disk, boolean hasOtherCopies) throws IOException {
+    Map<Integer, SetAsideTail> tails = Map.of();
     if (damaged) {
       setAside(disk);
     } else if (hasOtherCopies) {
-      tails.add(keepTornWrite(disk));
+      tails = keepTornWrite(disk);
     }
     for (long torn : JournalSegment.list(disk).tailSet(segment, false)) {
       try (JournalSegment next = new JournalSegment(disk, torn)) {
@@ -124,7 +124,6 @@ record JournalReplay(
       }
     }
     JournalSegment.deleteBefore(disk, segment);
-    tails.addAll(QuarantinedSegments.tails(disk));
     return tails;
   }
 

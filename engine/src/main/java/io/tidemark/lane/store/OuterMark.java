@@ -1,5 +1,6 @@
 package io.tidemark.lane.store;
 
+import java.util.ArrayList;
 import io.tidemark.host.Disk;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -14,7 +15,8 @@ import java.util.Optional;
  *
  * <p>The file has three marks, of which the furthest counts. Writes that are synced take turns
  * between the first two, and all others go to the third. So a power cut never tears the last mark
- * on which a receipt rests.
+ * on which a receipt rests. Each synced mark is in its slot twice, so that a flipped bit does not
+ * bring the one before it back.
  */
 final class OuterMark {
   private static final String PREFIX = "synced-";
@@ -32,19 +34,37 @@ final class OuterMark {
 
   /** Empty if it is missing, or nothing of it can be read. */
   static Optional<SyncedMark> read(Disk folder, long id) throws IOException {
+    return slots(folder, id).stream()
+        .flatMap(List::stream)
+        .flatMap(copy -> SyncedMark.parse(copy).stream())
+        .reduce(SyncedMark::orFurther);
+  }
+
+  /** Whether a slot on which a receipt may rest is gone, so that the others may say too little. */
+  static boolean hasLostASlot(Disk folder, long id) throws IOException {
+    return slots(folder, id).stream()
+        .limit(UNSYNCED_SLOT)
+        .anyMatch(copies -> copies.stream().allMatch(SyncedMark::isOverwritten));
+  }
+
+  private static List<List<byte[]>> slots(Disk folder, long id) throws IOException {
+    List<List<byte[]>> slots = new ArrayList<>();
     Optional<Disk.File> found = folder.openExisting(path(id));
-    Optional<SyncedMark> furthest = Optional.empty();
     if (found.isPresent()) {
       try (Disk.File file = found.get()) {
-        for (int slot = 0; slot < SLOTS; slot++) {
-          Optional<SyncedMark> mark = SyncedMark.parse(SyncedMark.bytesAt(file, slot * SLOT_BYTES));
-          if (mark.isPresent() && furthest.map(mark.get()::isBeyond).orElse(true)) {
-            furthest = mark;
-          }
+        for (long at = 0; at < SLOTS * SLOT_BYTES; at += SLOT_BYTES) {
+          slots.add(
+              List.of(
+                  SyncedMark.bytesAt(file, at), SyncedMark.bytesAt(file, at + SyncedMark.BYTES)));
         }
       }
     }
-    return furthest;
+    return slots;
+  }
+
+  private static void writeSlot(Disk.File file, int slot, SyncedMark mark) throws IOException {
+    mark.writeAt(file, slot * SLOT_BYTES);
+    mark.writeAt(file, slot * SLOT_BYTES + SyncedMark.BYTES);
   }
 
   /** Whether another data folder of this node has left its mark here. */
@@ -89,7 +109,7 @@ final class OuterMark {
       held = fill(held.disk(), held.path(), mark);
       previous.file().close();
     } else if (mustLast) {
-      mark.writeAt(held.file(), nextSlot * SLOT_BYTES);
+      writeSlot(held.file(), nextSlot, mark);
       held.file().sync();
       nextSlot = 1 - nextSlot;
     } else {
@@ -101,7 +121,7 @@ final class OuterMark {
   private static HeldFile fill(Disk folder, String path, SyncedMark mark) throws IOException {
     try (Disk.File file = folder.open(path)) {
       for (int slot = SLOTS - 1; slot >= 0; slot--) {
-        mark.writeAt(file, slot * SLOT_BYTES);
+        writeSlot(file, slot, mark);
         file.sync();
       }
     }

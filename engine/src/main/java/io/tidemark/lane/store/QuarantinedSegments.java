@@ -1,5 +1,6 @@
 package io.tidemark.lane.store;
 
+import java.util.function.BinaryOperator;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.lane.LaneEntry;
@@ -216,6 +217,22 @@ public final class QuarantinedSegments {
     return entries;
   }
 
+  /** The newest of the {@link #lastCommittedEntries} of each lane. It keeps none of their bytes. */
+  static Map<Integer, TermEnd> lastCommittedEnds(Disk disk) throws IOException {
+    Map<Integer, TermEnd> ends = new TreeMap<>();
+    for (String path : paths(disk, SUFFIX)) {
+      try (JournalSegment segment = open(disk, path)) {
+        for (RecordHeader last : lastCommitted(segment)) {
+          ends.merge(
+              last.lane(),
+              new TermEnd(last.number(), last.term()),
+              BinaryOperator.maxBy(SetAsideLog.BY_TERM_AND_NUMBER));
+        }
+      }
+    }
+    return ends;
+  }
+
   /**
    * For each lane and file, the last entry that was synced after a fault. It may have had a
    * receipt, though nothing shows that it was committed.
@@ -236,15 +253,11 @@ public final class QuarantinedSegments {
     return entries;
   }
 
-  /** For each file, what the lanes had after its first fault. */
-  static List<Map<Integer, SetAsideTail>> tails(Disk disk) throws IOException {
-    List<Map<Integer, SetAsideTail>> tails = new ArrayList<>();
-    for (String path : allPaths(disk)) {
-      try (JournalSegment segment = open(disk, path)) {
-        tails.add(SetAsideTail.byLane(segment.readPastAllDamage(0)));
-      }
+  /** What the lanes had after that file's first fault. */
+  static Map<Integer, SetAsideTail> tails(Disk disk, String path) throws IOException {
+    try (JournalSegment segment = open(disk, path)) {
+      return SetAsideTail.byLane(segment.readPastAllDamage(0));
     }
-    return tails;
   }
 
   static List<String> allPaths(Disk disk) throws IOException {

@@ -23,13 +23,12 @@ final class SealNote {
   private SealNote() {}
 
   /**
-   * A holder's serial keeps up with the clock's seconds. So a folder that was begun or restored
-   * elsewhere is not behind this machine's note of an earlier one. No order on one machine rests on
-   * that, and a wrong clock hides nothing.
+   * A holder's serial keeps up with the seconds of the time that the cluster agrees on. So a folder
+   * that was begun or restored elsewhere is not behind this machine's note of an earlier one. A
+   * note never falls, so the node's own clock must have no say in it.
    */
-  static long leastSerial(ClockSource clock) {
-    Stamp now = clock.read();
-    return now == null ? 0 : now.earliest() / Micros.SECOND;
+  static long leastSerial(long agreedMicros) {
+    return Math.max(0, agreedMicros / Micros.SECOND);
   }
 
   /** 0 if there is none, or it can't be read. */

@@ -74,7 +74,7 @@ final class SegmentWriter {
     }
     noteEnds(batch);
     boolean hasEvents = batch.stream().anyMatch(JournalRecord::hasEvents);
-    mark(last, hasEvents && outerMark.isEmpty());
+    mark(end, hasEvents);
     if (outerMark.isPresent()) {
       // The batch waits for this one, since an old one would vouch for an old snapshot.
       outerMark.get().write(end, hasEvents);
@@ -134,9 +134,11 @@ final class SegmentWriter {
   /**
    * It comes before the batch is acknowledged. If a receipt may follow, it is synced too, since
    * nothing else tells damage to the last write from a tear. One sync for both would not do: a
-   * power cut could then leave the mark ahead of a torn write.
+   * power cut could then leave the mark ahead of a torn write. A process's first mark covers the
+   * events that a killed process wrote last.
    */
-  private void mark(RecordHeader last, boolean mustLast) throws IOException {
+  private void mark(SyncedMark end, boolean hasEvents) throws IOException {
+    boolean isRequired = outerMark.isEmpty() && (hasEvents || !markIsSynced);
     try {
       if (markFile == null || markFile.isDisplaced()) {
         clusterFile.requireFolder();
@@ -147,13 +149,13 @@ final class SegmentWriter {
           previous.file().close();
         }
       }
-      new SyncedMark(last.segment(), last.end()).writeTo(markFile.file(), ends);
-      if (mustLast || !markIsSynced) {
-        markFile.file().sync();
-        markIsSynced = true;
-      }
+      end.writeTo(markFile.file(), ends, isRequired || !markIsSynced);
+      markIsSynced = true;
     } catch (DiskUnavailableException e) {
-      // An old mark only says less, so the batch does not wait for a new one.
+      // Otherwise no receipt rests on it, so the batch does not wait for a new one.
+      if (isRequired) {
+        throw e;
+      }
     }
   }
 }

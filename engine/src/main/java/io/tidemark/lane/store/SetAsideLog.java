@@ -1,5 +1,6 @@
 package io.tidemark.lane.store;
 
+import java.util.Map;
 import io.tidemark.lane.MissingEntries;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,23 +11,23 @@ import java.util.function.Predicate;
 
 /** What starts have set aside of one lane's log after a fault, and its way back into the log. */
 public final class SetAsideLog {
-  private static final Comparator<TermEnd> BY_TERM_AND_NUMBER =
+  static final Comparator<TermEnd> BY_TERM_AND_NUMBER =
       Comparator.comparingLong(TermEnd::term).thenComparingLong(TermEnd::number);
 
   private final int lane;
   private final LaneLog log;
-  private final List<QuarantinedSegments.CommittedEntry> committedEntries;
+  private final Map<Integer, TermEnd> committedEnds;
   private final List<SetAsideTail> tails = new ArrayList<>();
   private long givenUpBelowTerm;
 
   SetAsideLog(
       int lane,
       LaneLog log,
-      List<QuarantinedSegments.CommittedEntry> committedEntries,
+      Map<Integer, TermEnd> committedEnds,
       long givenUpBelowTerm) {
     this.lane = lane;
     this.log = log;
-    this.committedEntries = committedEntries;
+    this.committedEnds = committedEnds;
     this.givenUpBelowTerm = givenUpBelowTerm;
   }
 
@@ -121,9 +122,6 @@ public final class SetAsideLog {
    * log that ends before it has lost saved entries.
    */
   public Optional<TermEnd> lastCommitted() {
-    return committedEntries.stream()
-        .filter(entry -> entry.lane() == lane)
-        .map(QuarantinedSegments.CommittedEntry::end)
-        .max(BY_TERM_AND_NUMBER);
+    return Optional.ofNullable(committedEnds.get(lane));
   }
 }

@@ -1,5 +1,9 @@
 package io.tidemark.lane.store;
 
+import java.util.stream.IntStream;
+import io.tidemark.host.Disk;
+import java.util.TreeMap;
+import java.util.Map;
 import static io.tidemark.time.Micros.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,6 +36,7 @@ class FolderGuardTest {
         host -> {
           JournalFixture fixture = JournalFixture.open(host, Journal.SEGMENT_BYTES);
           journal = fixture.journal();
+          journal.folder().takeTrustedTime(world::nowMicros);
           return fixture::receive;
         });
   }
@@ -145,11 +150,15 @@ class FolderGuardTest {
   }
 
   /** The first machine's note is from a long life of an earlier folder. */
-  @Test
-  void aFolderThatWasBegunOnAnotherMachineCanBeMovedToTheFirst() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 86_400})
+  void aFolderThatWasBegunOnAnotherMachineCanBeMovedToTheFirst(long firstClockAheadSeconds)
+      throws IOException {
     SimulatedDisk notes = disk.addNoteDevice();
     begin();
+    machine.clock().jump(firstClockAheadSeconds * SECOND);
     world.runFor(100 * SECOND);
+    machine.clock().jump(-firstClockAheadSeconds * SECOND);
     machine.crash();
     SimulatedDisk firstMachine = notes.snapshot();
     notes.wipe();
@@ -263,6 +272,100 @@ class FolderGuardTest {
     assertThat(QuarantinedSegments.lastSyncedEntries(disk))
         .extracting(entry -> entry.end().number())
         .containsExactly(3L);
+  }
+
+  @Test
+  void aBatchWithEventsIsNotReportedAsSyncedWhileItsMarkCannotBeWritten() {
+    begin();
+    disk.lose(SyncedMark.PATH);
+    disk.failToOpen(SyncedMark.PATH::equals);
+    var synced = new AtomicBoolean();
+
+    log().append(0, new LaneEntry(LaneEntry.header(0, 0, 0).raw(new byte[40]).toBytes()));
+    requireNonNull(journal).sync(() -> synced.set(true));
+    world.runFor(3 * SECOND);
+    assertThat(synced).isFalse();
+
+    disk.failToOpen(path -> false);
+    assertThat(world.runUntil(synced::get, SECOND)).isTrue();
+  }
+
+  @Test
+  void noDamagedByteOfTheMarkHidesWhatACutJournalHasLost() throws IOException {
+    SimulatedDisk cut = cutOffTheLastEntry();
+    for (long position = 0; position < 60; position++) {
+      machine.crash();
+      disk.rollBackTo(cut);
+      disk.corrupt(SyncedMark.PATH, Math.min(position, cut.size(SyncedMark.PATH) - 1));
+
+      machine.start();
+
+      if (!log().standing().isBlank()) {
+        assertThat(log().setAside().endBeforeDamage(heard -> true))
+            .as("with damage at byte %d", position)
+            .contains(new TermEnd(2, 0));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCutJournalCountsAsALostDiskIfNoCopyOfItsMarkSaysWhatItHad(boolean keepsPlace)
+      throws IOException {
+    cutOffTheLastEntry();
+    for (long copy = 0; copy < disk.size(SyncedMark.PATH); copy += 2048) {
+      disk.corrupt(SyncedMark.PATH, copy + SyncedMark.BYTES + 2);
+      if (!keepsPlace) {
+        disk.corrupt(SyncedMark.PATH, copy);
+      }
+    }
+
+    assertStartFinds(FolderFinding.NO_MARK);
+  }
+
+  @Test
+  void theMarkOfManyLanesKeepsItsSecondCopy() throws IOException {
+    begin();
+    Map<Integer, TermEnd> ends = new TreeMap<>();
+    Disk.File file = disk.open(SyncedMark.PATH);
+    for (int lane = 0; lane < 1_000; lane++) {
+      ends.put(lane, new TermEnd(1L << 40, 1L << 40));
+      new SyncedMark(2, lane).writeTo(file, ends, lane % 100 == 0);
+    }
+    file.sync();
+    disk.corrupt(SyncedMark.PATH, 0);
+    disk.corrupt(SyncedMark.PATH, 30);
+
+    assertThat(SyncedMark.readEnds(disk).byLane()).hasSizeGreaterThan(900);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "512, 1", "0, 512", "512, 512"})
+  void damageToTheOuterMarkHidesNoSnapshot(int from, int bytes) {
+    SimulatedDisk device = disk.addMarkDevice();
+    for (int round = 0; round < 2; round++) {
+      begin();
+      if (round == 1) {
+        saveAnEntry();
+      }
+      revertOneEntry();
+      String mark = device.paths().get(0);
+      IntStream.range(from, from + bytes).forEach(position -> device.corrupt(mark, position));
+      machine.start();
+      assertThat(log().standing().isBlank()).isTrue();
+      machine.crash();
+    }
+  }
+
+  /** Returns the stopped folder, whose journal lacks entry 2. */
+  private SimulatedDisk cutOffTheLastEntry() throws IOException {
+    begin();
+    long end = JournalReplay.read(disk, JournalSegment.SecondCopy.NONE).end().offset();
+    saveAnEntry();
+    machine.kill();
+    disk.open(JournalSegment.path(1)).truncate(end + 16);
+    disk.open(JournalSegment.path(1)).sync();
+    return disk.snapshot();
   }
 
   private void overwrite(SimulatedDisk backup, String path) throws IOException {
