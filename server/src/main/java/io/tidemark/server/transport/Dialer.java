@@ -28,6 +28,7 @@ final class Dialer {
   private final PeerNetwork network;
   private final PeerSetup setup;
   private final Bootstrap bootstrap;
+  private final ConnectTimeouts timeouts = new ConnectTimeouts();
   private int unreachable;
   private int spares;
 
@@ -39,7 +40,8 @@ final class Dialer {
 
   /** The link hears later that it is established, or that the dial has failed. */
   void dial(int peer, int failures) {
-    resolve(setup.addresses().peerToDial(peer, failures), address -> connect(peer, address));
+    resolve(
+        setup.addresses().peerToDial(peer, failures), address -> connect(peer, address, failures));
   }
 
   private void resolve(HostPort address, Consumer<InetSocketAddress> then) {
@@ -58,7 +60,7 @@ final class Dialer {
         address -> {
           if (!address.isUnresolved() && spares < MAX_SPARES && original.channel().isActive()) {
             spares++;
-            open(original.peer(), address, original::newSpare)
+            open(original.peer(), address, 0, original::newSpare)
                 .addListener(
                     (ChannelFuture attempt) -> {
                       if (attempt.isSuccess()) {
@@ -88,16 +90,19 @@ final class Dialer {
     }
   }
 
-  private void connect(int peer, InetSocketAddress address) {
+  private void connect(int peer, InetSocketAddress address, int failures) {
     if (address.isUnresolved()) {
       network.warnRateLimited("Can't find the host " + address.getHostString() + ".");
       network.link(peer).dialFailed();
       return;
     }
-    open(peer, address, channel -> new PeerConnection(network, channel, peer))
+    long beganAtMicros = setup.loop().nowMicros();
+    open(peer, address, failures, channel -> new PeerConnection(network, channel, peer))
         .addListener(
             attempt -> {
-              if (!attempt.isSuccess()) {
+              if (attempt.isSuccess()) {
+                timeouts.noteConnected(peer, setup.loop().nowMicros() - beganAtMicros);
+              } else {
                 setup
                     .loop()
                     .execute(
@@ -110,10 +115,9 @@ final class Dialer {
   }
 
   private ChannelFuture open(
-      int peer, SocketAddress address, Function<Channel, PeerConnection> connection) {
-    // Shorter than TCP's first retry, so that the end of a partition is noticed quickly.
-    int timeout =
-        (int) (250 + 2 * setup.cluster().roundTripMicros(setup.self(), peer) / Micros.MILLI);
+      int peer, SocketAddress address, int failures, Function<Channel, PeerConnection> connection) {
+    long declaredMicros = setup.cluster().roundTripMicros(setup.self(), peer);
+    int timeout = (int) (timeouts.micros(peer, declaredMicros, failures) / Micros.MILLI);
     return bootstrap
         .clone()
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeout)

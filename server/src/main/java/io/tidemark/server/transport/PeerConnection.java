@@ -42,6 +42,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private final PeerFrameCodec frames = new PeerFrameCodec(PeerHello.MAX_BYTES);
   private final long number = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   private final LossGuard guard;
+  private final ConnectionWatch watch = new ConnectionWatch();
   private long numberAtPeer = PeerHello.NO_CONNECTION;
 
   /** The connection whose spare this is. */
@@ -126,7 +127,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     return channel.isActive() ? Math.max(0, HIGH_WATER_BYTES - channel.bytesBeforeUnwritable()) : 0;
   }
 
+  /** Writes frames of messages. */
   void write(ByteBuf bytes) {
+    watch.noteSent();
+    writeFrames(bytes);
+  }
+
+  private void writeFrames(ByteBuf bytes) {
     quietSeconds = 0;
     guard.noteWritten(bytes);
     channel.write(bytes, channel.voidPromise());
@@ -142,8 +149,18 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
     secondsUnheard++;
     guard.age(state);
+    watch.age();
     if (++quietSeconds > idleSeconds()) {
       channel.close();
+    } else if (watch.isDead()) {
+      network.noteDeadConnection(peer);
+      // Bytes of a frame that never ends must not make this look like the end of the peer's
+      // process.
+      secondsUnheard = ConnectionWatch.UNANSWERED_SECONDS;
+      channel.close();
+    } else if (link != null && watch.isAnswerDue()) {
+      watch.noteAnswered();
+      send(new byte[] {LossGuard.PROBE});
     }
   }
 
@@ -174,11 +191,15 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void read(ByteBuf bytes) {
+    watch.noteBytes(bytes.readableBytes());
     for (byte[] message;
         !hangingUp && channel.isOpen() && (message = frames.read(bytes)) != null; ) {
       if (link != null || turnedAway) {
         if (message.length > 1 || message[0] != LossGuard.PROBE) {
+          watch.noteMessage();
           network.deliver(peer, message);
+        } else {
+          watch.noteSignOfLife();
         }
       } else if (carriesCopies) {
         quietSeconds = 0;
@@ -319,7 +340,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     ByteBuf frame = channel.alloc().buffer(PeerFrameCodec.HEADER_BYTES + message.length);
     PeerFrameCodec.write(message, frame);
     network.count(peer, frame.readableBytes(), 0);
-    write(frame);
+    writeFrames(frame);
     channel.flush();
   }
 }

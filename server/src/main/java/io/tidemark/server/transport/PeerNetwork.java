@@ -329,6 +329,12 @@ public final class PeerNetwork implements Network {
     LOG.debug("{}: {} +{} with {}", setup.name(), counter, amount, setup.cluster().name(peer));
   }
 
+  void noteDeadConnection(int peer) {
+    warnRateLimited(
+        "Closed the connection with %s, since nothing came back on it for %d s."
+            .formatted(setup.cluster().name(peer), ConnectionWatch.UNANSWERED_SECONDS));
+  }
+
   void noteNearLoss() {
     nearLossAtMicros = loop.nowMicros();
   }
