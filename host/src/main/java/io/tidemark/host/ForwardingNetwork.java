@@ -124,6 +124,9 @@ public final class ForwardingNetwork implements Network {
     if (link.firstHop != to && now - link.pingedMicros > 2 * paced(SLACK_MICROS)) {
       link.pingedMicros = now;
       sendBy(to, to, Kind.PING);
+      if (shouldFollow(link)) {
+        sendBy(link.inboundHop, to, Kind.PING);
+      }
     }
   }
 
@@ -195,7 +198,7 @@ public final class ForwardingNetwork implements Network {
   }
 
   private void onPong(int hop, Link link) {
-    if (hop == link.peer) {
+    if (hop == link.peer || (hop == link.inboundHop && shouldFollow(link))) {
       use(hop, link);
     } else if (link.unansweredProbes > 0) {
       Slices unanswered = hop == link.firstHop ? null : link.unanswered;
@@ -205,6 +208,17 @@ public final class ForwardingNetwork implements Network {
         sendBy(hop, link.peer, unanswered, 0);
       }
     }
+  }
+
+  /**
+   * Two ends that search at once may each take the other's proxy. A trip out by one and back by the
+   * other can take twice what {@link #detourMicros} says, so the higher number tries the lower's.
+   */
+  private boolean shouldFollow(Link link) {
+    return host.self() > link.peer
+        && link.firstHop != link.peer
+        && link.inboundHop != link.peer
+        && link.inboundHop != link.firstHop;
   }
 
   private void use(int hop, Link link) {

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Nodes in six regions, in simulated time. Node {@code n} is in region {@code n % 6}. */
 class ForwardingNetworkTest {
   private static final int PING = 0;
+  private static final int USE_ROUTE = 2;
   private static final int FORWARD = 3;
   private static final int FORWARDED = 4;
 
@@ -78,6 +79,22 @@ class ForwardingNetworkTest {
     observe(SECOND);
     assertThat(onWire).allMatch(message -> message.is(MessageTopic.LANE));
     assertThat(nodes.get(0).detourMicros(1)).isZero();
+  }
+
+  @Test
+  void endsThatHaveTakenDifferentProxiesAgreeOnOne() {
+    start(6);
+    cut = (from, to) -> from * to == 0 && from + to == 3;
+    receive(0, 4, forwarded(3, MessageTopic.LINK.message().int8(USE_ROUTE)));
+    receive(3, 1, forwarded(0, MessageTopic.LINK.message().int8(USE_ROUTE)));
+    talk(0, 3);
+    talk(3, 0);
+    loop.runFor(2 * SECOND);
+
+    observe(SECOND);
+
+    assertThat(onWire.stream().filter(message -> message.isLink(FORWARD)).map(Message::to))
+        .containsOnly(4);
   }
 
   @Test
