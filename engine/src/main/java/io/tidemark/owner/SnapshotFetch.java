@@ -43,7 +43,10 @@ final class SnapshotFetch {
   /** The last source is given up later, since a replay would add to whatever makes it slow. */
   private static final int LAST_SOURCE_ATTEMPTS = 2 * ATTEMPTS;
 
-  /** Chunks grow until the copy is this many times as fast as the partition's events come in. */
+  /**
+   * Chunks grow until the copy is this many times as fast as the partition's events come or came
+   * in.
+   */
   private static final int MIN_SPEED = 4;
 
   /** The copy is given up after so many large chunks in a row with under half of that speed. */
@@ -201,7 +204,8 @@ final class SnapshotFetch {
     }
     int node = chunkAsked.node;
     // If it took longer, this node may itself have been paused.
-    copyingMicros += Math.min(host.loop().nowMicros() - chunkAsked.atMicros, timeoutMicros());
+    long tookMicros = Math.min(host.loop().nowMicros() - chunkAsked.atMicros, timeoutMicros());
+    copyingMicros += tookMicros;
     chunkAsked = null;
     if (reply.chunk().isEmpty()) {
       sourceFailures.put(node, LAST_SOURCE_ATTEMPTS);
@@ -213,6 +217,12 @@ final class SnapshotFetch {
     long leastBytes = host.tuning().get(SizeLimit.SNAPSHOT_CHUNK_BYTES);
     long mostBytes = SnapshotMessages.mostChunkBytes(host);
     long gotBytes = chunk.events().sizeBytes();
+    if (!chunk.isLast()
+        && chunk.next().completeBeforeMicros() - cursor.completeBeforeMicros()
+            < MIN_SPEED * tookMicros) {
+      // The past may have had far more events than the present.
+      wantedBytes = Math.max(wantedBytes, 2 * gotBytes);
+    }
     boolean isAtSourcesLimit = gotBytes >= leastBytes && gotBytes < chunkBytes;
     boolean isSlow =
         state == State.COPYING

@@ -102,6 +102,20 @@ class SnapshotTest {
   }
 
   @Test
+  void aBusyPastIsCopiedFasterThanItCameThoughThePresentIsIdle() {
+    boot(3, Map.of(), 5 * Micros.MILLI);
+    shrink(SizeLimit.SNAPSHOT_CHUNK_BYTES, 1 << 10);
+    world.runFor(15 * SECOND);
+    producer.stop();
+    world.runFor(SECOND);
+
+    loseArchives(owners[0]);
+
+    assertThat(microsToRestart(owners[0])).isLessThan(8 * SECOND);
+    assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED)).isEqualTo(partitionsOf(owners[0]));
+  }
+
+  @Test
   void aNodeCopiesOnlyWhatItsOwnArchiveLacks() {
     boot(4, Map.of());
     world.runFor(40 * SECOND);
