@@ -2,7 +2,10 @@ package io.tidemark.diagnosis;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.LinkHealth.DialFailure;
+import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.fenced.StoredLane;
 import io.tidemark.node.PeerStatus;
 import io.tidemark.node.Redundancy;
 import io.tidemark.node.Symptom;
@@ -105,10 +108,35 @@ final class Evidence {
 
   /** Whether that node answered, and its disk has all that it ever acknowledged of the lane. */
   boolean vouchesFor(int node, int lane) {
-    PeerStatus status = seen.get(node);
-    return status != null
-        && status.copies().holdings().lanes().stream()
-            .anyMatch(copy -> copy.lane() == lane && !copy.blank());
+    return copiesOn(node).anyMatch(copy -> copy.lane() == lane && !copy.blank())
+        && !lacksWhatNoneHas(node, lane);
+  }
+
+  /** Whether damage has taken entries from that node's log, and no node that answered has them. */
+  boolean lacksWhatNoneHas(int node, int lane) {
+    return copiesOn(node)
+        .filter(copy -> copy.lane() == lane && !copy.last().covers(copy.setAside()))
+        .anyMatch(damaged -> copiesOf(lane).allMatch(other -> damaged.last().covers(other.last())));
+  }
+
+  /** Whether some older entries of a lane that this node holds are on no node that answered. */
+  boolean hasGapThatNoneFills(int node) {
+    return copiesOn(node)
+        .anyMatch(
+            copy ->
+                !copiesOf(copy.lane())
+                    .map(StoredLane::present)
+                    .reduce(MissingEntries.ranges(copy.missing()), Ranges::without)
+                    .isEmpty());
+  }
+
+  private Stream<StoredLane> copiesOn(int node) {
+    return Stream.ofNullable(seen.get(node))
+        .flatMap(one -> one.copies().holdings().lanes().stream());
+  }
+
+  private Stream<StoredLane> copiesOf(int lane) {
+    return seen.keySet().stream().flatMap(this::copiesOn).filter(copy -> copy.lane() == lane);
   }
 
   /** Whether that node says that it lacks older entries of the lane. It may vote all the same. */

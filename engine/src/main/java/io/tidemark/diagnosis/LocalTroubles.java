@@ -140,7 +140,9 @@ final class LocalTroubles {
               nodes,
               "history is being copied to " + evidence.some(nodes),
               "A node is new, was emptied, or has been given other lanes.",
-              evidence.silent().isEmpty() ? Risk.FEWER_COPIES : Risk.UNKNOWN,
+              evidence.silent().isEmpty() && nodes.stream().noneMatch(evidence::hasGapThatNoneFills)
+                  ? Risk.FEWER_COPIES
+                  : Risk.UNKNOWN,
               List.of(
                   new Step("Wait until every node is whole:", commands.tidemark("members list")))));
     }

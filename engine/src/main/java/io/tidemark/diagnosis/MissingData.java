@@ -5,6 +5,7 @@ import io.tidemark.diagnosis.Incident.Step;
 import io.tidemark.node.Symptom.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Nodes that run, but on folders that are empty, copied or old. Only an operator knows why. */
 record MissingData(Evidence evidence, Commands commands) {
@@ -47,6 +48,8 @@ record MissingData(Evidence evidence, Commands commands) {
     List<Incident> incidents = new ArrayList<>();
     if (!evidence.with(Kind.LANE_STRANDED).isEmpty()) {
       incidents.add(evidence.with(Kind.COPIED_FOLDER).isEmpty() ? lostDisks() : copies());
+    } else {
+      lostEntries().ifPresent(incidents::add);
     }
     List<Integer> goneBack = evidence.with(Kind.LANE_GONE_BACK);
     if (!goneBack.isEmpty()) {
@@ -96,6 +99,34 @@ record MissingData(Evidence evidence, Commands commands) {
         evidence.symptom(stranded.get(0), Kind.LANE_STRANDED).text(),
         Risk.AT_RISK,
         List.of(PUT_BACK, acceptLoss("If none is left,", nodes)));
+  }
+
+  /** While a holder is silent, it may have them, and starting it is the advice. */
+  private Optional<Incident> lostEntries() {
+    for (int lane : evidence.layout.members()) {
+      List<Integer> holders = evidence.redundancy.holders(lane).stream().sorted().toList();
+      List<Integer> damaged =
+          holders.stream().filter(node -> evidence.lacksWhatNoneHas(node, lane)).toList();
+      if (evidence.isStalled()
+          && !damaged.isEmpty()
+          && holders.stream().allMatch(evidence::answered)) {
+        List<Integer> nodes =
+            holders.stream().filter(node -> !evidence.vouchesFor(node, lane)).toList();
+        String name = evidence.name(damaged.get(0));
+        if (nodes.size() > 1) {
+          return Optional.of(
+              new Incident(
+                  "lost-disks",
+                  nodes,
+                  "empty or damaged disks: " + evidence.some(nodes),
+                  "%s's journal has lost entries of %s's lane that may have had receipts, and no other holder has them."
+                      .formatted(name, evidence.name(lane)),
+                  Risk.AT_RISK,
+                  List.of(PUT_BACK, acceptLoss("If none is left,", nodes))));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private Step acceptLoss(String when, List<Integer> nodes) {

@@ -18,6 +18,8 @@ import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedStore;
 import io.tidemark.testkit.world.World;
 import io.tidemark.views.sql.SqlChange;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -76,6 +78,28 @@ class DiagnosisTest {
     }
     awaitHealth();
     assertThat(cluster.node(0).lossCount()).isZero();
+  }
+
+  @Test
+  void oneHoldersJournalIsCutShortAndTheOtherIsEmptied() throws IOException {
+    boot(3);
+    crash(2);
+    world.runFor(2 * SECOND);
+    world.machine(0).kill();
+    world.machine(1).kill();
+    String log = "lanes/0000000001.log";
+    byte[] bytes = new byte[(int) disk(0).size(log)];
+    disk(0).open(log).read(0, bytes, 0, bytes.length);
+    String records = new String(bytes, StandardCharsets.ISO_8859_1).replaceAll("\0+$", "");
+    disk(0).open(log).truncate(records.length() - 1_000);
+
+    start(0, 2);
+    expect("no-answer", true, Risk.AT_RISK, 1);
+    disk(1).wipe();
+    start(1);
+    expect("lost-disks", true, Risk.AT_RISK, 0, 1);
+    run("--accept-loss");
+    awaitHealth();
   }
 
   @Test

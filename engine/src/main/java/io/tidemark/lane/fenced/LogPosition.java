@@ -28,7 +28,7 @@ public record LogPosition(long term, long number) {
     Terms.write(out, term).varint(number);
   }
 
-  boolean covers(LogPosition other) {
+  public boolean covers(LogPosition other) {
     return term == other.term ? number >= other.number : term > other.term;
   }
 

@@ -110,7 +110,7 @@ public record StoredLane(
   }
 
   /** The positions of the committed entries that it has, or that {@code keep} has removed. */
-  Ranges present() {
+  public Ranges present() {
     return Ranges.of(0, committed).without(MissingEntries.ranges(missing));
   }
 }
