@@ -136,7 +136,8 @@ final class RecoveryCheck {
     }
     for (int version = -1; version != world.layout().version(); ) {
       version = world.layout().version();
-      long healedAt = world.nowMicros();
+      // Clocks that have leapt may have given a change a time that is still to come.
+      long healedAt = Math.max(world.nowMicros(), nodes.replication().highestFrontier());
       await(
           "every member to have joined or left, and to have judged all changes",
           () -> problems(node -> unsettled(node, healedAt + Micros.SECOND)));
