@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,6 +189,93 @@ class DiskTroubleTest {
         (allocatedBytes() - before) * 86_400 / ((world.nowMicros() - since) / Micros.SECOND);
     assertThat(perDay).isLessThan(2 << 20);
     assertThat(nodes[0].status().frontier()).isGreaterThan(world.nowMicros() - Micros.SECOND);
+  }
+
+  @Test
+  void eventsLeaveAFullDiskTheRoomThatAnotherNodesRestartNeeds() {
+    boot(Map.of());
+    // It stands for a disk that the cluster's own events have filled this far.
+    disk(0).fill(100 << 20);
+    world.runFor(2 * Micros.SECOND);
+    send(1, 500, 10 * Micros.SECOND);
+    assertThat(saved).isEqualTo(sent);
+    assertThat(nodes[0].lanes().get(1).last()).isLessThan(nodes[1].lanes().get(1).last() - 50);
+    assertThat(nodes[0].status().copies().missing()).anyMatch(line -> line.contains("no room"));
+
+    for (int restarted = 1; restarted <= 2; restarted++) {
+      world.machine(restarted).kill();
+      world.runFor(5 * Micros.SECOND);
+      assertThat(nodes[0].status().frontier()).isGreaterThan(world.nowMicros() - Micros.SECOND);
+      world.machine(restarted).start();
+      world.runFor(10 * Micros.SECOND);
+      send(1, 10, Micros.SECOND);
+      assertThat(saved).isEqualTo(sent);
+    }
+
+    disk(0).repair();
+    assertThat(world.runUntil(() -> nodes[0].status().whole(), 30 * Micros.SECOND)).isTrue();
+    awaitReady();
+  }
+
+  /** Of five holders, one is down, so the leader needs the follower that has fallen behind. */
+  @Test
+  void aFollowerThatLagsDoesNotWaitForTheLeadersHungDisk() {
+    world = new World(1, Cluster.standard(6, Settings.of(Map.of("survive", "two-nodes"))));
+    Node[] all = new Node[6];
+    world.machine(0).setTuning(size -> size == SizeLimit.JOURNAL_CACHE_BYTES ? 1 : size.usual());
+    world.boot(host -> (all[host.self()] = Node.open(host))::receive);
+    world.runFor(5 * Micros.SECOND);
+    int[] holders = world.layout().holders(0);
+    var cut = world.network().isolate(holders[1]);
+    world.runFor(Micros.SECOND);
+    world.machine(holders[2]).pause();
+    disk(0).hang(SimulatedDisk.Hang.INSIDE_JOBS);
+    cut.cancel();
+    world.runFor(Micros.SECOND / 5);
+    long committed = all[0].lanes().get(0).last();
+
+    world.runFor(3 * Micros.SECOND / 2);
+
+    assertThat(all[holders[3]].lanes().get(0).committed()).isGreaterThan(committed);
+  }
+
+  @Test
+  void aNodeWhoseReadsHangStepsAside() {
+    boot(Map.of());
+    Runnable respond = disk(0).stall("journal-upkeep");
+    world.runFor(25 * Micros.SECOND);
+
+    assertThat(nodes[0].status().ready()).isFalse();
+    assertThat(nodes[0].lanes().all()).noneMatch(Lane::leads);
+    assertThat(nodes[1].status().frontier()).isGreaterThan(world.nowMicros() - Micros.SECOND);
+
+    respond.run();
+    awaitReady();
+  }
+
+  /** Elections in quick succession stretch a leader's time limits to eight times their length. */
+  @Test
+  void aLeaderWhoseDiskHangsStepsAsideHoweverPatientElectionsHaveMadeIt() {
+    boot(Map.of());
+    for (int round = 0; round < 12; round++) {
+      int leader = IntStream.range(0, 3).filter(this::leadsLaneZero).findFirst().orElseThrow();
+      world.network().isolate(leader);
+      world.runUntil(
+          () -> IntStream.range(0, 3).anyMatch(node -> node != leader && leadsLaneZero(node)),
+          20 * Micros.SECOND);
+      world.network().heal();
+      world.runUntil(() -> !leadsLaneZero(leader), 20 * Micros.SECOND);
+      world.runUntil(() -> IntStream.range(0, 3).anyMatch(this::leadsLaneZero), 20 * Micros.SECOND);
+    }
+    int leader = IntStream.range(0, 3).filter(this::leadsLaneZero).findFirst().orElseThrow();
+    world.machines().forEach(machine -> machine.disk().hang(SimulatedDisk.Hang.INSIDE_JOBS));
+    world.runFor(6 * Micros.SECOND);
+
+    assertThat(leadsLaneZero(leader)).isFalse();
+  }
+
+  private boolean leadsLaneZero(int node) {
+    return nodes[node].lanes().get(0).leads();
   }
 
   private void runUntilSegmentCloses() {

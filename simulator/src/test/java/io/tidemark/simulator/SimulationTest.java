@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.tidemark.testkit.KnownBug;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -75,25 +74,6 @@ class SimulationTest {
         .isPositive()
         .isLessThan(1.1 * small.get("gossip_messages_per_node_s").asDouble());
     assertThat(large.get("totals_final_ms_max").asDouble()).isLessThan(1_000);
-  }
-
-  @Test
-  @Tag("slow")
-  void finalsGoOnWhenAStandInsDiskHangsAtOnce() {
-    expectToFail("hung-stand-in-delays-finals", "4501455");
-  }
-
-  @Test
-  @Tag("slow")
-  void anEmptiedHomeLeadsItsLaneAgainAfterOverlappingFaults() {
-    expectToFail("emptied-home-stays-unready", "4504223");
-  }
-
-  /** Another change may move the seed's faults, so a pass does not yet show that it is mended. */
-  private void expectToFail(String bug, String seed) {
-    int exit = command().setOut(new PrintWriter(new StringWriter())).execute("--seeds", seed);
-    assertThat(exit).isIn(0, 1);
-    KnownBug.expectFailure(bug, () -> assertThat(exit).isZero());
   }
 
   @Test

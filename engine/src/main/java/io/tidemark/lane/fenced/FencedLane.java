@@ -331,6 +331,23 @@ final class FencedLane implements Lane {
         && !holders.configuration().isQuorum(heard.and(full.negate()));
   }
 
+  /**
+   * Whether it takes no entries, since its disk is nearly out of room and the others commit without
+   * it. It keeps that room for votes and incarnations, without which no other holder can restart.
+   */
+  boolean declinesEntries() {
+    return shared.store().isNearlyOutOfRoom()
+        && holders
+            .configuration()
+            .isQuorum(node -> node != holders.self && takesEntries(holders.peer(node)));
+  }
+
+  private boolean takesEntries(LanePeer peer) {
+    return peer.inTouch(timeouts.contactTimeoutMicros())
+        && peer.current().isCaughtUp()
+        && !peer.current().is(HolderReport.DISK_FULL | HolderReport.STOPPING);
+  }
+
   void connectionLost(int peer) {
     holders.otherVoters().stream().filter(voter -> voter.node == peer).forEach(LanePeer::suspect);
     if (holders.ownerOf(log.term()) == peer) {

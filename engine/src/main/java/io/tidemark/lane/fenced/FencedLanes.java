@@ -281,7 +281,14 @@ public final class FencedLanes {
 
   /** The entries that this node should have and does not, in words; empty if there are none. */
   public List<String> missingHistory() {
-    return store.missingHistory();
+    Stream<String> declined =
+        byNumber.values().stream()
+            .filter(lane -> lane.holders.isVoter() && lane.replica.isDeclining())
+            .map(
+                lane ->
+                    "Its disk has no room for the newest entries of %s's lane."
+                        .formatted(lane.name()));
+    return Stream.concat(declined, store.missingHistory().stream()).toList();
   }
 
   /**

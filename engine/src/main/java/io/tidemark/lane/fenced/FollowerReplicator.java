@@ -66,6 +66,10 @@ final class FollowerReplicator {
 
   private long rewoundAtMicros;
   private boolean reading;
+
+  /** Since when the leader's disk has not given the entry that the follower needs next. */
+  private long unreadSinceMicros = Micros.NEVER;
+
   private boolean pumping;
   private long awaited;
   private long awaitedSinceMicros;
@@ -219,6 +223,13 @@ final class FollowerReplicator {
 
   /** An empty message shows that the leader lives, and lets the follower notice what was lost. */
   void tick() {
+    if (clock.nowMicros() - unreadSinceMicros > Timing.ROUND_TRIP_MICROS
+        && sent < log.committed()) {
+      // Commits may need this follower, and other holders have those entries too.
+      skip();
+      reading = false;
+      send(List.of());
+    }
     pump();
     if (clock.nowMicros() - sentAtMicros > PROBE_AFTER_MICROS) {
       send(List.of());
@@ -259,6 +270,7 @@ final class FollowerReplicator {
     }
     long after = sent;
     reading = true;
+    unreadSinceMicros = Math.min(unreadSinceMicros, clock.nowMicros());
     log.reader()
         .read(
             after,
@@ -271,6 +283,7 @@ final class FollowerReplicator {
                   && sent == after
                   && after >= log.base()
                   && !entries.isEmpty()) {
+                unreadSinceMicros = Micros.NEVER;
                 send(entries);
                 pump();
               }
@@ -281,6 +294,7 @@ final class FollowerReplicator {
   private void skip() {
     skipTo = Optional.of(log.skipPoint());
     sent = log.committed();
+    unreadSinceMicros = Micros.NEVER;
   }
 
   private void send(List<LaneEntry> entries) {

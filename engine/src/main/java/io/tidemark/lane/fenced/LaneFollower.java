@@ -95,9 +95,13 @@ final class LaneFollower extends LaneRole {
     lane.rollbackCheck.endPoll();
     long before = replica.frontier();
     leader.take(append.notice());
-    replica.accept(append);
+    if (lane.declinesEntries()) {
+      replica.decline();
+    } else {
+      replica.accept(append);
+    }
     long after = replica.frontier();
-    if (!append.entries().isEmpty() && !replica.hasGap()) {
+    if (!append.entries().isEmpty() && !replica.hasGap() && !replica.isDeclining()) {
       notices.noteEntries(
           replica.state().matched(), before, append.entries().get(append.entries().size() - 1));
     }

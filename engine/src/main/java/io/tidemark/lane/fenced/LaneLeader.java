@@ -123,7 +123,9 @@ final class LaneLeader extends LaneRole {
     if (holders.configuration().doubt().exists() && lane.rollbackCheck.isProvenSound()) {
       install(holders.configuration().withoutDoubt());
     }
-    if (isFailing() || (lane.reporter.hints(HolderReport.NO_TRUSTED_TIME) && couldHandOver())) {
+    if (lane.shared.store().isStalled()
+        || isFailing()
+        || (lane.reporter.hints(HolderReport.NO_TRUSTED_TIME) && couldHandOver())) {
       LOG.warn("Lane {} can't go on from here. This node stops leading it.", lane.name());
       // Its log is the longest, so it would be chosen again.
       stepDown(timeouts.contactTimeoutMicros());

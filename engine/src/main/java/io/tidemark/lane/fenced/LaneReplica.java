@@ -45,6 +45,7 @@ final class LaneReplica {
   private boolean behind;
   private boolean caughtUp;
   private boolean gap;
+  private boolean declining;
   private long syncTimeMicros;
 
   LaneReplica(Journal store, int lane, AwakeClock clock, Runnable onSaved) {
@@ -127,8 +128,21 @@ final class LaneReplica {
   /** As the leader. The write may be put off for that long. */
   void append(LaneEntry entry, long syncWithinMicros) {
     log.append(log.term(), entry);
+    declining = false;
     matched = log.last();
     saveWithin(syncWithinMicros);
+  }
+
+  /** Drops a message of the leader's, and asks for nothing again. */
+  void decline() {
+    gap = false;
+    behind = true;
+    declining = true;
+  }
+
+  /** Whether it has declined entries, and not made up for that since. */
+  boolean isDeclining() {
+    return declining;
   }
 
   /** As a follower, from the leader of the current term. */
@@ -159,6 +173,7 @@ final class LaneReplica {
     }
     matched = Math.max(matched, number);
     behind = matched < append.committed();
+    declining = false;
 
     commit(append.committed());
     if (append.entries().isEmpty() && append.skipTo().isEmpty() && state().equals(saving)) {

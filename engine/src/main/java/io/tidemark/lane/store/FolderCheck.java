@@ -137,7 +137,9 @@ public final class FolderCheck {
                 ? facts.hasOuterMark() || OuterMark.hasOtherThan(markFolder.get(), facts.markId())
                 : facts.hasOuterMark() && OuterMark.hasLostASlot(markFolder.get(), facts.markId()));
     boolean hidesLosses =
-        replay.damaged() && facts.finding() != FolderFinding.ADOPTED && SyncedMark.hasLostEnds(disk);
+        replay.damaged()
+            && facts.finding() != FolderFinding.ADOPTED
+            && SyncedMark.hasLostEnds(disk);
     return hidesLosses || (hasRecords && (lacksOuter || SyncedMark.isLost(disk)))
         ? FolderFinding.NO_MARK
         : FolderFinding.NONE;

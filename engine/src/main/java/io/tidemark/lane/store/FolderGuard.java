@@ -1,18 +1,18 @@
 package io.tidemark.lane.store;
 
-import java.util.function.LongSupplier;
-import io.tidemark.time.Micros;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -57,9 +57,16 @@ public final class Journal {
 
   private static final long FULL_BELOW_BYTES = 256 << 20;
   private static final long RESUME_ABOVE_FREE_BYTES = 320 << 20;
+
+  /** Archives stop at half of this, so that the rest is left for votes and frontiers. */
+  private static final long NEARLY_OUT_OF_ROOM_BELOW_BYTES = 128 << 20;
+
   private static final long LOOK_AFTER_BYTES = 8 << 20;
   private static final long MAINTENANCE_PERIOD_MICROS = Timing.RETRY_MICROS;
   private static final long PROBE_AFTER_IDLE_MICROS = Timing.FAILOVER_MICROS;
+
+  /** Reads queue behind each other, so they get longer than a write. */
+  private static final long READ_STALL_MICROS = 2 * Timing.GIVE_UP_MICROS;
 
   /** Until events are in the chunks too, a damaged header in the log can lose them. */
   private static final long FLUSH_PERIOD_MICROS = Timing.EXPIRY_MICROS;
@@ -70,7 +77,8 @@ public final class Journal {
   private final ReadBatcher maintenance;
   private final JournalAppender appender;
   private final JournalScrubber scrubber;
-  private final StallDetector stalls;
+  private final StallDetector writeStalls;
+  private final StallDetector readStalls;
   private final Map<Integer, LaneLog> logs = new TreeMap<>();
   private final LaneLog.Shared shared;
   private final ChunkRules rules;
@@ -90,6 +98,7 @@ public final class Journal {
   private boolean checkpointing;
   private boolean looking;
   private boolean diskFull;
+  private boolean isNearlyOutOfRoom;
 
   /**
    * Blocks while it reads the folder.
@@ -137,7 +146,8 @@ public final class Journal {
     unstored = host.memory().open(Use.LANES);
     cached = host.memory().open(Use.CACHES);
     hasSetAsideData = QuarantinedSegments.exists(host.disk());
-    stalls = new StallDetector(host);
+    writeStalls = new StallDetector(host, "write", Timing.EXPIRY_MICROS);
+    readStalls = new StallDetector(host, "read", READ_STALL_MICROS);
     maintenance = new ReadBatcher(host.worker("journal-upkeep", host.loop()));
     tornPaths = QuarantinedSegments.tornPaths(host.disk());
     HeldFile clusterFile = HeldFile.open(host.disk(), SavedCluster.PATH);
@@ -167,7 +177,7 @@ public final class Journal {
             maintenance,
             host.worker("cold-entries", host.loop()),
             () -> cacheBytesPerLane,
-            stalls::isStalled,
+            this::isStalled,
             QuarantinedSegments.lastCommittedEnds(host.disk()),
             lane -> lostByLane.apply(lane));
     rules = new ChunkRules(host, history, this::log);
@@ -187,7 +197,7 @@ public final class Journal {
       resume(QuarantinedSegments.tails(host.disk(), path));
     }
     folder = new FolderGuard(host, seal, clusterFile, appender, logs);
-    var salvage = new GapSalvage(host, history, maintenance, stalls::isStalled);
+    var salvage = new GapSalvage(host, history, maintenance, this::isStalled);
     tailCheck = new TailCheck(host, logs, salvage, folder);
     scrubber.start();
     history.register(SeriesKind.LANE, rules);
@@ -332,6 +342,11 @@ public final class Journal {
     return diskFull;
   }
 
+  /** Whether other nodes' events have used up half of a full disk's reserve. */
+  public boolean isNearlyOutOfRoom() {
+    return isNearlyOutOfRoom;
+  }
+
   /** Whether too much waits in memory for this disk. */
   public boolean isBackedUp() {
     return Math.max(appender.unwrittenBytes(), chunkBacklogBytes())
@@ -359,10 +374,11 @@ public final class Journal {
   }
 
   /**
-   * Whether the disk has finished no write for several seconds, because it hangs or has no room.
+   * Whether the disk has finished no write for several seconds, because it hangs or has no room, or
+   * no read for longer.
    */
   public boolean isStalled() {
-    return stalls.isStalled();
+    return writeStalls.isStalled() || readStalls.isStalled();
   }
 
   /**
@@ -385,7 +401,7 @@ public final class Journal {
   }
 
   private void afterBatch() {
-    stalls.written();
+    writeStalls.finished();
     chargeMemory();
     onWrite.accept(appender.writeDelayMicros());
     if (appender.syncedBytes() - bytesAtLastLook > LOOK_AFTER_BYTES) {
@@ -474,7 +490,9 @@ public final class Journal {
   }
 
   private void maintain() {
-    stalls.check(appender.isBusy());
+    writeStalls.check(appender.isBusy());
+    // The look at the free space waits behind all reads, and so does the next segment.
+    readStalls.check(looking);
     shareCache();
     logs.values().forEach(LaneLog::trim);
     chargeMemory();
@@ -529,6 +547,7 @@ public final class Journal {
 
   private void noteFreeBytes(long freeBytes) {
     looking = false;
+    readStalls.finished();
     boolean full = freeBytes < (diskFull ? RESUME_ABOVE_FREE_BYTES : FULL_BELOW_BYTES);
     if (full && !diskFull) {
       LOG.warn(
@@ -537,5 +556,6 @@ public final class Journal {
           RESUME_ABOVE_FREE_BYTES >> 20);
     }
     diskFull = full;
+    isNearlyOutOfRoom = full && (isNearlyOutOfRoom || freeBytes < NEARLY_OUT_OF_ROOM_BELOW_BYTES);
   }
 }

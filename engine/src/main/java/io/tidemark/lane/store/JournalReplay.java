@@ -4,7 +4,6 @@ import io.tidemark.host.Disk;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;

@@ -1,8 +1,8 @@
 package io.tidemark.lane.store;
 
-import java.util.ArrayList;
 import io.tidemark.host.Disk;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package io.tidemark.lane.store;
 
-import java.util.function.BinaryOperator;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.lane.LaneEntry;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 

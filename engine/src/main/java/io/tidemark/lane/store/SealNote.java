@@ -1,10 +1,8 @@
 package io.tidemark.lane.store;
 
-import io.tidemark.host.ClockSource;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package io.tidemark.lane.store;
 
-import java.util.Map;
 import io.tidemark.lane.MissingEntries;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -20,11 +20,7 @@ public final class SetAsideLog {
   private final List<SetAsideTail> tails = new ArrayList<>();
   private long givenUpBelowTerm;
 
-  SetAsideLog(
-      int lane,
-      LaneLog log,
-      Map<Integer, TermEnd> committedEnds,
-      long givenUpBelowTerm) {
+  SetAsideLog(int lane, LaneLog log, Map<Integer, TermEnd> committedEnds, long givenUpBelowTerm) {
     this.lane = lane;
     this.log = log;
     this.committedEnds = committedEnds;

@@ -1,18 +1,18 @@
 package io.tidemark.lane.store;
 
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.ArrayList;
 import io.tidemark.host.Disk;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A place up to which the journal was once synced. It is kept in a file of its own, so that a start

@@ -1,15 +1,12 @@
 package io.tidemark.lane.store;
 
-import java.util.stream.IntStream;
-import io.tidemark.host.Disk;
-import java.util.TreeMap;
-import java.util.Map;
 import static io.tidemark.time.Micros.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Disk;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.testkit.world.SimulatedDisk;
@@ -17,7 +14,10 @@ import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
