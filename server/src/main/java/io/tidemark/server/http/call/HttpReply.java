@@ -24,7 +24,7 @@ public record HttpReply(
 
     /**
      * The same body from its start, by which its length can be found before it is sent. Empty for a
-     * body that has no end.
+     * body that has no end. It is called before {@link #next}, if at all.
      */
     default Optional<Chunks> again() {
       return Optional.empty();

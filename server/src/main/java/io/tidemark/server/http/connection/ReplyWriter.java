@@ -190,7 +190,11 @@ final class ReplyWriter {
               .executor()
               .scheduleWithFixedDelay(this::comment, 0, COMMENT_SECONDS, TimeUnit.SECONDS);
     }
-    pull(requireNonNull(reply.chunks()));
+    HttpReply.Chunks chunks = requireNonNull(reply.chunks());
+    pull(
+        HttpUtil.isContentLengthSet(head)
+            ? new MeasuredChunks(chunks, HttpUtil.getContentLength(head))
+            : chunks);
   }
 
   /** Closes the connection after this reply. An event stream ends at once, and says why. */

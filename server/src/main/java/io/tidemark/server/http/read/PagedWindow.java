@@ -7,6 +7,7 @@ import io.tidemark.result.KeyFilter;
 import io.tidemark.server.http.call.EngineGateway;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.HttpReply;
+import io.tidemark.server.http.call.JsonExecutor;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.limits.Resource;
 import io.tidemark.time.Micros;
@@ -26,7 +27,10 @@ final class PagedWindow implements HttpReply.Chunks {
   private final HttpCall call;
   private final long window;
   private final PageCursor cursor;
-  private ResultChunks current = chunksOf(List.of());
+  private ResultChunks current = ResultChunks.forRead(List.of());
+
+  /** Spaces end each line whose owner has a shorter name than this. */
+  private int nameLength;
 
   private PagedWindow(EngineGateway engine, HttpCall call, long window) {
     this.engine = engine;
@@ -78,9 +82,17 @@ final class PagedWindow implements HttpReply.Chunks {
             });
   }
 
+  /** Another owner may give a page the second time, which must not change the body's length. */
   @Override
   public Optional<HttpReply.Chunks> again() {
-    return Optional.of(new PagedWindow(engine, call, window));
+    nameLength =
+        IntStream.range(0, engine.layout().cluster().size())
+            .map(node -> engine.name(node).length())
+            .max()
+            .orElseThrow();
+    PagedWindow rehearsal = new PagedWindow(engine, call, window);
+    rehearsal.nameLength = nameLength;
+    return Optional.of(rehearsal);
   }
 
   private void letGo() {
@@ -103,7 +115,10 @@ final class PagedWindow implements HttpReply.Chunks {
             });
   }
 
-  private static ResultChunks chunksOf(List<ComputedBlock> blocks) {
-    return ResultChunks.forRead(blocks);
+  private ResultChunks chunksOf(List<ComputedBlock> blocks) {
+    return new ResultChunks(
+        blocks,
+        (out, result, by) -> ResultJson.writeLine(out, result, by, nameLength - by.length()),
+        JsonExecutor.READS);
   }
 }

@@ -30,10 +30,18 @@ public final class ResultJson {
   }
 
   static void writeLine(JsonGenerator out, Result result, String computedBy) throws IOException {
+    writeLine(out, result, computedBy, 0);
+  }
+
+  static void writeLine(JsonGenerator out, Result result, String computedBy, int trailingSpaces)
+      throws IOException {
     begin(out, result.key(), result.window(), computedBy, result.completeBeforeMicros());
     write(out, result.totals(), result.totalsStatus());
     write(out, result.pairs(), result.pairsStatus());
     out.writeEndObject();
+    for (int space = 0; space < trailingSpaces; space++) {
+      out.writeRaw(' ');
+    }
     out.writeRaw('\n');
   }
 
