@@ -24,6 +24,7 @@ import io.tidemark.query.TotalsRead;
 import io.tidemark.query.TotalsReader;
 import io.tidemark.result.Grade;
 import io.tidemark.result.KeyTotals;
+import io.tidemark.result.ProvisionalKeys;
 import io.tidemark.result.Result;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Micros;
@@ -467,10 +468,13 @@ public final class TidemarkClient implements AutoCloseable {
     require(nodes.rights().mayRead(), "read");
     requireMicros("from", from.window());
     requireMicros("to", interest.toMicros());
+    var shown = new ProvisionalKeys<Integer>(layout().settings().windowMicros());
     ResultStream stream =
         new ResultStream(
             loop,
-            onEnd -> new Subscription(reads, interest, from, new GuardedListener(listener, onEnd)));
+            onEnd ->
+                new Subscription(
+                    reads, interest, from, new GuardedListener(listener, shown, onEnd)));
     streams.add(stream);
     stream.whenOver(() -> streams.remove(stream));
     if (closed) {

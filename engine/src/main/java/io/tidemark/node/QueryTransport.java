@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -100,6 +101,10 @@ public final class QueryTransport implements QuerySender {
   private static final Answer SHUTTING_DOWN =
       new Answer.Unavailable("This node is shutting down. Ask another.");
 
+  private static final Answer OUT_OF_TOUCH =
+      new Answer.Unavailable(
+          "This node does not hear from most of the cluster, so it can't tell which window is the newest. Ask another.");
+
   private static final Answer LINK_FROM_OWNER_IS_BUSY =
       new Answer.Unavailable("The link from this owner is busy. Ask another.");
 
@@ -115,6 +120,7 @@ public final class QueryTransport implements QuerySender {
   private final Map<Route, Flow> flows = new HashMap<>();
   private long servingBytes;
   private IntPredicate isAway = node -> false;
+  private BooleanSupplier isOutOfTouch = () -> false;
 
   /** Starts anywhere, so that an answer meant for an earlier run of this node matches nothing. */
   private long nextId;
@@ -132,6 +138,7 @@ public final class QueryTransport implements QuerySender {
   /** Lets it pass over mirrors that are away, and send its own readers away while it is cut off. */
   void heed(FailureDetector failureDetector) {
     isAway = failureDetector::isAway;
+    isOutOfTouch = () -> failureDetector.inTouchMicros() == 0;
     mirror.refuseWhile(failureDetector.regions()::isCutOff);
   }
 
@@ -426,6 +433,8 @@ public final class QueryTransport implements QuerySender {
   private Cancellable askOwner(Query query, String token, long waitMicros, Consumer<Answer> reply) {
     if (shuttingDown) {
       return replySoon(reply, SHUTTING_DOWN);
+    } else if (query.asksForNewest() && isOutOfTouch.getAsBoolean()) {
+      return replySoon(reply, OUT_OF_TOUCH);
     }
     return local.ask(query, token, Math.max(0, Math.min(waitMicros, MAX_WAIT_MICROS)), reply);
   }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** An owner whose every window has one result, which is final a set time after the window's end. */
@@ -31,6 +32,9 @@ final class FakeOwner implements QueryTransport.Local {
 
   /** Each has a result in every window. */
   List<String> keys = List.of();
+
+  /** If set, its answer to every query: at once if that settles it, and else after the wait. */
+  Supplier<Answer> scripted;
 
   boolean hasRemovedAll;
   final Map<Integer, Answer.Lost> lostByPartition = new HashMap<>();
@@ -82,6 +86,9 @@ final class FakeOwner implements QueryTransport.Local {
   }
 
   private boolean isReady(Query query) {
+    if (scripted != null) {
+      return CompleteBefore.of(scripted.get()) == Micros.NEVER;
+    }
     if (query instanceof Query.Finals finals) {
       return finals.fromMicros() < finalBefore();
     }
@@ -89,6 +96,9 @@ final class FakeOwner implements QueryTransport.Local {
   }
 
   private Answer answer(Query query) {
+    if (scripted != null) {
+      return scripted.get();
+    }
     if (query instanceof Query.KeyResult result) {
       Stage stage = isReady(query) ? Stage.FINAL : Stage.PROVISIONAL;
       return new Answer.OneResult(

@@ -9,9 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.node.QueryTransport;
+import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Pair;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
+import io.tidemark.result.Status;
+import io.tidemark.result.ViewKey;
 import io.tidemark.testkit.world.NetworkConditions;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
@@ -22,6 +26,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -361,6 +366,75 @@ class HedgedReadsTest {
     assertThat(world.nowMicros()).isLessThan(EPOCH_MICROS + 3 * SECOND / 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aListThatHasShrunkDuringTheWaitIsNotGivenAsItWas(boolean isHeld) {
+    start(1);
+    for (FakeOwner owner : owners) {
+      owner.scripted =
+          () ->
+              unpaired(
+                  world.nowMicros() < EPOCH_MICROS + 3 * SECOND ? 1 : 0,
+                  isHeld ? EPOCH_MICROS : world.nowMicros());
+    }
+
+    assertThat(((Answer.PairPage) read(unpairedQuery(), 10 * SECOND)).pairs()).isEmpty();
+  }
+
+  @Test
+  void aShortListOfACurrentOwnerBeatsALongOneOfAnOwnerThatIsBehind() {
+    start(1);
+    owners.forEach(owner -> owner.scripted = () -> unpaired(0, world.nowMicros()));
+    owners.get(nearest).scripted = () -> unpaired(3, EPOCH_MICROS - 14 * SECOND);
+
+    assertThat(((Answer.PairPage) read(unpairedQuery(), 0)).pairs()).isEmpty();
+  }
+
+  @Test
+  void theZerosOfAnOwnerThatIsBehindDoNotHideThatAWindowIsRemoved() {
+    start(1);
+    inflict(Trouble.LAGGING, nearest);
+    fartherOwners().forEach(node -> owners.get(node).hasRemovedAll = true);
+
+    assertThat(read(EPOCH_MICROS - 5 * SECOND, 0)).isInstanceOf(Answer.Removed.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 5", "true, 0", "true, 5"})
+  void anOldWindowIsTheNewestOnlyIfASecondOwnerHasNoLaterOne(boolean ofView, int waitSeconds) {
+    start(1);
+    ViewKey key = ViewKey.of(List.of(KEY));
+    Query query =
+        ofView
+            ? new Query.KeyOfView(partition, 1, key, Query.KeyOfView.NEWEST)
+            : new Query.Busiest(partition, 1);
+    LongFunction<Answer> endingAt =
+        end ->
+            ofView
+                ? new Answer.ViewResults(Status.FINAL, List.of(), new AlertPosition(end, key), 0)
+                : new Answer.Blocks(0, List.of(), end);
+    Answer old = endingAt.apply(EPOCH_MICROS - 20 * SECOND);
+    owners.forEach(owner -> owner.scripted = () -> endingAt.apply(EPOCH_MICROS));
+    owners.get(nearest).scripted = () -> old;
+    assertThat(read(query, waitSeconds * SECOND)).isEqualTo(endingAt.apply(EPOCH_MICROS));
+
+    owners.forEach(owner -> owner.scripted = () -> old);
+    assertThat(read(query, waitSeconds * SECOND)).as("in a stall").isEqualTo(old);
+    assertThat(world.nowMicros()).as("without waiting").isLessThan(EPOCH_MICROS + 2 * SECOND);
+
+    fartherOwners().forEach(node -> inflict(Trouble.CUT_OFF, node));
+    assertThat(read(query, waitSeconds * SECOND)).isInstanceOf(Answer.Unavailable.class);
+  }
+
+  private Query unpairedQuery() {
+    return new Query.Pairs(partition, KEY, EPOCH_MICROS, Grade.CERTAIN, null, null, 9, true, false);
+  }
+
+  private static Answer unpaired(int count, long completeBeforeMicros) {
+    List<Pair> pairs = Collections.nCopies(count, new Pair("a", null, Grade.CERTAIN));
+    return new Answer.PairPage(Status.PROVISIONAL, pairs, null, completeBeforeMicros);
+  }
+
   @Test
   void aRecentProvisionalAnswerTakesOnlyTwoOwners() {
     start(1);
@@ -398,8 +472,12 @@ class HedgedReadsTest {
   }
 
   private Answer read(long window, long wait) {
+    return read(new Query.KeyResult(partition, KEY, window), wait);
+  }
+
+  private Answer read(Query query, long wait) {
     List<Answer> answers = new ArrayList<>();
-    reads.ask(new Query.KeyResult(partition, KEY, window), wait, answers::add);
+    reads.ask(query, wait, answers::add);
     world.runUntil(() -> !answers.isEmpty(), 100 * SECOND);
     return answers.get(0);
   }

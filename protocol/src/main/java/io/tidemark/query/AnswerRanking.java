@@ -8,11 +8,14 @@ import io.tidemark.time.Micros;
 import java.util.Comparator;
 
 /** Which of two owners' answers to the same query a reader would rather have. */
-final class AnswerRanking {
+public final class AnswerRanking {
   private AnswerRanking() {}
 
-  /** Whether no other owner, and no more waiting, could improve on the answer. */
-  static boolean settles(Query query, Answer answer) {
+  /**
+   * Whether no more waiting could improve on the answer. Nor could another owner, unless the query
+   * {@linkplain Query#asksForNewest asks for the newest} window.
+   */
+  public static boolean settles(Query query, Answer answer) {
     if (query instanceof Query.Finals finals && answer instanceof Answer.Blocks blocks) {
       return blocks.nextMicros() > finals.fromMicros();
     }
@@ -23,23 +26,48 @@ final class AnswerRanking {
   }
 
   /**
-   * The one nearer to final, or else the one that has seen more events, or else the one with the
-   * later frontier, or else the newer.
+   * The one nearer to final, or else the one that is complete up to a later time, or else the
+   * newer. Size says nothing of age: a list of unpaired authorizations shrinks as signals come, and
+   * a count falls when an earlier copy moves an event away.
+   *
+   * <p>In a stall, all owners are complete up to the same time. Only then, and only between two
+   * owners, does the one win that has counted more events, since the other may be cut off.
    */
-  static Answer better(Query query, Answer older, Answer newer) {
-    if (query instanceof Query.RecentTotals) {
-      // Each node has chosen the windows by its own clock, so the frontier says more than the
-      // events.
-      Comparator<Answer> order = Comparator.comparingLong(CompleteBefore::of);
-      return order.thenComparingLong(AnswerRanking::events).compare(older, newer) > 0
-          ? older
-          : newer;
-    }
+  static Answer better(Query query, Answer older, Answer newer, boolean isOfSameOwner) {
+    // Each node chooses the windows of recent totals by its own clock, so stages don't compare.
     Comparator<Answer> order =
-        Comparator.comparing(AnswerRanking::settled)
-            .thenComparingLong(AnswerRanking::seen)
-            .thenComparingLong(CompleteBefore::of);
+        Comparator.<Answer, Stage>comparing(
+                answer -> query instanceof Query.RecentTotals ? Stage.PROVISIONAL : settled(answer))
+            .thenComparing(answer -> !(answer instanceof Answer.NotFound))
+            .thenComparingLong(answer -> reachMicros(query, answer))
+            .thenComparingLong(answer -> isOfSameOwner ? 0 : counted(query, answer));
     return order.compare(older, newer) > 0 ? older : newer;
+  }
+
+  /** How far its owner had come: its {@code complete_before}, or the end of its newest final. */
+  static long reachMicros(Query query, Answer answer) {
+    if (!isNewestFinal(query, answer)) {
+      return CompleteBefore.of(answer);
+    }
+    return answer instanceof Answer.ViewResults results
+        ? results.next().endMicros()
+        : ((Answer.Blocks) answer).nextMicros();
+  }
+
+  /** Whether it is right for its window, but another owner may have a later window. */
+  static boolean isNewestFinal(Query query, Answer answer) {
+    return query.asksForNewest()
+        && (answer instanceof Answer.Blocks || answer instanceof Answer.ViewResults)
+        && settles(query, answer);
+  }
+
+  /**
+   * Whether an answer that settles nothing is better than another owner's word that {@code keep}
+   * has removed the time. Usually it only shows that its owner is far behind. But a copy that was
+   * found exists, and alerts are awaited for as long as an owner computes them again.
+   */
+  static boolean outranksRemoved(Query query, Answer answer) {
+    return answer instanceof Answer.Found || query instanceof Query.Alerts;
   }
 
   private static Stage settled(Answer answer) {
@@ -55,29 +83,23 @@ final class AnswerRanking {
     return open ? Stage.PROVISIONAL : Stage.FINAL;
   }
 
-  private static long events(Answer answer) {
-    long events = 0;
-    for (ResultBlock block : ((Answer.Blocks) answer).blocks()) {
-      for (ResultCursor result = block.cursor(); result.next(); ) {
-        events += result.count() + result.signals();
-      }
-    }
-    return events;
-  }
-
-  private static long seen(Answer answer) {
+  /** 0 for an answer whose size does not grow with the events. */
+  private static long counted(Query query, Answer answer) {
     if (answer instanceof Answer.OneResult one) {
       return one.result().totals().count() + one.result().totals().signals();
+    } else if (answer instanceof Answer.Blocks blocks) {
+      return blocks.blocks().stream().mapToLong(AnswerRanking::events).sum();
+    } else if (answer instanceof Answer.PairPage page) {
+      return query instanceof Query.Pairs pairs && pairs.unpaired() ? 0 : page.pairs().size();
     }
-    if (answer instanceof Answer.Blocks blocks) {
-      return blocks.blocks().stream().mapToLong(block -> block.bytes().length).sum();
+    return answer instanceof Answer.Events list ? list.events().size() : 0;
+  }
+
+  private static long events(ResultBlock block) {
+    long events = 0;
+    for (ResultCursor result = block.cursor(); result.next(); ) {
+      events += result.count() + result.signals();
     }
-    if (answer instanceof Answer.PairPage page) {
-      return page.pairs().size();
-    }
-    if (answer instanceof Answer.Events list) {
-      return list.events().size();
-    }
-    return answer instanceof Answer.NotFound ? 0 : 1;
+    return events;
   }
 }

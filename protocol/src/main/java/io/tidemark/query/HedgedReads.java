@@ -3,7 +3,9 @@ package io.tidemark.query;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Mirrors;
+import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
+import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
@@ -95,22 +97,36 @@ public final class HedgedReads {
     return this;
   }
 
-  /** Whether the answer is provisional, and its owner's frontier is further back than is usual. */
-  boolean isStale(Answer answer) {
+  /** Whether an owner that is no further behind than is usual would have had more to tell. */
+  boolean isStale(Query query, Answer answer) {
     Settings settings = layout().settings();
     long usualLagMicros =
         settings.graceMicros() + settings.maxUncertaintyMicros() + settings.paced(USUAL_LAG_MICROS);
-    return CompleteBefore.of(answer) < wallMicros.getAsLong() - usualLagMicros;
+    long nextDueMicros =
+        AnswerRanking.reachMicros(query, answer)
+            + (AnswerRanking.isNewestFinal(query, answer) ? stepMicros(query) : 0);
+    return nextDueMicros < wallMicros.getAsLong() - usualLagMicros;
+  }
+
+  /** From one window's end to the next. */
+  private long stepMicros(Query query) {
+    Schema schema = layout().schema();
+    return schema.views().stream()
+        .filter(view -> query instanceof Query.OfView ofView && ofView.view() == view.id())
+        .mapToLong(view -> ViewOutline.of(schema, view).stepMicros())
+        .findFirst()
+        .orElse(layout().settings().windowMicros());
   }
 
   boolean isRecentEnough(Query.RecentTotals query, Answer.Blocks answer) {
-    return !isStale(answer) || bestFrontiers.isAsGoodAsAny(query, answer);
+    return !isStale(query, answer) || bestFrontiers.isAsGoodAsAny(query, answer);
   }
 
   /**
    * Replies once, in a later turn: with the first final answer, or after the wait with the better
    * of two owners' provisional ones, or a few seconds after that with {@link Answer.Unavailable}.
-   * If that provisional answer is stale, it is the best of all owners that can be reached.
+   * If that provisional answer is stale, it is the best of all owners that can be reached. A stale
+   * final of the newest window is given only if a second owner has been heard.
    */
   public Cancellable ask(Query query, long waitMicros, Consumer<Answer> reply) {
     return ask(query, waitMicros, 0, reply);

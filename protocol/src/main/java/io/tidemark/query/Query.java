@@ -32,6 +32,12 @@ public sealed interface Query {
         : "There is no partition " + partition() + ".";
   }
 
+  /** Whether it leaves it to the owner which final window is the newest. */
+  default boolean asksForNewest() {
+    return (this instanceof KeyOfView one && one.endMicros() == KeyOfView.NEWEST)
+        || (this instanceof Busiest busiest && busiest.untilMicros() == Micros.NEVER);
+  }
+
   /** A question about one window, which is named by its start. */
   sealed interface OfWindow extends Query {
     long window();

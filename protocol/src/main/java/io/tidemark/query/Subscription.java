@@ -24,7 +24,11 @@ public final class Subscription implements Cancellable {
     /** Once for each partition and window that has results, in window order for each partition. */
     void onFinal(ResultBlock block, int owner);
 
-    /** Results that have changed. None comes after the final of its partition and window. */
+    /**
+     * Results that have changed. None comes after the final of its partition and window. A key that
+     * has lost all its events there to earlier copies gets no final, and the client ends it with
+     * zeros here.
+     */
     default void onProvisional(ResultBlock block, int owner) {}
 
     /**

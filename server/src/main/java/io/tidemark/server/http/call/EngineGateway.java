@@ -19,6 +19,7 @@ import io.tidemark.node.NodeService;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.node.PeerStatus;
 import io.tidemark.query.Answer;
+import io.tidemark.query.AnswerRanking;
 import io.tidemark.query.HedgedReads;
 import io.tidemark.query.Query;
 import io.tidemark.query.QuerySender;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The way from any thread onto the node's loop, with the answers as futures. */
 public final class EngineGateway {
-  /** A question to our own owner is not repeated, so it needs an end of its own. */
+  /** A question to our own owner goes to no other, so it needs an end of its own. */
   private static final long LOCAL_TIMEOUT_MICROS = 5 * Micros.SECOND;
 
   private final NodeContext node;
@@ -211,7 +212,7 @@ public final class EngineGateway {
                   };
               asking.set(
                   local
-                      ? askSelf(call, query, waitMicros, reply)
+                      ? new LocalRead(askerOf(call.caller()), query, waitMicros, reply)
                       : (query instanceof Query.OfView
                               ? viewReads(call.caller())
                               : reads(call.caller()))
@@ -295,17 +296,53 @@ public final class EngineGateway {
         : null;
   }
 
-  private Cancellable askSelf(HttpCall call, Query query, long waitMicros, Consumer<Answer> done) {
-    Cancellable asking = askerOf(call.caller()).ask(self(), query, waitMicros, done);
-    Cancellable timeout =
-        loop()
-            .schedule(
-                waitMicros + LOCAL_TIMEOUT_MICROS,
-                () -> done.accept(new Answer.Unavailable("This node is too busy. Try again.")));
-    return () -> {
+  /** A question to this node's own owner, which is put again if that cuts a long wait short. */
+  private final class LocalRead implements Cancellable {
+    private final QuerySender asker;
+    private final Query query;
+    private final long deadlineMicros;
+    private final Consumer<Answer> done;
+    private final Cancellable timeout;
+    private Cancellable asking = Cancellable.NOTHING;
+
+    LocalRead(QuerySender asker, Query query, long waitMicros, Consumer<Answer> done) {
+      this.asker = asker;
+      this.query = query;
+      this.deadlineMicros = loop().nowMicros() + waitMicros;
+      this.done = done;
+      timeout =
+          loop()
+              .schedule(
+                  waitMicros + LOCAL_TIMEOUT_MICROS,
+                  () -> done.accept(new Answer.Unavailable("This node is too busy. Try again.")));
+      ask();
+    }
+
+    private void ask() {
+      long askedAtMicros = loop().nowMicros();
+      asking =
+          asker.ask(
+              self(),
+              query,
+              Math.max(0, deadlineMicros - askedAtMicros),
+              answer -> {
+                long now = loop().nowMicros();
+                boolean hasWaited = now - askedAtMicros >= Micros.SECOND;
+                boolean isOpen =
+                    answer instanceof Answer.Missing || !AnswerRanking.settles(query, answer);
+                if (hasWaited && isOpen && now < deadlineMicros) {
+                  ask();
+                } else {
+                  done.accept(answer);
+                }
+              });
+    }
+
+    @Override
+    public void cancel() {
       asking.cancel();
       timeout.cancel();
-    };
+    }
   }
 
   /** As {@link #change}, for a task that answers later. */

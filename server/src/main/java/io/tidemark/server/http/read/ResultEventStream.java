@@ -6,6 +6,7 @@ import io.tidemark.node.NodeStatus;
 import io.tidemark.query.Interest;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ProvisionalKeys;
 import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
 import io.tidemark.server.http.call.EngineGateway;
@@ -33,6 +34,10 @@ public final class ResultEventStream implements HttpReply.Chunks {
   private final EngineGateway engine;
   private final ResultQueue queue;
   private final @Nullable ResultEventId lastSeen;
+
+  /** Null if the stream has only finals. */
+  private final @Nullable ProvisionalKeys<String> shown;
+
   private ResultChunks current = new ResultChunks(List.of(), ResultJson::writeLine);
   private boolean ended;
 
@@ -48,6 +53,7 @@ public final class ResultEventStream implements HttpReply.Chunks {
   private ResultEventStream(
       EngineGateway engine,
       ResultQueue queue,
+      boolean provisional,
       @Nullable ResultEventId lastSeen,
       long startMicros,
       long toMicros,
@@ -58,6 +64,7 @@ public final class ResultEventStream implements HttpReply.Chunks {
     this.engine = engine;
     this.queue = queue;
     this.lastSeen = lastSeen;
+    this.shown = provisional ? new ProvisionalKeys<>(engine.settings().windowMicros()) : null;
   }
 
   public static CompletableFuture<HttpReply> open(EngineGateway engine, HttpCall call) {
@@ -94,7 +101,8 @@ public final class ResultEventStream implements HttpReply.Chunks {
           engine.cancelWith(call, queue);
           return HttpReply.stream(
               HttpReply.EVENT_STREAM,
-              new ResultEventStream(engine, queue, lastSeen, start, to, from.isPresent()));
+              new ResultEventStream(
+                  engine, queue, interest.provisional(), lastSeen, start, to, from.isPresent()));
         });
   }
 
@@ -120,8 +128,9 @@ public final class ResultEventStream implements HttpReply.Chunks {
               .getBytes(StandardCharsets.US_ASCII));
     }
     return engine
-        .call(service -> queue.take())
+        .call(service -> queue.take(shown == null ? 0 : shown.memoryBytes()))
         .thenCompose(taken -> taken)
+        .thenCompose(this::withZeros)
         .thenCompose(
             taken -> {
               current = new ResultChunks(taken.blocks(), this::write, printerOf(taken.blocks()));
@@ -131,6 +140,17 @@ public final class ResultEventStream implements HttpReply.Chunks {
                   : CompletableFuture.completedFuture(announce(taken.incomplete()));
             })
         .exceptionally(this::lastWords);
+  }
+
+  /** Puts zeros for the keys that are left without a final before the finals of their window. */
+  private CompletableFuture<ResultQueue.Taken> withZeros(ResultQueue.Taken taken) {
+    ProvisionalKeys<String> keys = shown;
+    if (keys == null) {
+      return CompletableFuture.completedFuture(taken);
+    }
+    return CompletableFuture.supplyAsync(
+        () -> taken.withZerosFor(keys),
+        keys.memoryBytes() > FEW_BYTES ? JsonExecutor.POOL : printerOf(taken.blocks()));
   }
 
   private static Executor printerOf(List<ComputedBlock> blocks) {

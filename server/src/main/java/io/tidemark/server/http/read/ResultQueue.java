@@ -9,6 +9,7 @@ import io.tidemark.query.Query;
 import io.tidemark.query.Subscription;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ProvisionalKeys;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Status;
@@ -52,7 +53,34 @@ final class ResultQueue implements Cancellable {
    * Those of them that are incomplete must be named before the blocks are sent.
    */
   record Taken(
-      List<IncompleteSpan> incomplete, List<ComputedBlock> blocks, long completeBeforeMicros) {}
+      List<IncompleteSpan> incomplete, List<ComputedBlock> blocks, long completeBeforeMicros) {
+    /**
+     * Notes what it shows, and takes back the provisional results that it leaves without a final.
+     */
+    Taken withZerosFor(ProvisionalKeys<String> shown) {
+      List<ComputedBlock> all = new ArrayList<>(blocks);
+      for (ComputedBlock computed : blocks) {
+        if (computed.block().settled() == Stage.FINAL) {
+          shown.remove(computed.block());
+        } else {
+          shown.add(computed.block(), computed.by());
+        }
+      }
+      shown.takeBackBefore(
+          completeBeforeMicros,
+          (zeros, by) -> all.add(placeOfFinals(all, zeros.window()), new ComputedBlock(zeros, by)));
+      return new Taken(incomplete, all, completeBeforeMicros);
+    }
+
+    /** No provisional result of a window comes after its first final. */
+    private static int placeOfFinals(List<ComputedBlock> blocks, long window) {
+      return (int)
+          blocks.stream()
+              .map(ComputedBlock::block)
+              .takeWhile(block -> block.settled() != Stage.FINAL || block.window() < window)
+              .count();
+    }
+  }
 
   private final EngineGateway engine;
   private final Caller caller;
@@ -75,6 +103,8 @@ final class ResultQueue implements Cancellable {
 
   /** What the blocks that were last taken need, until the next are asked for. */
   private long takenBytes;
+
+  private long takerBytes;
 
   private long completeBeforeMicros;
   private long takenBeforeMicros;
@@ -170,8 +200,13 @@ final class ResultQueue implements Cancellable {
     }
   }
 
-  /** All that is ready, as soon as anything is, or another window is complete. */
-  CompletableFuture<Taken> take() {
+  /**
+   * All that is ready, as soon as anything is, or another window is complete.
+   *
+   * @param keptBytes what the taker keeps of earlier blocks
+   */
+  CompletableFuture<Taken> take(long keptBytes) {
+    takerBytes = keptBytes;
     CompletableFuture<Taken> taken = new CompletableFuture<>();
     taker = taken;
     takenBytes = 0;
@@ -240,7 +275,7 @@ final class ResultQueue implements Cancellable {
       bytes += subscription.undeliveredBytes();
     }
     try {
-      lease.resize(Resource.REPLY_BYTES, bytes);
+      lease.resize(Resource.REPLY_BYTES, bytes + takerBytes);
     } catch (LimitException full) {
       boolean hasFirstWindow =
           Stream.concat(ready.stream(), gathering.stream())

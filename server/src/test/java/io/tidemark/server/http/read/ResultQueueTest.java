@@ -4,14 +4,7 @@ import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.tidemark.cluster.Cluster;
-import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.Settings;
-import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
-import io.tidemark.node.NodeService;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Query;
@@ -20,17 +13,6 @@ import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.server.http.call.EngineGateway;
-import io.tidemark.server.http.call.HttpCall;
-import io.tidemark.server.http.call.RequestBody;
-import io.tidemark.server.limits.ClientCapacity;
-import io.tidemark.server.limits.ClientConnection;
-import io.tidemark.server.limits.ClientLimits;
-import io.tidemark.server.limits.Lease;
-import io.tidemark.server.runtime.Caller;
-import io.tidemark.server.runtime.NodeContext;
-import io.tidemark.time.Cancellable;
-import io.tidemark.time.Loop;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +79,7 @@ class ResultQueueTest {
     assertThat(story.read(START, false)).isEqualTo(story.all());
   }
 
-  private static final class Story implements Loop {
+  private static final class Story extends FakeNode {
     static final long END = START + 30 * SECOND;
 
     final Random random;
@@ -109,8 +91,6 @@ class ResultQueueTest {
     boolean isLive;
 
     int wholePagesSent;
-    private final NavigableMap<Long, Runnable> tasks = new TreeMap<>();
-    private long nowMicros;
 
     Story(int seed) {
       random = new Random(seed);
@@ -134,19 +114,14 @@ class ResultQueueTest {
     /** What a reader that is slow now and then gets in a minute. */
     List<Final> read(long fromMicros, boolean provisional) {
       Interest interest = new Interest(Stage.FINAL, KeyFilter.ALL, provisional);
-      ResultQueue queue = new ResultQueue(gateway(), interest, fromMicros, call());
+      ResultQueue queue = new ResultQueue(gateway(), interest, fromMicros, call(Map.of()));
       List<Final> finals = new ArrayList<>();
-      for (long place = fromMicros; place < END && nowMicros < 60 * SECOND; ) {
-        CompletableFuture<ResultQueue.Taken> taken = queue.take();
+      for (long place = fromMicros; place < END && nowMicros() < 60 * SECOND; ) {
+        CompletableFuture<ResultQueue.Taken> taken = queue.take(0);
         CompletableFuture<Void> rested = new CompletableFuture<>();
-        long restMicros = isLive && nowMicros == 0 ? 5 * SECOND : random.nextInt(2) * 20 * MILLI;
+        long restMicros = isLive && nowMicros() == 0 ? 5 * SECOND : random.nextInt(2) * 20 * MILLI;
         schedule(restMicros, () -> rested.complete(null));
-        while (!taken.isDone() || !rested.isDone()) {
-          assertThat(nowMicros).isLessThan(120 * SECOND);
-          var task = tasks.pollFirstEntry();
-          nowMicros = task.getKey();
-          task.getValue().run();
-        }
+        await(CompletableFuture.allOf(taken, rested));
         for (ComputedBlock computed : taken.join().blocks()) {
           ResultBlock block = computed.block();
           assertThat(block.window()).isGreaterThanOrEqualTo(place);
@@ -186,7 +161,7 @@ class ResultQueueTest {
 
     private long waitMicros(Query query) {
       return isLive && query instanceof Query.Finals finals
-          ? finals.fromMicros() + SECOND - START - nowMicros
+          ? finals.fromMicros() + SECOND - START - nowMicros()
           : 0;
     }
 
@@ -196,55 +171,12 @@ class ResultQueueTest {
     }
 
     private EngineGateway gateway() {
-      Settings settings = Settings.of(Map.of("partitions", "" + PARTITIONS));
-      Layout layout = new Layout(Cluster.standard(1, settings));
       QuerySender owners =
           (node, query, wait, reply) ->
               schedule(
                   waitMicros(query) + random.nextInt(10) * MILLI,
                   () -> reply.accept(answer(query)));
-      Host host = fake(Host.class, Map.of("layout", layout, "self", 0, "loop", this));
-      NodeService service = fake(NodeService.class, Map.of("querySender", owners));
-      return new EngineGateway(fake(NodeContext.class, Map.of("host", host, "service", service)));
+      return gateway(PARTITIONS, owners);
     }
-
-    private static HttpCall call() {
-      var channel = new EmbeddedChannel();
-      new ClientLimits(ClientCapacity.of(0, 1 << 20)).admitClient(channel);
-      ClientConnection.of(channel).identify(Caller.ANYONE);
-      Lease lease = ClientConnection.of(channel).newLease();
-      RequestBody body = new RequestBody(0, 0, lease);
-      return new HttpCall(
-          Caller.ANYONE, Map.of(), Map.of(), EmptyHttpHeaders.INSTANCE, body, lease, Runnable::run);
-    }
-
-    @Override
-    public long nowMicros() {
-      return nowMicros;
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      schedule(0, task);
-    }
-
-    @Override
-    public Cancellable schedule(long delayMicros, Runnable task) {
-      long atMicros = nowMicros + Math.max(0, delayMicros);
-      while (tasks.putIfAbsent(atMicros, task) != null) {
-        atMicros++;
-      }
-      long takenMicros = atMicros;
-      return () -> tasks.remove(takenMicros, task);
-    }
-  }
-
-  /** What is not listed gives null. */
-  private static <T> T fake(Class<T> type, Map<String, Object> results) {
-    return type.cast(
-        Proxy.newProxyInstance(
-            type.getClassLoader(),
-            new Class<?>[] {type},
-            (self, method, args) -> results.get(method.getName())));
   }
 }
