@@ -72,6 +72,7 @@ public final class TotalsRead {
 
   final int last;
   final Collection<Part> parts;
+  long startedAtMicros;
   int unansweredParts;
   @Nullable Answer failure;
 

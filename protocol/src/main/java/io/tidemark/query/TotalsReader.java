@@ -51,6 +51,7 @@ public final class TotalsReader {
   /** Calls back once, in a later turn, when the read has all its results or a failure. */
   public void start(TotalsRead read, Runnable done) {
     read.done = done;
+    read.startedAtMicros = loop.nowMicros();
     long window = loop.nowMicros() < newWindowUntilMicros ? newWindow : Query.RecentTotals.OPEN;
     read.parts.forEach(part -> gather(part, window));
   }
@@ -122,11 +123,13 @@ public final class TotalsReader {
     for (Part part : read.parts) {
       if (part.reply().newestWindow() < newest) {
         gather(part, newest);
-        if (newest != newWindow) {
+        if (newest > newWindow) {
           Settings settings = reads.layout().settings();
           newWindow = newest;
+          // Slow answers may name a window long after its end, but it was open after the read
+          // began.
           newWindowUntilMicros =
-              loop.nowMicros()
+              read.startedAtMicros
                   + Math.min(settings.windowMicros(), settings.maxUncertaintyMicros()) / 2;
         }
       }
