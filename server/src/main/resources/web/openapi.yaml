@@ -272,7 +272,7 @@ paths:
       x-right: read
       summary: A view's alerts as server-sent events, ordered by `window_end` and then by key.
       description: |
-        Ids, and events of the types `problem` and `end`, are as in `/v1/results`. If the view is dropped, the problem is `not-found`.
+        Ids, and events of the types `problem` and `end`, are as in `/v1/results`. If the view is dropped, the problem is `not-found`. So it is after the last alerts of a view that is replaced.
         An event of type `incomplete` names the window ends, `from` up to `until`, whose alerts may be missing or wrong after an accepted loss.
       parameters:
         - $ref: "#/components/parameters/view"

@@ -102,7 +102,7 @@ final class ViewAnswers {
       }
       ViewPlan plan = plans.apply(query.view());
       ViewShard live = plan == null ? null : shards.live(plan, query.partition());
-      if (plan == null) {
+      if (plan == null || plan.isOverFor(query)) {
         answer(ViewOwner.DROPPED);
       } else if (live == null) {
         decline(
@@ -138,19 +138,19 @@ final class ViewAnswers {
         return;
       }
       Status status = end > shard.lastEndMicros() ? Status.PROVISIONAL : statusAt(plan, end);
-      long completeBefore = shard.storedBeforeMicros();
+      long storedBefore = shard.storedBeforeMicros();
       read(
           ViewJobs.Line.READ_KEYS,
           shard,
           () ->
-              count(plan, shard.store(), one.key(), end, completeBefore, status)
+              count(plan, shard.store(), one.key(), end, storedBefore, status)
                   .map(
                       result ->
                           new Answer.ViewResults(
                               status,
                               List.of(result),
                               AlertPosition.behind(result),
-                              completeBefore)));
+                              plan.completeBeforeMicros(storedBefore))));
     }
 
     private Optional<ViewResult> count(
@@ -196,14 +196,20 @@ final class ViewAnswers {
         if (!sleepUntil(shard, end)) {
           answer(
               new Answer.ViewResults(
-                  Status.PROVISIONAL, List.of(), from, shard.storedBeforeMicros()));
+                  Status.PROVISIONAL,
+                  List.of(),
+                  from,
+                  plan.completeBeforeMicros(shard.storedBeforeMicros())));
         }
         return;
       }
       Ranges lost = incompleteEnds(plan, query.partition());
       Status status = statusAt(plan, end);
       long statusChangesAt = status == Status.FINAL ? lost.firstFrom(end) : lost.skip(end);
-      long last = Math.min(shard.lastEndMicros(), statusChangesAt - plan.outline.stepMicros());
+      long last =
+          Math.min(
+              Math.min(shard.lastEndMicros(), plan.lastEndMicros),
+              statusChangesAt - plan.outline.stepMicros());
       AlertPosition beyond = AlertPosition.before(last + plan.outline.stepMicros());
       if (shard.alerts().isQuiet(end, last)) {
         answer(new Answer.ViewResults(status, List.of(), beyond, 0));

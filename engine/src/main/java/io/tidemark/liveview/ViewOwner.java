@@ -2,7 +2,6 @@ package io.tidemark.liveview;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
@@ -13,10 +12,8 @@ import io.tidemark.query.Query;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
-import io.tidemark.views.LiveViews;
 import io.tidemark.wire.WireReader;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 public final class ViewOwner {
-  /** The answer about a view that has been dropped, or replaced by one that starts afresh. */
+  /**
+   * The answer about a view that has been dropped, or replaced by one that starts afresh. A
+   * replaced one still gives its alerts, up to its last.
+   */
   public static final Answer.Invalid DROPPED = new Answer.Invalid("The view has been dropped.");
 
   /**
@@ -53,9 +53,7 @@ public final class ViewOwner {
   private final Owner owner;
   private final LostStatements lostStatements;
   private final LongSupplier knownBeforeMicros;
-  private final LiveViews decoder = new LiveViews();
-  private Map<Long, ViewPlan> plans = Map.of();
-  private int schemaVersion;
+  private final ViewPlans plans;
   private @Nullable Running running;
 
   /** The host's layout has every change from before {@code knownBeforeMicros}. */
@@ -65,28 +63,20 @@ public final class ViewOwner {
     this.host = host;
     this.owner = owner;
     this.knownBeforeMicros = knownBeforeMicros;
+    this.plans = new ViewPlans(host);
     followSchema();
   }
 
   /** Must be called whenever the host has adopted a layout, before it counts as known. */
   public void followSchema() {
-    Schema schema = host.layout().schema();
-    if (schema.version() == schemaVersion) {
+    if (!plans.followSchema()) {
       return;
     }
-    schemaVersion = schema.version();
-    plans = new LinkedHashMap<>();
-    decoder
-        .of(schema)
-        .forEach(
-            view ->
-                plans.put(
-                    view.id(), new ViewPlan(view, schema.fields(), host.layout().settings())));
-    if (running == null && !plans.isEmpty()) {
+    if (running == null && !plans.computed().isEmpty()) {
       running = start();
     }
     arrange();
-    if (running != null && plans.isEmpty()) {
+    if (running != null && plans.computed().isEmpty()) {
       running.timers().forEach(Cancellable::cancel);
       running.context().memory.close();
       running = null;
@@ -102,7 +92,7 @@ public final class ViewOwner {
         new PartialSource(context, owner),
         new StepSource(context),
         shards,
-        new ViewAnswers(context, shards, owner.incomplete(), lostStatements, id -> plans.get(id)),
+        new ViewAnswers(context, shards, owner.incomplete(), lostStatements, plans.computed()::get),
         List.of(
             host.loop().every(settings.paced(Timing.HEARTBEAT_MICROS), shards::goOn),
             host.loop().every(settings.paced(Timing.RETRY_MICROS), this::arrange)));
@@ -112,15 +102,19 @@ public final class ViewOwner {
     if (running != null) {
       running.context().forgetOwners();
       running.source().forgetBefore(host.loop().nowMicros() - Timing.SILENCE_MICROS);
-      running.shards().arrange(plans, owner.partitions(), owner.caughtUpPartitions());
+      plans.forgetUnread();
+      running.shards().arrange(plans.computed(), owner.partitions(), owner.caughtUpPartitions());
     }
   }
 
   /** As {@link Owner#ask}. */
   public Cancellable ask(
       Query.OfView query, String token, long waitMicros, Consumer<Answer> reply) {
-    ViewPlan plan = plans.get(query.view());
-    Answer refusal = plan == null ? whyUnknown(query) : objection(plan.outline, query);
+    ViewPlan plan = plans.find(query.view());
+    Answer refusal = plan == null ? whyUnknown(query) : objection(plan, query);
+    if (plan != null && refusal == null && plans.noteReader(plan)) {
+      arrange();
+    }
     return refusal != null
         ? host.loop().schedule(0, () -> reply.accept(refusal))
         : requireNonNull(running).answers().ask(query, token, waitMicros, reply);
@@ -137,7 +131,11 @@ public final class ViewOwner {
             owner.computing(query.partition()));
   }
 
-  private @Nullable Answer objection(ViewOutline view, Query.OfView query) {
+  private @Nullable Answer objection(ViewPlan plan, Query.OfView query) {
+    if (plan.isOverFor(query)) {
+      return DROPPED;
+    }
+    ViewOutline view = plan.outline;
     int partitions = host.layout().partitions();
     long end;
     if (query instanceof Query.KeyOfView one) {
@@ -166,12 +164,12 @@ public final class ViewOwner {
     switch (in.below(StepMessages.REPLY + 1)) {
       case Exchange.ASK -> {
         Exchange.Ask ask = Exchange.Ask.read(in, host.layout().partitions());
-        running.source().serve(from, ask, plans.get(ask.view()));
+        running.source().serve(from, ask, plans.find(ask.view()));
       }
       case Exchange.REPLY -> running.shards().take(from, Exchange.Reply.read(in));
       case StepMessages.ASK -> {
         StepMessages.Ask ask = StepMessages.Ask.read(in, host.layout().partitions());
-        ViewPlan plan = plans.get(ask.view());
+        ViewPlan plan = plans.computed().get(ask.view());
         ViewShard shard = plan == null ? null : running.shards().live(plan, ask.partition());
         running.steps().serve(from, ask, shard);
       }
@@ -191,7 +189,7 @@ public final class ViewOwner {
    */
   public long neededFromMicros(long timeMicros) {
     long marginMicros = host.layout().settings().recomputeMicros();
-    return plans.values().stream()
+    return plans.computed().values().stream()
         .mapToLong(plan -> plan.neededFromMicros(timeMicros + marginMicros) - marginMicros)
         .reduce(timeMicros, Math::min);
   }
@@ -204,7 +202,7 @@ public final class ViewOwner {
             knownBeforeMicros.getAsLong() - shard.plan().roundEnd(shard.storedBeforeMicros());
         lags.merge(shard.plan().outline.name(), Math.max(0, due), Math::max);
       }
-      for (ViewPlan plan : plans.values()) {
+      for (ViewPlan plan : plans.computed().values()) {
         running
             .shards()
             .room

@@ -1,12 +1,15 @@
 package io.tidemark.liveview;
 
+import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Field;
 import io.tidemark.host.Timing;
+import io.tidemark.query.Query;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Micros;
 import io.tidemark.views.AlertRule;
 import io.tidemark.views.LiveView;
+import io.tidemark.views.LiveViews;
 import io.tidemark.views.MergedView;
 import io.tidemark.views.View;
 import java.util.List;
@@ -24,16 +27,32 @@ public final class ViewPlan {
   /** It has the aggregates of all revisions, so that one state serves each HAVING. */
   final View view;
 
+  /** {@link Micros#NEVER} unless the view has been replaced. */
+  final long lastEndMicros;
+
   private final View newest;
   private final long roundMicros;
   private final MergedView merged;
 
   public ViewPlan(LiveView live, List<Field> fields, Settings settings) {
+    this(live, Micros.NEVER, fields, settings);
+  }
+
+  public static ViewPlan of(Schema.ReplacedView old, Schema schema, Settings settings) {
+    return new ViewPlan(
+        new LiveViews().decode(old.view()),
+        ViewOutline.lastEndMicros(schema, old),
+        schema.fields(),
+        settings);
+  }
+
+  private ViewPlan(LiveView live, long lastEndMicros, List<Field> fields, Settings settings) {
     this.settings = settings;
     newest = live.newest();
     merged = new MergedView(live);
     view = merged.view();
     outline = newest.shape().outline(newest.name(), live.id(), live.sinceMicros(), fields);
+    this.lastEndMicros = lastEndMicros;
     long round = Math.max(settings.windowMicros(), settings.windowOf(Micros.SECOND));
     while (outline.stepMicros() % round != 0) {
       round -= settings.windowMicros();
@@ -48,6 +67,12 @@ public final class ViewPlan {
   /** As it was last defined. */
   public View definition() {
     return newest;
+  }
+
+  /** Whether the view has been replaced, and the query is not for the alerts that it still has. */
+  boolean isOverFor(Query.OfView query) {
+    return lastEndMicros != Micros.NEVER
+        && !(query instanceof Query.Alerts alerts && alerts.from().endMicros() <= lastEndMicros);
   }
 
   /** Partials of two plans of a view fit together if this is equal. */
@@ -87,6 +112,15 @@ public final class ViewPlan {
     return Math.max(
         roundEnd(firstEarliest) - roundMicros,
         endMicros - outline.sizeMicros() - outline.stepMicros());
+  }
+
+  /**
+   * The {@code complete_before} of what is read from a store that has come so far. An event counts
+   * in the step of its midpoint, and the step after the one under way is not stored yet.
+   */
+  long completeBeforeMicros(long storedBeforeMicros) {
+    long edgeMicros = outline.endFrom(storedBeforeMicros);
+    return Math.min(storedBeforeMicros, edgeMicros - settings.maxUncertaintyMicros() / 2);
   }
 
   /** Whether a computation that has come so far follows the present. */

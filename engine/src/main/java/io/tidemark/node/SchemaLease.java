@@ -6,6 +6,7 @@ import io.tidemark.cluster.Schema;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -90,7 +91,18 @@ final class SchemaLease {
 
   /** See {@link NodeService#awaitInForce}. */
   void awaitInForce(Consumer<Boolean> done) {
-    check(host.layout(), new HashSet<>(), host.loop().nowMicros() + LEASE_MICROS, done);
+    Layout layout = host.layout();
+    check(
+        layout,
+        new HashSet<>(),
+        host.loop().nowMicros() + LEASE_MICROS,
+        isKnown -> {
+          if (isKnown) {
+            awaitBeginning(layout.schema(), done);
+          } else {
+            done.accept(false);
+          }
+        });
   }
 
   private void check(
@@ -107,8 +119,7 @@ final class SchemaLease {
           seen.stream()
               .filter(one -> one.copies().savedLayoutVersion() >= layout.version())
               .forEach(one -> having.add(one.node()));
-          if (haveBegun(layout.schema())
-              && IntStream.of(host.layout().members()).allMatch(having::contains)) {
+          if (IntStream.of(host.layout().members()).allMatch(having::contains)) {
             done.accept(true);
           } else {
             host.loop()
@@ -125,13 +136,24 @@ final class SchemaLease {
         || 2 * IntStream.of(holders).filter(having::contains).count() >= holders.length;
   }
 
-  /** Whether an event that is stamped now enters each of the views. */
-  private boolean haveBegun(Schema schema) {
+  /** Waits until an event that is stamped now enters each of the views, under its newest rule. */
+  private void awaitBeginning(Schema schema, Consumer<Boolean> done) {
     long passedMicros =
         Math.max(
             changes.knownBeforeMicros(),
             clock.passedMicros() - host.layout().settings().maxUncertaintyMicros() / 2);
-    return schema.views().stream().allMatch(view -> view.newest().fromMicros() <= passedMicros);
+    long beginMicros =
+        schema.views().stream()
+            .mapToLong(view -> view.newest().fromMicros())
+            .max()
+            .orElse(passedMicros);
+    if (beginMicros <= passedMicros || clock.passedMicros() == Micros.BEGINNING) {
+      done.accept(beginMicros <= passedMicros);
+    } else {
+      // The frontier may get there first.
+      long pauseMicros = Math.max(Timing.HEARTBEAT_MICROS, (beginMicros - passedMicros) / 2);
+      host.loop().schedule(pauseMicros, () -> awaitBeginning(schema, done));
+    }
   }
 
   private static IntStream versions(Collection<PeerStatus> seen) {

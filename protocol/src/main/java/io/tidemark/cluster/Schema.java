@@ -24,9 +24,15 @@ import org.jspecify.annotations.Nullable;
  * @param version how many {@link MemberChange.Define}s have been accepted
  * @param lastViewId the highest {@link SavedView#id} so far
  * @param savedBytes the size of all those changes, which every node keeps
+ * @param replaced the earlier views of the present ones' names, oldest first
  */
 public record Schema(
-    int version, List<Field> fields, List<SavedView> views, long lastViewId, long savedBytes) {
+    int version,
+    List<Field> fields,
+    List<SavedView> views,
+    long lastViewId,
+    long savedBytes,
+    List<ReplacedView> replaced) {
   public static final Schema EMPTY = new Schema(0, List.of(), List.of(), 0, 0);
 
   /** The objection to a change that was compiled against another schema. */
@@ -61,6 +67,23 @@ public record Schema(
 
   /** It grades the windows that end after {@code fromMicros}, which is later than its proposal. */
   public record Revision(long fromMicros, CompiledView view) {}
+
+  /** A view that still gives its last alerts, and the one that has taken its name. */
+  public record ReplacedView(SavedView view, SavedView successor) {
+    public long untilMicros() {
+      return successor.sinceMicros();
+    }
+  }
+
+  /** One in which no view has been replaced. */
+  public Schema(
+      int version, List<Field> fields, List<SavedView> views, long lastViewId, long savedBytes) {
+    this(version, fields, views, lastViewId, savedBytes, List.of());
+  }
+
+  public Optional<ReplacedView> replaced(long id) {
+    return replaced.stream().filter(one -> one.view().id() == id).findFirst();
+  }
 
   /** The field that was added under exactly that name. */
   public Optional<AddedField> field(String name) {
@@ -150,12 +173,24 @@ public record Schema(
             next.indexOf(old), new SavedView(old.id(), joined(old.revisions(), List.of(revision))));
       }
     }
+    List<ReplacedView> ended = new ArrayList<>(replaced);
+    for (SavedView view : views) {
+      if (change.dropped().stream().anyMatch(view.name()::equalsIgnoreCase)) {
+        next.stream()
+            .filter(one -> one.name().equalsIgnoreCase(view.name()))
+            .findFirst()
+            .ifPresentOrElse(
+                successor -> ended.add(new ReplacedView(view, successor)),
+                () -> ended.removeIf(one -> one.view().name().equalsIgnoreCase(view.name())));
+      }
+    }
     return new Schema(
         version + 1,
         joined(fields, change.added()),
         List.copyOf(next),
         lastId,
-        savedBytes + sizeOf(change));
+        savedBytes + sizeOf(change),
+        List.copyOf(ended));
   }
 
   private static int sizeOf(MemberChange change) {

@@ -45,7 +45,6 @@ public final class AlertSubscription implements Cancellable {
   private final List<Poller> pollers;
   private AlertPosition position;
   private @Nullable Consumer<Batch> reader;
-  private @Nullable Answer end;
 
   /** A view may be late on a sound node, so reads of totals should not share {@code reads}. */
   public AlertSubscription(HedgedReads reads, ViewOutline view, AlertPosition from) {
@@ -96,6 +95,13 @@ public final class AlertSubscription implements Cancellable {
     AlertPosition reached =
         pollers.stream().map(poller -> poller.next).min(Comparator.naturalOrder()).orElseThrow();
     Batch batch = reached.compareTo(position) > 0 ? takeUpTo(reached) : null;
+    // One partition may have come to a replaced view's end while others still have alerts.
+    Answer end =
+        pollers.stream()
+            .filter(poller -> poller.next.equals(reached))
+            .flatMap(poller -> Stream.ofNullable(poller.end))
+            .findFirst()
+            .orElse(null);
     if (end == null) {
       pollers.forEach(Poller::askIfDrained);
     }
@@ -146,13 +152,19 @@ public final class AlertSubscription implements Cancellable {
 
     @Nullable Cancellable asking;
 
+    /** Why it has nothing beyond {@link #next}. */
+    @Nullable Answer end;
+
     Poller(int partition, AlertPosition start) {
       this.partition = partition;
       next = start;
     }
 
     void askIfDrained() {
-      if (asking == null && alerts.isEmpty() && incompleteFromMicros == Micros.NEVER) {
+      if (asking == null
+          && end == null
+          && alerts.isEmpty()
+          && incompleteFromMicros == Micros.NEVER) {
         asking = reads.ask(new Query.Alerts(partition, view.id(), next), Micros.NEVER, this::take);
       }
     }

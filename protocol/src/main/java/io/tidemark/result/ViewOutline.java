@@ -39,6 +39,17 @@ public record ViewOutline(
         .map(view -> of(schema, view));
   }
 
+  /**
+   * The end of a replaced view's last window. That is the one in which its successor begins, so
+   * that no event goes ungraded. Only if that would keep the successor's alerts waiting is it the
+   * one before.
+   */
+  public static long lastEndMicros(Schema schema, Schema.ReplacedView replaced) {
+    ViewOutline old = of(schema, replaced.view());
+    long end = old.endFrom(replaced.untilMicros());
+    return end <= of(schema, replaced.successor()).firstEndMicros() ? end : end - old.stepMicros();
+  }
+
   /** The end of the first window that has results. */
   public long firstEndMicros() {
     return endFrom(sinceMicros + 1);

@@ -18,7 +18,7 @@ public final class LiveViews {
     return views;
   }
 
-  private LiveView decode(Schema.SavedView saved) {
+  public LiveView decode(Schema.SavedView saved) {
     List<LiveView.Revision> revisions = new ArrayList<>();
     views.stream()
         .filter(known -> known.id() == saved.id())

@@ -1,9 +1,11 @@
 package io.tidemark.cli.audit;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.audit.Checkpoint.Statements;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.cluster.Schema;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.result.ViewOutline;
@@ -21,10 +23,12 @@ import java.util.TreeMap;
 /**
  * A view that a cluster has, or once had.
  *
- * @param untilMicros it was dropped before any window with this end, or a later one, was final
+ * @param untilMicros no window with this end, or a later one, has alerts
  */
 record AuditedView(LiveView live, ViewOutline outline, long untilMicros, ViewJson format) {
-  /** In the order of their making. Those that share a name share no window's end. */
+  /**
+   * In the order of their making. A replaced view's last window may end with its successor's first.
+   */
   static List<AuditedView> allOf(Layout newest) {
     Map<Long, LiveView> views = new TreeMap<>();
     Map<Long, Long> untils = new TreeMap<>();
@@ -32,10 +36,17 @@ record AuditedView(LiveView live, ViewOutline outline, long untilMicros, ViewJso
     Layout layout = new Layout(newest.founding());
     for (Proposal script : Statements.before(Micros.NEVER, newest)) {
       decoder.of(layout.schema()).forEach(view -> untils.put(view.id(), script.timeMicros() + 1));
+      long lastIdBefore = layout.schema().lastViewId();
       layout = layout.after(script);
       for (LiveView view : decoder.of(layout.schema())) {
         views.put(view.id(), view);
         untils.remove(view.id());
+      }
+      Schema schema = layout.schema();
+      for (Schema.ReplacedView old : schema.replaced()) {
+        if (old.successor().id() > lastIdBefore) {
+          untils.merge(old.view().id(), ViewOutline.lastEndMicros(schema, old) + 1, Math::max);
+        }
       }
     }
     return views.values().stream()
@@ -54,6 +65,14 @@ record AuditedView(LiveView live, ViewOutline outline, long untilMicros, ViewJso
 
   boolean isNamed(String name) {
     return outline.name().equalsIgnoreCase(name);
+  }
+
+  /** Whether its window with that end starts there, and is partial or not, as that line says. */
+  boolean hasWindowOf(JsonNode alert, long endMicros) {
+    long startMicros = endMicros - outline.sizeMicros();
+    return outline.endFrom(endMicros) == endMicros
+        && alert.path("window_start").asLong() == startMicros
+        && alert.path("partial").asBoolean() == (startMicros < outline.sinceMicros());
   }
 
   /** The ends of its windows. */

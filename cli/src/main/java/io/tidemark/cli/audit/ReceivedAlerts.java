@@ -96,7 +96,11 @@ final class ReceivedAlerts {
     AuditedView view =
         all.stream()
             .filter(one -> one.isNamed(name) && one.life().contains(endMicros))
-            .findAny()
+            // Where two share an end, a subscriber has the older one's alerts first.
+            .max(
+                Comparator.<AuditedView, Boolean>comparing(one -> one.hasWindowOf(json, endMicros))
+                    .thenComparing(
+                        one -> lasts.containsKey(one.outline().id()) ? one.outline().id() : 0))
             .orElse(null);
     if (view == null) {
       if (scope.hasEnd(endMicros)) {

@@ -92,6 +92,38 @@ class ViewCallsTest {
     assertThat(other.get(path).problem()).isEqualTo("404 not-found");
   }
 
+  @Test
+  void aReaderThatWasAwayWhileItsViewWasReplacedGetsTheRestOfItAndThenTheNewOne() {
+    String sql =
+        """
+        CREATE OR REPLACE VIEW handover AS SELECT key, COUNT(*) AS %s
+        FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
+        WHERE key = 'handover' GROUP BY key, window_start, window_end HAVING COUNT(*) > 0""";
+    String stream = "/v1/views/handover/alerts";
+    String away = null;
+    for (String name : List.of("former", "latter")) {
+      SavedEventsFixture.runSql(node, sql.formatted(name));
+      try (Stream<String> ids = node.ids(stream + "?from=0")) {
+        away = away == null ? ids.findFirst().orElseThrow() : away;
+      }
+      long start = SavedEventsFixture.holdFreshWindow(node, "handover");
+      ArrayNode events = HttpTestClient.JSON.createArrayNode();
+      SavedEventsFixture.add(events, "handover", name, start, 100, 104);
+      SavedEventsFixture.save(node, events);
+      node.call("DELETE", "/v1/holds/handover", "");
+    }
+    String upToNow = stream + "?to=" + (SharedClusters.now() + 2 * Micros.SECOND);
+
+    List<HttpTestClient.SentEvent> alerts = node.firstEvents(9, upToNow, "Last-Event-ID", away);
+
+    assertThat(alerts)
+        .map(alert -> alert.data().get("values").fieldNames().next())
+        .containsExactly("former", "latter");
+    assertThat(node.firstEvents(9, upToNow, "Last-Event-ID", alerts.get(0).id()))
+        .isEqualTo(alerts.subList(1, 2));
+    SavedEventsFixture.runSql(node, "DROP VIEW handover");
+  }
+
   private long since() {
     return node.get("/v1/views").json().findParents("since").stream()
         .filter(view -> view.get("name").asText().equals("spree"))

@@ -165,8 +165,8 @@ public final class ViewChecker {
   }
 
   /**
-   * A provisional count has all that is filed before the frontier that it names, and no more than
-   * the final. An incomplete one has all that has survived. Every value lies within its bounds.
+   * A provisional count has all that begins before the frontier that it names, and no more than the
+   * final. An incomplete one has all that has survived. Every value lies within its bounds.
    */
   private void judgeUnsure(
       long id, ViewResult got, long completeBeforeMicros, long heardAtMicros, String what) {
@@ -181,7 +181,7 @@ public final class ViewChecker {
             ? losses.keptAt(heardAtMicros, all.stream().filter(countedAmongAll::contains).toList())
             : all.stream()
                 .filter(
-                    event -> !isNearLoss && event.savedStamp().midpoint() < completeBeforeMicros)
+                    event -> !isNearLoss && event.savedStamp().earliest() < completeBeforeMicros)
                 .toList();
     List<Bounds> least = view.result(key, owed, end).values();
     List<Bounds> most = view.result(key, all, end).values();

@@ -154,13 +154,19 @@ public final class SqlCalls {
     if (script.call().isOver()) {
       throw Problem.refused(Refusal.UNAVAILABLE, "The caller has gone.");
     }
+    Optional<MemberChange.Define> change;
     try {
-      return SqlChange.compile(script.text(), layout.schema(), layout.settings(), nowMicros)
-          .map(change -> change.forRequest(script.request()));
+      change = SqlChange.compile(script.text(), layout.schema(), layout.settings(), nowMicros);
     } catch (SqlFault fault) {
       throw Problem.malformed(null, String.valueOf(fault.getMessage()))
           .at(fault.line(), fault.column());
     }
+    if (nowMicros == 0 && change.filter(one -> !one.views().isEmpty()).isPresent()) {
+      throw Problem.refused(
+          Refusal.UNAVAILABLE,
+          "This node does not trust its clock, so it can't say when a view begins. Ask another.");
+    }
+    return change.map(one -> one.forRequest(script.request()));
   }
 
   private static ArrayNode fieldsOf(Schema schema) {

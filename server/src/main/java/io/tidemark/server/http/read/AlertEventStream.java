@@ -3,7 +3,10 @@ package io.tidemark.server.http.read;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Schema;
 import io.tidemark.host.Timing;
+import io.tidemark.liveview.ViewOwner;
 import io.tidemark.liveview.ViewPlan;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
@@ -23,25 +26,36 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** {@code GET /v1/views/{view}/alerts}: an {@link AlertSubscription} as server-sent events. */
+/**
+ * {@code GET /v1/views/{view}/alerts}: an {@link AlertSubscription} as server-sent events.
+ *
+ * <p>An id names no view. So where one view has replaced another, the ids up to the new one's
+ * {@code since} stand for the old one, and all later ids for the new one.
+ */
 final class AlertEventStream implements HttpReply.Chunks {
   private static final int ALERTS_PER_CHUNK = 256;
 
   private final EngineGateway engine;
   private final HttpCall call;
-  private final ViewJson json;
-  private final ViewOutline view;
+
+  /** The views that follow, for a reader that was away while its own was replaced. */
+  private final Iterator<ViewPlan> later;
+
+  private ViewJson json;
+  private ViewOutline view;
 
   /** It ends before the first window that ends at this time or later. */
   private final long toMicros;
 
   /** These three belong to the node's loop. */
-  private final AlertSubscription subscription;
+  private AlertSubscription subscription;
 
   private @Nullable CompletableFuture<AlertSubscription.Batch> taker;
   private long dueSinceMicros;
@@ -55,14 +69,49 @@ final class AlertEventStream implements HttpReply.Chunks {
   private boolean ended;
 
   private AlertEventStream(
-      EngineGateway engine, HttpCall call, ViewPlan plan, AlertPosition from, long toMicros) {
+      EngineGateway engine,
+      HttpCall call,
+      List<ViewPlan> plans,
+      AlertPosition from,
+      long toMicros) {
     this.engine = engine;
     this.call = call;
     this.toMicros = toMicros;
+    later = plans.iterator();
+    follow(later.next(), from);
+  }
+
+  /** On the node's loop. */
+  private void follow(ViewPlan plan, AlertPosition from) {
     view = plan.outline();
     json = new ViewJson(plan.definition());
     subscription = new AlertSubscription(engine.viewReads(call.caller()), view, from);
     reached = subscription.position();
+  }
+
+  /** The replaced views whose alerts that reader has not all had, and then the present one. */
+  private static List<ViewPlan> plansFrom(AlertPosition seen, ViewPlan present, Layout layout) {
+    Stream<ViewPlan> replaced =
+        layout.schema().replaced().stream()
+            .filter(old -> old.view().name().equalsIgnoreCase(present.outline().name()))
+            .filter(old -> old.view().id() < present.outline().id())
+            .filter(old -> seen.endMicros() <= old.untilMicros())
+            .map(old -> ViewPlan.of(old, layout.schema(), layout.settings()));
+    return Stream.concat(replaced, Stream.of(present)).toList();
+  }
+
+  /** The id that brings a reader back to that place, given the view's earliest id for it. */
+  private String idOf(AlertPosition place, AlertPosition id) {
+    Schema schema = engine.layout().schema();
+    Schema.ReplacedView old = schema.replaced(view.id()).orElse(null);
+    if (old != null && place.endMicros() > ViewOutline.lastEndMicros(schema, old)) {
+      return AlertPosition.before(old.untilMicros() + 1).format();
+    } else if (old != null && id.endMicros() > old.untilMicros()) {
+      // Its last window ends among the new view's, so a reader that breaks off in it has it again.
+      return AlertPosition.before(old.untilMicros()).format();
+    }
+    return (id.endMicros() > view.sinceMicros() ? id : AlertPosition.before(view.sinceMicros() + 1))
+        .format();
   }
 
   static CompletableFuture<HttpReply> open(EngineGateway engine, HttpCall call, ViewPlan plan) {
@@ -91,8 +140,10 @@ final class AlertEventStream implements HttpReply.Chunks {
                 "'to' is %d, which is before the stream's start, %d."
                     .formatted(to, start.endMicros()));
           }
-          AlertEventStream stream = new AlertEventStream(engine, call, plan, start, to);
-          engine.cancelWith(call, stream.subscription);
+          List<ViewPlan> plans =
+              lastSeen.map(seen -> plansFrom(seen, plan, engine.layout())).orElse(List.of(plan));
+          AlertEventStream stream = new AlertEventStream(engine, call, plans, start, to);
+          engine.cancelWith(call, () -> stream.subscription.cancel());
           engine.cancelWith(call, engine.loop().every(Timing.REFRESH_MICROS, stream::endIfCutOff));
           return HttpReply.stream(HttpReply.EVENT_STREAM, stream);
         });
@@ -115,12 +166,16 @@ final class AlertEventStream implements HttpReply.Chunks {
     } else if (ended) {
       return CompletableFuture.completedFuture(null);
     }
+    if (reached.endMicros() >= toMicros && later.hasNext()) {
+      return goOnWithNextView();
+    }
     ended = reached.endMicros() >= toMicros;
-    if (ended || !reached.equals(told)) {
+    if (ended) {
+      return text("id: " + AlertPosition.before(toMicros).format() + "\nevent: end\n\n");
+    } else if (!reached.equals(told)) {
       // Without this, a quiet stream's place would grow old.
-      told = ended ? AlertPosition.before(toMicros) : reached;
-      AlertPosition id = ended ? told : told.earliest(view.stepMicros());
-      return text("id: " + id.format() + (ended ? "\nevent: end" : "") + "\n\n");
+      told = reached;
+      return text("id: " + idOf(told, told.earliest(view.stepMicros())) + "\n\n");
     }
     return engine
         .call(service -> take())
@@ -129,8 +184,23 @@ final class AlertEventStream implements HttpReply.Chunks {
         .exceptionally(this::lastWords);
   }
 
+  private CompletableFuture<byte[]> goOnWithNextView() {
+    return engine
+        .call(
+            service -> {
+              subscription.cancel();
+              follow(later.next(), AlertPosition.before(Micros.BEGINNING));
+              told = null;
+              return this;
+            })
+        .thenCompose(AlertEventStream::next);
+  }
+
   private CompletableFuture<AlertSubscription.Batch> take() {
     CompletableFuture<AlertSubscription.Batch> taken = new CompletableFuture<>();
+    if (call.isOver()) {
+      return taken;
+    }
     taker = taken;
     dueSinceMicros = engine.loop().nowMicros();
     subscription.next(taken::complete);
@@ -155,7 +225,9 @@ final class AlertEventStream implements HttpReply.Chunks {
   }
 
   private CompletableFuture<byte[]> begin(AlertSubscription.Batch batch) {
-    if (batch.end() != null) {
+    if (ViewOwner.DROPPED.equals(batch.end()) && later.hasNext()) {
+      return goOnWithNextView();
+    } else if (batch.end() != null) {
       throw requireNonNull(EngineGateway.problemOf(batch.end()));
     }
     unsent =
@@ -179,7 +251,7 @@ final class AlertEventStream implements HttpReply.Chunks {
     for (int written = 0; written < ALERTS_PER_CHUNK && unsent.hasNext(); written++) {
       ViewResult alert = unsent.next();
       told = AlertPosition.behind(alert);
-      out.writeRaw("id: " + told.format() + "\ndata: ");
+      out.writeRaw("id: " + idOf(told, told) + "\ndata: ");
       json.write(out, alert, view.sinceMicros(), 0);
       out.writeRaw("\n\n");
     }
@@ -188,7 +260,13 @@ final class AlertEventStream implements HttpReply.Chunks {
   private byte[] lastWords(Throwable failure) {
     ended = true;
     unsent = Collections.emptyIterator();
-    return Problem.of(failure).toEvent();
+    byte[] why = Problem.of(failure).toEvent();
+    if (engine.layout().schema().replaced(view.id()).isEmpty()) {
+      return why;
+    }
+    // The last id may be from before this node knew that the view was replaced.
+    String id = "id: " + idOf(reached, reached.earliest(view.stepMicros())) + "\n\n";
+    return (id + new String(why, StandardCharsets.UTF_8)).getBytes(StandardCharsets.UTF_8);
   }
 
   private static CompletableFuture<byte[]> text(String events) {
