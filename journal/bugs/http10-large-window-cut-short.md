@@ -7,6 +7,8 @@
 **Fix.** `MeasuredChunks` gives the last bytes of such a body only once it knows that the body ends there. Otherwise the connection closes short of the length, which every client notices.
 That alone would break a list whenever a slow page is hedged to another owner. So over HTTP/1.0, `PagedWindow` also ends each line with spaces, up to the length of the longest name.
 
+The test showed a second bug. A body that failed midway, over HTTP/1.1 too, was meant to close its connection. But the failure was passed on to a next handler that does not exist, so the client waited for ever. It is now closed on the spot.
+
 **Test.** `ReplyWriterTest`.
 
 **Cost.** A few spaces in each line of such a list.

@@ -35,9 +35,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends one reply, on the connection's thread. */
 final class ReplyWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplyWriter.class);
+
   /** RFC 9110 wants two digits for the day, which the JDK's RFC 1123 format does not give. */
   private static final DateTimeFormatter DATE =
       DateTimeFormatter.ofPattern("EEE, dd MMM uuuu HH:mm:ss 'GMT'", Locale.ROOT)
@@ -239,7 +243,8 @@ final class ReplyWriter {
               }
               if (failure != null) {
                 // The status has been sent. Breaking off tells the client that this is not all.
-                context.fireExceptionCaught(Problem.of(failure));
+                LOG.debug("Broke off a reply on {}.", context.channel(), Problem.of(failure));
+                context.close();
               } else if (chunk == null) {
                 streamsEvents = false;
                 comments.cancel(false);
