@@ -35,6 +35,9 @@ final class QueryBinder {
   private final List<Aggregate> aggregates = new ArrayList<>();
   private final List<String> valueNames = new ArrayList<>();
 
+  /** The grouping columns, and the names that SELECT gives them. */
+  private final List<String> groupNames = new ArrayList<>();
+
   QueryBinder(List<Field> columns, ViewLimits limits) {
     conditions = new ConditionBinder(columns);
     this.limits = limits;
@@ -106,6 +109,7 @@ final class QueryBinder {
         }
         keyColumns.add(column);
       }
+      groupNames.addAll(((SqlIdentifier) item).names);
     }
     if (keyColumns.isEmpty()
         || !WINDOW_COLUMNS.stream()
@@ -121,6 +125,8 @@ final class QueryBinder {
       if (!isWindowColumn(selected)
           && !keyColumns.contains(conditions.column(selected, SqlForms.SELECT).index())) {
         throw new SqlFault(selected, "This column is not in GROUP BY. " + SqlForms.SELECT);
+      } else if (hasName) {
+        groupNames.addAll(((SqlCall) item).<SqlIdentifier>operand(1).names);
       }
       return;
     }
@@ -186,7 +192,11 @@ final class QueryBinder {
   }
 
   private int indexOf(SqlNode compared) {
-    if (compared instanceof SqlIdentifier) {
+    if (groupNames.stream().anyMatch(name -> isNamed(compared, name))) {
+      throw new SqlFault(
+          compared,
+          "This names a grouping column. Give the aggregate a name of its own. " + SqlForms.HAVING);
+    } else if (compared instanceof SqlIdentifier) {
       for (int i = 0; i < valueNames.size(); i++) {
         if (isNamed(compared, valueNames.get(i))) {
           return i;

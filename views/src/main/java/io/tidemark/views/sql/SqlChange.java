@@ -33,7 +33,7 @@ public final class SqlChange {
   public static Optional<MemberChange.Define> compile(
       String text, Schema schema, Settings settings, long clockMicros) {
     List<View> old =
-        schema.views().stream().map(saved -> ViewCodec.decode(saved.newest().view())).toList();
+        schema.views().stream().map(one -> ViewCodec.decode(one.newest().view())).toList();
     Set<String> everDropped = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     ViewCatalog after =
         SqlScript.apply(
@@ -50,10 +50,12 @@ public final class SqlChange {
                         || after.views().stream().noneMatch(next -> keepsState(view, next)))
             .map(View::name)
             .toList();
+    // An earlier release may have made something else of the same text.
+    List<CompiledView> saved = old.stream().map(ViewCodec::encode).toList();
     List<CompiledView> views =
         after.views().stream()
-            .filter(view -> everDropped.contains(view.name()) || !hasSaved(schema, view))
             .map(ViewCodec::encode)
+            .filter(view -> everDropped.contains(view.name()) || !saved.contains(view))
             .toList();
     if (added.isEmpty() && dropped.isEmpty() && views.isEmpty()) {
       return Optional.empty();
@@ -63,11 +65,6 @@ public final class SqlChange {
     return Optional.of(
         (MemberChange.Define)
             MemberChange.read(new WireReader(change.writeTo(new WireWriter()).toBytes())));
-  }
-
-  private static boolean hasSaved(Schema schema, View view) {
-    return schema.views().stream()
-        .anyMatch(saved -> saved.newest().view().sql().equals(view.sql()));
   }
 
   private static boolean keepsState(View old, View next) {

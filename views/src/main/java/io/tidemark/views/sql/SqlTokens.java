@@ -60,6 +60,14 @@ final class SqlTokens {
   private static final Set<String> OPERATORS =
       Set.of("=", "<>", "!=", "<", "<=", ">", ">=", ",", "and", "or", "not", "is", "in", "between");
 
+  /**
+   * Calcite's lexer takes the first for the start of a comment, and skips all up to the end of the
+   * next one. So it is given the second, and a string that has one gets its own text back.
+   */
+  private static final String STARRED_COMMENT = "/***/";
+
+  private static final String BLANK_COMMENT = "/* */";
+
   private final String text;
   private final SqlParserImpl parser;
   private final List<Integer> lineStarts = new ArrayList<>(List.of(0));
@@ -67,7 +75,8 @@ final class SqlTokens {
   SqlTokens(String text) {
     this.text = text;
     // The lexer takes a comment only with its line end.
-    parser = new SqlParserImpl(new StringReader(text + "\n"));
+    parser =
+        new SqlParserImpl(new StringReader(text.replace(STARRED_COMMENT, BLANK_COMMENT) + "\n"));
     parser.setTabSize(1);
     parser.setQuotedCasing(Casing.UNCHANGED);
     parser.setUnquotedCasing(Casing.UNCHANGED);
@@ -164,7 +173,10 @@ final class SqlTokens {
 
   /** The text from a token to the last that was taken. */
   String textFrom(Token first) {
-    Token last = parser.token;
+    return textOf(first, parser.token);
+  }
+
+  private String textOf(Token first, Token last) {
     return text.substring(
         lineStarts.get(first.beginLine - 1) + first.beginColumn - 1,
         lineStarts.get(last.endLine - 1) + last.endColumn);
@@ -264,6 +276,9 @@ final class SqlTokens {
             Math.max(1, token.endLine),
             token.endColumn + 1,
             "What follows is not SQL. Is a comment or a quote never closed?");
+      }
+      if (token.next.image.contains(BLANK_COMMENT)) {
+        token.next.image = textOf(token.next, token.next);
       }
     }
     return token.next;

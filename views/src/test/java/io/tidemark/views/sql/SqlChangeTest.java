@@ -10,9 +10,12 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
+import io.tidemark.views.Condition;
 import io.tidemark.views.LiveView;
 import io.tidemark.views.LiveViews;
+import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
+import io.tidemark.views.ViewCodec;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
@@ -42,6 +45,41 @@ class SqlChangeTest {
                 .views()
                 .get(0));
     assertThat(only().sinceMicros()).isEqualTo(6 * SECOND);
+  }
+
+  @Test
+  void aViewThatAnEarlierReleaseMisreadIsMendedByItsOwnText() {
+    String text = view("amount > 0", "n > 1");
+    run(CARD + text, 0);
+    View right = only().newest();
+    var misread =
+        new View(
+            right.name(),
+            right.sql(),
+            right.hop(),
+            Condition.always(),
+            right.keyColumns(),
+            right.aggregates(),
+            right.valueNames(),
+            right.having(),
+            right.usedColumns());
+    layout =
+        layout.after(
+            new Proposal(
+                SECOND,
+                1,
+                new MemberChange.Define(
+                    1,
+                    0,
+                    0,
+                    List.of(),
+                    List.of(right.name()),
+                    List.of(ViewCodec.encode(misread)))));
+    assertThat(only().newest()).isEqualTo(misread);
+
+    run(text, 5 * SECOND);
+
+    assertThat(only().newest()).isEqualTo(right);
   }
 
   @Test

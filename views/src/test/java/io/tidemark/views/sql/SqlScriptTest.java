@@ -52,6 +52,35 @@ class SqlScriptTest {
     assertThat(catalog.views().get(0).hop()).isEqualTo(new Hop(2_000_000, 3_600_000_000L));
   }
 
+  @ParameterizedTest
+  @CsvSource({"/**/", "/***/", "/****/", "/** */", "/* /***/", "/***//***/"})
+  void aCommentEndsAtItsFirstEnd(String comment) {
+    String sql = VIEW.replace("WHERE amount > 0", comment + " WHERE amount > 0 /* no refunds */");
+
+    assertThat(apply(sql).views().get(0).possibleAmounts()).isEqualTo(amountsOf("amount > 0"));
+    assertThat(apply(VIEW + ";" + comment + "DROP VIEW v; /* none */").views()).isEmpty();
+  }
+
+  @Test
+  void aStringMayLookLikeAComment() {
+    View view =
+        apply(VIEW.replace("amount > 0", "key = '\uD83D\uDCB3/***/\r\n/* */'")).views().get(0);
+
+    assertThat(view.takes(new Object[] {"a", "\uD83D\uDCB3/***/\r\n/* */", "signal", null, null}))
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"key, key", "key, Window_End", "key AS shop, shop"})
+  void havingDoesNotTakeAGroupingColumnForAnAggregate(String selected, String name) {
+    String sql =
+        VIEW.replace("key, COUNT(*) AS n", selected + ", COUNT(*) AS n, SUM(amount) AS " + name);
+
+    assertThat(apply(sql).views()).hasSize(1);
+    assertThatThrownBy(() -> apply(sql + " AND " + name + " < 200"))
+        .hasMessageContaining("names a grouping column");
+  }
+
   @Test
   void onlyComparisonsThatMustAllHoldNarrowThePossibleAmounts() {
     View.Amounts all = new View.Amounts(Long.MIN_VALUE, Long.MAX_VALUE);
