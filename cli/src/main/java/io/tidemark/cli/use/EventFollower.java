@@ -7,12 +7,15 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a stream of server-sent events. If its node fails, it goes on at another. */
 final class EventFollower {
   private static final long RETRY_MILLIS = 500;
+  private static final long MEMBERS_EVERY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   interface Printer {
     void print(String data) throws IOException;
@@ -23,6 +26,7 @@ final class EventFollower {
   private final Function<JsonNode, String> incompleteSpan;
   private long wanted;
   private String lastId = "";
+  private long membersAtNanos;
 
   /** What was last said to be wrong, since the stream was last open. */
   private String trouble = "";
@@ -45,7 +49,8 @@ final class EventFollower {
     while (true) {
       try (BufferedReader events = node.open(path, 0, Map.of("Last-Event-ID", lastId))) {
         trouble = "";
-        read(events);
+        membersAtNanos = System.nanoTime() + (node.learnMembers() ? MEMBERS_EVERY_NANOS : 0);
+        read(node, events);
         return;
       } catch (NodeHttp.Refused refused) {
         if (!NodeHttp.isOverloaded(refused)) {
@@ -89,9 +94,13 @@ final class EventFollower {
   }
 
   /** An event counts only at the blank line that ends it: before that, it may be cut short. */
-  private void read(BufferedReader events) throws IOException {
+  private void read(NodeHttp node, BufferedReader events) throws IOException {
     Map<String, String> fields = new HashMap<>();
     while (wanted > 0 && !options.out().checkError()) {
+      if (System.nanoTime() - membersAtNanos >= 0) {
+        membersAtNanos = System.nanoTime() + MEMBERS_EVERY_NANOS;
+        ForkJoinPool.commonPool().execute(node::learnMembers);
+      }
       String line = events.readLine();
       if (line == null) {
         throw new IOException("The stream ended.");

@@ -18,6 +18,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -83,10 +84,42 @@ public final class NodeHttp {
   private static final int SILENCE_MILLIS = 8_000;
 
   private final ClusterAccess access;
-  private int current;
+
+  /** Those that were given, and then the other members, once they have been learned. */
+  private volatile List<String> urls;
+
+  private volatile String current;
 
   NodeHttp(ClusterAccess access) {
     this.access = access;
+    urls = access.urls().stream().distinct().toList();
+    current = urls.get(0);
+  }
+
+  /**
+   * Asks the present node who the members are, so that later calls can go on at those. Any thread
+   * may call it.
+   *
+   * @return false if it did not say
+   */
+  boolean learnMembers() {
+    try {
+      Stream<String> members =
+          only(current)
+              .get("/v1/members")
+              .path("nodes")
+              .valueStream()
+              .map(one -> one.path("http").asText());
+      urls =
+          Stream.concat(access.urls().stream(), members.filter(this::isAsSafe)).distinct().toList();
+      return true;
+    } catch (IOException | SetupException | Refused e) {
+      return false;
+    }
+  }
+
+  private boolean isAsSafe(String url) {
+    return url.startsWith("https:") || (url.startsWith("http:") && !current.startsWith("https:"));
   }
 
   /** For a path segment or a query value. */
@@ -149,8 +182,8 @@ public final class NodeHttp {
       byte @Nullable [] body) {
     String first = null;
     IOException last = null;
-    for (int tried = 0; tried < access.urls().size(); tried++, moveOn()) {
-      String url = access.urls().get(current);
+    for (int tried = 0; tried < urls.size(); tried++, moveOn()) {
+      String url = current;
       try {
         HttpURLConnection request = request(url + path, waitMicros, headers);
         request.setRequestMethod(method);
@@ -170,14 +203,15 @@ public final class NodeHttp {
 
   /** Reads from that node alone. */
   public NodeHttp only(String url) {
-    if (access.urls().get(current).startsWith("https:") && !url.startsWith("https:")) {
+    if (!isAsSafe(url)) {
       throw new SetupException(url + " has no TLS, so the token is not sent there.");
     }
     return new NodeHttp(new ClusterAccess(List.of(url), access.token(), access.tls()));
   }
 
   void moveOn() {
-    current = (current + 1) % access.urls().size();
+    List<String> all = urls;
+    current = all.get((all.indexOf(current) + 1) % all.size());
   }
 
   private HttpURLConnection request(String url, long waitMicros, Map<String, String> headers)

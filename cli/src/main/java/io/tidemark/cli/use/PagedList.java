@@ -44,6 +44,9 @@ record PagedList(
       JsonNode page =
           node.get(path + "limit=" + Math.min(PAGE, limit - listed) + next, window.waitMicros);
       printPage(page.get(name), listed == 0);
+      if (listed == 0 && limit > PAGE && !page.get("next").isNull()) {
+        node.learnMembers();
+      }
       listed += page.get(name).size();
       status = status.and(Status.parse(page.get("status").asText()));
       completeBefore = Math.min(completeBefore, page.path("complete_before").asLong(Micros.NEVER));

@@ -77,6 +77,22 @@ class TailCommandTest {
     }
   }
 
+  @Test
+  void withOneAddressItGoesOnAtAnotherMember() throws IOException {
+    HttpServer other = node(SECOND);
+    HttpServer named = node(FIRST);
+    String members = "{\"nodes\": [{\"http\": \"http://127.0.0.1:%d\"}]}";
+    named.createContext(
+        "/v1/members", call -> reply(call, members.formatted(other.getAddress().getPort())));
+    try {
+      assertThat(run("--url=127.0.0.1:" + named.getAddress().getPort())).isZero();
+      assertThat(resumedFrom).last().isEqualTo("1000000-6d");
+    } finally {
+      named.stop(0);
+      other.stop(0);
+    }
+  }
+
   private int tail(String... streams) throws IOException {
     HttpServer node = node(streams);
     try {
