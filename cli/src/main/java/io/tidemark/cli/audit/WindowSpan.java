@@ -6,6 +6,7 @@ import io.tidemark.time.Micros;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,14 @@ public record WindowSpan(long fromMicros, long toMicros) {
       return absent;
     }
     if (text.matches("\\d{1,18}")) {
-      return Long.parseLong(text);
+      long micros = Long.parseLong(text);
+      Optional<String> unit = Micros.mistakenUnit(micros);
+      if (unit.isPresent()) {
+        throw new SetupException(
+            "%s looks like %s. Write microseconds since the epoch, or 2027-01-04T09:00:00Z."
+                .formatted(text, unit.get()));
+      }
+      return micros;
     }
     try {
       Instant time = OffsetDateTime.parse(text).toInstant();

@@ -122,8 +122,14 @@ public final class ImportCommand implements Callable<Integer> {
       names = "--lacking",
       paramLabel = "FROM..TO",
       description =
-          "Times of which the export may lack events. Either end may be left out. Their windows become incomplete. FILE.coverage names them for an export of this release.")
+          "Times of which the export may lack events. Either end may be left out. Their windows become incomplete. FILE.coverage names them for an export of 0.2.0 or later.")
   private List<String> lacking = new ArrayList<>();
+
+  @Option(
+      names = "--whole",
+      description =
+          "Your word that the export has every saved event. One without FILE.coverage needs this or --lacking.")
+  private boolean whole;
 
   @Option(
       names = "--scratch",
@@ -153,6 +159,13 @@ public final class ImportCommand implements Callable<Integer> {
     }
     Ranges named = namedTimes();
     Optional<RecordsCoverage> coverage = RecordsCoverage.beside(records);
+    if (whole && !lacking.isEmpty()) {
+      throw new ParameterException(spec.commandLine(), "Give --whole or --lacking, and not both.");
+    } else if (coverage.isEmpty() && lacking.isEmpty() && !whole) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "The export does not say what it lacks, and its finals would be short if it lacks anything. Give --whole if it has every saved event, or else name the times with --lacking. Nothing was imported.");
+    }
     List<Integer> others = ColdStore.identitiesIn(objects);
     try (var folder = new ScratchFolder(scratch, "tidemark-import");
         InputStream in = input.open()) {
@@ -176,12 +189,6 @@ public final class ImportCommand implements Callable<Integer> {
               definedAt.apply(endMicros - 1),
               losses);
       writeAll(sorted, endMicros, folder.path(), store, cluster);
-      if (coverage.isEmpty() && lacking.isEmpty()) {
-        spec.commandLine()
-            .getOut()
-            .println(
-                "The export does not say what it lacks, so it was taken to have every saved event. See --lacking.");
-      }
       incomplete
           .spans()
           .forEach(

@@ -38,7 +38,7 @@ class ImportTest {
   @ParameterizedTest
   @CsvSource({"b356b388, 3", "926ea8bf, 1"})
   void aRestoredImportGivesTheOldClustersFinals(String commit, int nodes) throws Exception {
-    succeed("import", "--records", recordsOf(commit), "--cold", url(), "--nodes", nodes);
+    succeed("import", "--whole", "--records", recordsOf(commit), "--cold", url(), "--nodes", nodes);
     var audit = tidemark("audit", "--cold", url(), "--records", root.resolve("again"));
     assertThat(audit.exit()).as(audit.out() + audit.err()).isZero();
     assertThat(Files.readAllLines(root.resolve("again")))
@@ -71,10 +71,10 @@ class ImportTest {
         {"id": "a", "key": "m", "kind": "signal", "card": "c81", "earliest": 1700000000000000, "latest": 1700000000000900}
         """);
     Path sql = Files.writeString(root.resolve("sql"), "ALTER TABLE events ADD COLUMN card STRING;");
-    assertThat(tidemark("import", "--records", records, "--cold", url()).err())
+    assertThat(tidemark("import", "--whole", "--records", records, "--cold", url()).err())
         .contains("'card'", "--sql");
 
-    succeed("import", "--records", records, "--cold", url(), "--sql", sql, "--nodes", 1);
+    succeed("import", "--whole", "--records", records, "--cold", url(), "--sql", sql, "--nodes", 1);
 
     succeed("audit", "--cold", url());
     Path dir = root.resolve("new");
@@ -136,7 +136,7 @@ class ImportTest {
   @Test
   void anExportOfSomePartitionsOrOneThatWasCutOffIsRefused() throws Exception {
     String first = "file:" + root.resolve("first");
-    succeed("import", "--records", recordsOf("b356b388"), "--cold", first);
+    succeed("import", "--whole", "--records", recordsOf("b356b388"), "--cold", first);
     Path file = root.resolve("export");
 
     succeed("audit", "--cold", first, "--part", "0/2", "--records", file);
@@ -150,9 +150,23 @@ class ImportTest {
     assertThat(tidemark("audit", "--cold", url()).err()).contains("has no history");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "--nodes=3, Give --whole",
+    "--lacking=1799426949..1799426959, looks like seconds",
+    "--lacking=..1799426959000, looks like milliseconds"
+  })
+  void nothingIsStoredUntilItIsKnownWhatTheExportLacks(String option, String fault) {
+    var outcome = tidemark("import", "--records", recordsOf("b356b388"), "--cold", url(), option);
+
+    assertThat(outcome.exit()).isNotZero();
+    assertThat(outcome.err()).contains(fault);
+    assertThat(root.resolve("store")).doesNotExist();
+  }
+
   @Test
   void aSecondRunFinishesAnInterruptedOne() throws Exception {
-    succeed("import", "--records", recordsOf("b356b388"), "--cold", url());
+    succeed("import", "--whole", "--records", recordsOf("b356b388"), "--cold", url());
     try (Stream<Path> clusters = Files.list(root.resolve("store"))) {
       for (Path cluster : clusters.toList()) {
         Folders.delete(cluster.resolve("lane-1"));
@@ -160,7 +174,7 @@ class ImportTest {
       }
     }
 
-    succeed("import", "--records", recordsOf("b356b388"), "--cold", url());
+    succeed("import", "--whole", "--records", recordsOf("b356b388"), "--cold", url());
 
     assertThat(tidemark("audit", "--cold", url()).out())
         .contains("270 saved copies", "All 62 stored finals match");
@@ -185,7 +199,7 @@ class ImportTest {
                 + members
                 + "}\n");
 
-    var outcome = tidemark("import", "--records", file, "--cold", url());
+    var outcome = tidemark("import", "--whole", "--records", file, "--cold", url());
 
     assertThat(outcome.exit()).isEqualTo(1);
     assertThat(outcome.err()).contains("Line 271", fault);
