@@ -26,13 +26,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One subscriber's file of alerts, held to those that the logs give. It must have each alert of the
- * views that it names exactly once. Where the audit's time has no end, or a view was dropped, the
- * subscriber may have stopped at its last alert, and likewise at the start.
+ * views that it names exactly once, whichever statement made them. Where the audit's time has no
+ * end, the subscriber may have stopped at its last alert, and likewise at the start.
  */
 final class ReceivedAlerts {
   private record Alert(int view, ViewResult result) {}
@@ -42,16 +43,23 @@ final class ReceivedAlerts {
           .thenComparingInt(Alert::view)
           .thenComparing(alert -> alert.result().key());
 
+  /** A view's streams end when it is dropped, and so miss the alerts that are on their way. */
+  private static final long ON_THEIR_WAY_MICROS = 3 * Micros.SECOND;
+
   private final Path file;
   private final List<AuditedView> views;
   private final AlertScope scope;
   private final AuditFindings findings;
   private final ExternalSorter.Source sorted;
 
-  /** By the view's id, of all the file's alerts, whichever part of the audit has them. */
-  private final Map<Long, Alert> firsts = new HashMap<>();
+  /** By the view's name, of all the file's alerts, whichever part of the audit has them. */
+  private final Map<String, Alert> firsts = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
-  private final Map<Long, Alert> lasts = new HashMap<>();
+  private final Map<String, Alert> lasts = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  /** By the view's id. */
+  private final Map<Long, Alert> lastsBeforeDrop = new HashMap<>();
+
   private List<Ranges> decided = List.of();
   private @Nullable Alert next;
   private @Nullable Alert previous;
@@ -109,10 +117,15 @@ final class ReceivedAlerts {
       return;
     }
     Alert alert = new Alert(views.indexOf(view), parse(json, endMicros, view.outline()));
-    firsts.merge(view.outline().id(), alert, BinaryOperator.minBy(ORDER));
-    lasts.merge(view.outline().id(), alert, BinaryOperator.maxBy(ORDER));
+    firsts.merge(name, alert, BinaryOperator.minBy(ORDER));
+    lasts.merge(name, alert, BinaryOperator.maxBy(ORDER));
+    lastsBeforeDrop.merge(view.outline().id(), alert, BinaryOperator.maxBy(ORDER));
     List<Object> key = alert.result().key().values();
     if (alert.view() >= 0 && scope.hasEnd(endMicros) && scope.hasKey(key)) {
+      if (json.required("window_start").asLong() != endMicros - view.outline().sizeMicros()
+          || json.path("partial").asBoolean() != view.outline().isPartial(alert.result())) {
+        report("it has " + json + ", but that window makes it ", alert);
+      }
       SortKey row = new SortKey().number(endMicros).number(alert.view());
       for (Object value : key) {
         row = value instanceof Long whole ? row.number(whole) : row.text((String) value);
@@ -152,7 +165,7 @@ final class ReceivedAlerts {
 
   /** An empty file claims that no view had an alert. */
   boolean follows(int view) {
-    return firsts.isEmpty() || firsts.containsKey(views.get(view).outline().id());
+    return firsts.isEmpty() || firsts.containsKey(views.get(view).outline().name());
   }
 
   /** Only the alerts with these ends, for each view, are compared. */
@@ -172,6 +185,14 @@ final class ReceivedAlerts {
         report("it has " + toJson(next) + ", but the logs give ", expected);
       }
       advance();
+    } else if (isOwed(expected) && wasOnItsWay(expected)) {
+      findings.note(
+          "%s lacks alerts of the last %d s before %s was dropped or replaced, at %d. No stream need have had them."
+              .formatted(
+                  file,
+                  ON_THEIR_WAY_MICROS / Micros.SECOND,
+                  views.get(view).outline().name(),
+                  views.get(view).untilMicros()));
     } else if (isOwed(expected)) {
       report("it lacks ", expected);
     }
@@ -186,14 +207,21 @@ final class ReceivedAlerts {
   }
 
   private boolean isOwed(Alert alert) {
-    AuditedView view = views.get(alert.view());
-    Alert first = firsts.get(view.outline().id());
-    Alert last = lasts.get(view.outline().id());
+    String name = views.get(alert.view()).outline().name();
+    Alert first = firsts.get(name);
+    Alert last = lasts.get(name);
     if (first == null || last == null) {
       return firsts.isEmpty();
     }
     return (scope.whole().fromMicros() > Micros.BEGINNING || ORDER.compare(alert, first) > 0)
-        && (scope.whole().toMicros() < view.untilMicros() || ORDER.compare(alert, last) < 0);
+        && (scope.whole().toMicros() < Micros.NEVER || ORDER.compare(alert, last) < 0);
+  }
+
+  private boolean wasOnItsWay(Alert alert) {
+    AuditedView view = views.get(alert.view());
+    Alert last = lastsBeforeDrop.get(view.outline().id());
+    return alert.result().endMicros() >= view.untilMicros() - ON_THEIR_WAY_MICROS
+        && (last == null || ORDER.compare(alert, last) > 0);
   }
 
   private void reject(Alert alert) throws IOException {

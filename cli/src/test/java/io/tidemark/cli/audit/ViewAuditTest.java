@@ -10,6 +10,7 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.result.ViewResult;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -113,6 +114,7 @@ class ViewAuditTest {
             "it repeats", List.of(one, one),
             "but the logs give", List.of(one.replace("}}", "1}}")),
             "incomplete", List.of(one.replace("final", "incomplete")),
+            "that window makes it", List.of(one.replace("start\":1", "start\":2")),
             "the logs do not give", List.of(one, one.replace("[\"c", "[\"x")),
             "no such view", List.of(one, one.replace("spend", "other")));
     for (var forgery : forgeries.entrySet()) {
@@ -132,6 +134,28 @@ class ViewAuditTest {
     assertThatThrownBy(() -> audit(source, MIDDLE, AuditPart.WHOLE, List.of(one, "{}")))
         .isInstanceOf(SetupException.class)
         .hasMessageStartingWith("Line 2 of");
+  }
+
+  @Test
+  void aViewThatWasReplacedIsOwedUntilJustBeforeThat() throws IOException {
+    cluster.world.runFor(10 * SECOND);
+    List<String> got = receivedLines();
+    AuditSource source = folders();
+    AuditedView old = AuditedView.allOf(cluster.world.layout()).get(1);
+    var both = new WindowSpan(START, START + 33 * SECOND);
+    assertThat(audit(source, both, AuditPart.WHOLE, got).findings()).isEmpty();
+
+    for (long fromMicros : List.of(START, old.untilMicros() - 7 * SECOND)) {
+      var cut = new WindowSpan(fromMicros, old.untilMicros());
+      List<String> lines = new ArrayList<>(got);
+      assertThat(lines.removeIf(line -> line.contains("cards") && cut.contains(endOf(line))))
+          .isTrue();
+      for (WindowSpan span : List.of(both, new WindowSpan(START, Micros.NEVER))) {
+        assertThat(audit(source, span, AuditPart.WHOLE, lines).findings())
+            .isNotEmpty()
+            .allMatch(found -> found.detail().contains("it lacks"));
+      }
+    }
   }
 
   @Test
