@@ -58,16 +58,8 @@ final class CopyComparison {
     }
   }
 
-  private CopyRow rowsOf(EventColumns page) {
-    rows.clear();
-    for (int row = 0; row < page.count(); row++) {
-      CopyRow.write(page, row, rows);
-    }
-    return new CopyRow().over(rows.array(), 0, rows.size());
-  }
-
   private void addFingerprints(EventColumns page) {
-    for (CopyRow copy = rowsOf(page); copy.next(); ) {
+    for (CopyRow copy = CopyRow.allOf(page, rows); copy.next(); ) {
       fingerprint += LoggedCopies.fingerprintOf(copy);
     }
   }
@@ -75,7 +67,7 @@ final class CopyComparison {
   /** A full scratch folder must not be taken for damage in the archive that is being read. */
   private void sort(long window, EventColumns page, ExternalSorter stored) {
     try {
-      for (CopyRow copy = rowsOf(page); copy.next(); ) {
+      for (CopyRow copy = CopyRow.allOf(page, rows); copy.next(); ) {
         stored.add(LoggedCopies.rowOf(window, copy));
       }
     } catch (IOException e) {

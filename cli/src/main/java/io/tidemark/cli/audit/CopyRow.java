@@ -69,7 +69,17 @@ final class CopyRow {
         .int8(idBytes << 1 | (signal ? 1 : 0));
   }
 
-  /** Writes a row of a page that an owner has stored. */
+  /**
+   * Stands before the rows of a page that an owner has stored. They replace what is in the room.
+   */
+  static CopyRow allOf(EventColumns page, WireWriter room) {
+    room.clear();
+    for (int row = 0; row < page.count(); row++) {
+      write(page, row, room);
+    }
+    return new CopyRow().over(room.array(), 0, room.size());
+  }
+
   static void write(EventColumns page, int row, WireWriter out) {
     ByteColumn ids = page.ids();
     int idBytes = SpelledIds.textLength(ids.bytes()[ids.start(row)], ids.length(row));

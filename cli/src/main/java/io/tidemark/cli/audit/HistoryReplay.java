@@ -1,10 +1,11 @@
 package io.tidemark.cli.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
-import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.store.StoredEntry;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.IncompleteWindows.Windows;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Replays the lanes of any source into each window's counted events and results. Each is run once.
@@ -27,7 +29,7 @@ import java.util.stream.IntStream;
  * <p>It reads all lanes abreast, in <em>steps</em>, and deals their copies out to a scratch file
  * for each partition. Once those have enough, a <em>round</em> replays the windows that the lanes
  * have passed, each partition by itself. So no entry is read twice, and the scratch files don't
- * grow with the length of the history.
+ * grow with the length of the history. The copies of lost entries come from {@link LostCopies}.
  */
 public final class HistoryReplay {
   /**
@@ -66,11 +68,13 @@ public final class HistoryReplay {
   private final Settings settings;
   private final Map<Integer, AuditReplay> partitions = new TreeMap<>();
   private List<LaneScan> lanes = List.of();
+  private final LostCopies lost;
   private IncompleteWindows withoutAllEvents = IncompleteWindows.NONE;
 
   private IntPredicate isReplayed = partition -> true;
   private Consumer<String> progress = line -> {};
   private final List<LaneWatchers> watchers = new ArrayList<>();
+  private LaneWatcher lostWatcher = new LaneWatcher() {};
   private boolean takesSignals = true;
   private long leastRoundBytes = 256 << 20;
   private long stepMicros = Micros.SECOND;
@@ -86,6 +90,7 @@ public final class HistoryReplay {
     this.scratch = scratch;
     this.findings = findings;
     settings = source.layout().settings();
+    lost = new LostCopies(settings, scratch);
   }
 
   public HistoryReplay partitions(IntPredicate chosen) {
@@ -109,6 +114,12 @@ public final class HistoryReplay {
     return this;
   }
 
+  /** It is shown the copies of lost entries that the archives have. */
+  HistoryReplay watchLost(LaneWatcher watcher) {
+    lostWatcher = watcher;
+    return this;
+  }
+
   HistoryReplay leastRoundBytes(long bytes) {
     leastRoundBytes = bytes;
     return this;
@@ -121,7 +132,7 @@ public final class HistoryReplay {
 
   /** How many saved copies have been read that can affect the windows. */
   public long copies() {
-    return lanes.stream().mapToLong(LaneScan::copies).sum();
+    return lanes.stream().mapToLong(LaneScan::copies).sum() + lost.found();
   }
 
   public void run(Listener listener) throws IOException {
@@ -139,9 +150,12 @@ public final class HistoryReplay {
       lanes = List.copyOf(source.openCountedLanes(jobs, this::open).values());
     }
     try (ParallelJobs jobs = new ParallelJobs(this::sayProgress)) {
-      withoutAllEvents = source.incomplete().with(new IncompleteWindows(notInLogs(), Map.of()));
+      lost.open(source, span.deciding(settings), partitions.keySet(), takesSignals, findings);
+      noteWhatRestsOnArchives();
       for (long fromMicros = span.fromMicros(); fromMicros < span.toMicros(); ) {
         WindowSpan windows = new WindowSpan(fromMicros, readRound(fromMicros, jobs));
+        lost.release(frontierOf(unfinished()), this::takeLost);
+        withoutAllEvents = source.incomplete().with(lost.stillLacking());
         ReplayRound round =
             new ReplayRound(settings, windows, decided(logs()), withoutAllEvents, logs());
         replay(round, listener, jobs);
@@ -180,7 +194,7 @@ public final class HistoryReplay {
     WindowSpan deciding = span.deciding(settings);
     LaneEntries entries = source.openLane(lane, findings);
     entries.skipTo(entries.startFor(deciding.fromMicros()));
-    List<LaneWatcher> watching = new ArrayList<>();
+    List<LaneWatcher> watching = new ArrayList<>(List.of(lost.watcher()));
     for (LaneWatchers all : watchers) {
       watching.add(all.of(lane, entries));
     }
@@ -192,13 +206,14 @@ public final class HistoryReplay {
   private long readRound(long fromMicros, ParallelJobs jobs) throws IOException {
     long leastMicros = LOOK_BACKS_PER_ROUND * WindowSpan.lookBackMicros(settings);
     for (long startMicros = fromMicros; ; ) {
-      List<LaneScan> unfinished = lanes.stream().filter(lane -> !lane.isFinished()).toList();
+      List<HistoryScan> unfinished = unfinished();
       if (unfinished.isEmpty()) {
         return span.toMicros();
       }
-      long frontier = unfinished.stream().mapToLong(LaneScan::frontier).min().orElseThrow();
+      long frontier = frontierOf(unfinished);
       long endMicros = Math.min(WindowSpan.decidedBy(frontier, settings), span.toMicros() - 1);
-      long bytes = partitions.values().stream().mapToLong(AuditReplay::sizeBytes).sum();
+      long bytes =
+          partitions.values().stream().mapToLong(AuditReplay::sizeBytes).sum() + lost.heldBytes();
       startMicros = bytes == 0 ? Math.max(startMicros, endMicros) : startMicros;
       if (bytes > leastRoundBytes && endMicros >= startMicros + leastMicros) {
         return endMicros;
@@ -210,6 +225,21 @@ public final class HistoryReplay {
               .contains(false);
       stepMicros = allGotThere ? Math.min(2 * stepMicros, LONGEST_STEP_MICROS) : stepMicros / 2 + 1;
     }
+  }
+
+  private List<HistoryScan> unfinished() {
+    return Stream.<HistoryScan>concat(lanes.stream(), lost.scans().stream())
+        .filter(scan -> !scan.isFinished())
+        .toList();
+  }
+
+  private static long frontierOf(List<HistoryScan> scans) {
+    return scans.stream().mapToLong(HistoryScan::frontier).min().orElse(Micros.NEVER);
+  }
+
+  private void takeLost(int partition, CopyRow copy) throws IOException {
+    requireNonNull(partitions.get(partition)).add(copy.bytes(), copy.start(), copy.end());
+    lostWatcher.copies(copy.bytes(), copy.start(), copy.end());
   }
 
   /** The largest go first, so that no core has to finish one alone. */
@@ -264,21 +294,16 @@ public final class HistoryReplay {
     return new WindowSpan(from, end);
   }
 
-  /** The windows that depend on entries whose loss was accepted. Archives may have their finals. */
-  private Windows notInLogs() {
-    List<MissingEntries> lost =
-        IntStream.range(0, source.layout().cluster().size())
-            .mapToObj(source::lostEntries)
-            .flatMap(List::stream)
-            .toList();
-    Windows affected = Windows.affectedBy(MissingEntries.times(lost), settings);
-    Ranges stored = affected.pairs().without(source.incomplete().anywhere().pairs());
+  private void noteWhatRestsOnArchives() {
+    Ranges stored =
+        Windows.affectedBy(lost.times(), settings)
+            .pairs()
+            .without(source.incomplete().anywhere().pairs());
     for (Range range : stored.within(span.fromMicros(), span.toMicros()).list()) {
       findings.note(
-          "The finals of the windows "
+          "The windows "
               + range
-              + " were not compared: an operator has accepted the loss of part of their logs.");
+              + " were replayed with the events that are stored beside their finals, and no log vouches for some of those: an operator has accepted the loss of part of their logs.");
     }
-    return affected;
   }
 }

@@ -19,12 +19,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Deals one lane's saved copies out, and checks that each entry keeps the promises before it. */
-final class LaneScan {
-  /**
-   * A step ends after so many bytes of entries, even if the lane has not come as far as the others.
-   */
-  private static final long STEP_BYTES = 8 << 20;
-
+final class LaneScan implements HistoryScan {
   private final String name;
   private final long countedFromMicros;
   private final long maxUncertaintyMicros;
@@ -69,12 +64,13 @@ final class LaneScan {
     replays.forEach((partition, replay) -> partitions[partition] = replay);
   }
 
-  /** Nothing that is still to be read is earlier. */
-  long frontier() {
+  @Override
+  public long frontier() {
     return Math.max(frontier, countedFromMicros);
   }
 
-  boolean isFinished() {
+  @Override
+  public boolean isFinished() {
     return !entries.hasNext() || frontier >= wanted.toMicros();
   }
 
@@ -91,8 +87,8 @@ final class LaneScan {
         Math.max(countedFromMicros, committed));
   }
 
-  /** Takes one step. Returns false if that was too short for the frontier to reach the target. */
-  boolean readTo(long targetMicros) throws IOException {
+  @Override
+  public boolean readTo(long targetMicros) throws IOException {
     EntryDecoder decoder =
         new EntryDecoder(
             partition -> partition >= partitions.length || partitions[partition] != null);

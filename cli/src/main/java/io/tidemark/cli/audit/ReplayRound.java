@@ -36,8 +36,7 @@ public final class ReplayRound {
 
   /**
    * It is provisional if the logs end too early. It is incomplete if they lack events that may bear
-   * on it, after an accepted loss or because {@code keep} has removed those. An archive may then
-   * still have the window's true finals.
+   * on it, after an accepted loss or because {@code keep} has removed those.
    */
   public Status totalsStatus(int partition, long window) {
     return status(window, withoutAllEvents.of(partition).totals());

@@ -43,6 +43,11 @@ final class StoredFinals implements Closeable {
     return archive.untilMicros();
   }
 
+  /** The windows that it claims to have. */
+  Ranges stored() {
+    return archive.stored();
+  }
+
   /** The first window from {@code timeMicros} on that has results or events, or {@code NEVER}. */
   long nextWindow(long timeMicros) {
     try {

@@ -64,7 +64,7 @@ class AcceptedLossAuditTest {
     assertThat(report.incomplete()).anyMatch(span -> span.includes(lost));
   }
 
-  private static Set<Integer> setOf(int[] nodes) {
+  static Set<Integer> setOf(int[] nodes) {
     return Set.copyOf(IntStream.of(nodes).boxed().toList());
   }
 

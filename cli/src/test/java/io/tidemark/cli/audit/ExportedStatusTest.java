@@ -1,10 +1,13 @@
 package io.tidemark.cli.audit;
 
+import static io.tidemark.cli.audit.AcceptedLossAuditTest.setOf;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +61,49 @@ class ExportedStatusTest {
     assertThat(counts(after, "final").headMap(before.lastKey()).entrySet())
         .hasSizeBetween(8, 13)
         .isSubsetOf(before.entrySet());
+  }
+
+  @Test
+  void theEventsOfALaneThatIsLostComeFromTheArchives() throws Exception {
+    BusyCluster cluster = new BusyCluster(6, Map.of("horizon", "2s", "partitions", "6"));
+    cluster.world.runFor(40 * SECOND);
+    var early = new WindowSpan(Micros.BEGINNING, cluster.world.nowMicros() - 20 * SECOND);
+    NavigableMap<Long, Long> before = counts(export(cluster), "final");
+    AuditReport whole = audit(cluster, early, "before");
+    Layout layout = cluster.world.layout();
+    Set<Integer> owners = setOf(layout.owners(layout.partitionOf("m1")));
+
+    AcceptedLossAuditTest.lose(
+        cluster,
+        IntStream.range(0, 6)
+            .mapToObj(lane -> setOf(layout.holders(lane)))
+            .filter(holders -> !holders.equals(owners))
+            .findFirst()
+            .orElseThrow());
+
+    assertThat(counts(export(cluster), "final").headMap(early.toMicros()))
+        .hasSizeGreaterThan(15)
+        .isEqualTo(before.headMap(early.toMicros()));
+    AuditReport report = audit(cluster, early, "after");
+    assertThat(report.notes()).anyMatch(note -> note.contains("stored beside their finals"));
+    assertThat(report.finalsCompared()).isPositive();
+    assertThat(report.copies()).isEqualTo(whole.copies());
+    assertThat(exports.resolve("after")).hasSameTextualContentAs(exports.resolve("before"));
+    assertThat(Files.readAllLines(exports.resolve("after.records")))
+        .containsExactlyInAnyOrderElementsOf(Files.readAllLines(exports.resolve("before.records")));
+  }
+
+  private AuditReport audit(BusyCluster cluster, WindowSpan span, String name) throws IOException {
+    AuditReport report =
+        cluster
+            .prepareAudit(folder)
+            .inShortRounds()
+            .span(span)
+            .results(exports.resolve(name))
+            .records(exports.resolve(name + ".records"))
+            .run();
+    assertThat(report.findings()).isEmpty();
+    return report;
   }
 
   private Path export(BusyCluster cluster) throws IOException {

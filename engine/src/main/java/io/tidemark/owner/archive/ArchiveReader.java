@@ -77,6 +77,11 @@ public final class ArchiveReader implements Closeable {
     leftOut = leftOut.with(windows);
   }
 
+  /** The windows that the node claims to have, but for those that are left out. */
+  public Ranges stored() {
+    return coverage.present().without(leftOut).within(Micros.BEGINNING, untilMicros);
+  }
+
   /** The windows that the node says it lacks. */
   public Ranges gaps() {
     return coverage.gaps().within(fromMicros(), untilMicros);
@@ -147,7 +152,7 @@ public final class ArchiveReader implements Closeable {
 
   /** The first window from that time on that is neither removed nor in a gap, or the end. */
   private long claimedFrom(long timeMicros) {
-    return Math.min(untilMicros, coverage.present().without(leftOut).firstFrom(timeMicros));
+    return Math.min(untilMicros, stored().firstFrom(timeMicros));
   }
 
   /**
