@@ -32,6 +32,9 @@ final class LoadedInput {
   private final Shuffle copies;
   private final LongSummaryStatistics midpoints = new LongSummaryStatistics();
 
+  /** Those from a second on. Exports write 0 or -1 for an unknown time, which shows no unit. */
+  private final LongSummaryStatistics telling = new LongSummaryStatistics();
+
   /** {@code head} has begun to read the input. */
   LoadedInput(EventReader head, ViewCatalog catalog, ReplayResources resources) {
     this.head = head;
@@ -45,12 +48,17 @@ final class LoadedInput {
   /** Several threads may each load a part at once. */
   void load(int thread, EventReader reader) throws IOException {
     var times = new LongSummaryStatistics();
+    var tellingTimes = new LongSummaryStatistics();
     Shuffle.Inlet inlet = copies.inlet(thread);
     var encoded = new SortKey();
     List<String> found = new ArrayList<>();
     for (InputRow row; found.size() < MAX_FAULTS && (row = reader.next()) != null; ) {
       if (row instanceof InputRow.Sound sound && sound.event().stamp() != null) {
-        times.accept(sound.event().stamp().midpoint());
+        long midpointMicros = sound.event().stamp().midpoint();
+        times.accept(midpointMicros);
+        if (midpointMicros >= Micros.SECOND) {
+          tellingTimes.accept(midpointMicros);
+        }
         inlet.add(CopyRows.encode(sound, encoded));
       } else {
         found.add(
@@ -65,6 +73,7 @@ final class LoadedInput {
     }
     synchronized (midpoints) {
       midpoints.combine(times);
+      telling.combine(tellingTimes);
     }
   }
 
@@ -73,11 +82,11 @@ final class LoadedInput {
     if (midpoints.getCount() == 0) {
       throw new IllegalArgumentException(EventReader.NO_EVENTS);
     }
-    Optional<String> unit = mistakenUnit(midpoints.getMin(), midpoints.getMax());
+    Optional<String> unit = mistakenUnit(telling.getMin(), telling.getMax());
     if (unit.isPresent()) {
       throw new IllegalArgumentException(
           "Times such as %s look like %s. Give microseconds, or ISO 8601 such as 2027-01-04T13:40:00Z."
-              .formatted(midpoints.getMin(), unit.get()));
+              .formatted(telling.getMin(), unit.get()));
     }
     head.requireNamedColumns();
     requireUsedColumns();

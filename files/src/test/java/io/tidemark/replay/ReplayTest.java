@@ -119,6 +119,10 @@ class ReplayTest {
     }
     assertThatThrownBy(() -> replay(COUNT, "id,t\na,1799000000\nb,2027-01-04\n"))
         .hasMessageContaining("like seconds");
+    for (String time : new String[] {"1799000000", "1799000000000", "20261214"}) {
+      assertThatThrownBy(() -> replay(COUNT, "id,t\nunknown,0\na," + time))
+          .hasMessageContaining(time + " look like");
+    }
   }
 
   private ReplayRun replay(String sql, String events) throws IOException {
