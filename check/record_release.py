@@ -32,6 +32,10 @@ Json = dict[str, Any]
 SECOND = 1_000_000
 HORIZON_SECONDS = 4
 KEYS = ["bakery", "m42", "kiosk"]
+VIEW = """ALTER TABLE events ADD COLUMN card STRING;
+CREATE VIEW spend AS SELECT key, SUM(amount) AS total, COUNT(DISTINCT card) AS cards
+FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '3' SECONDS))
+GROUP BY key, window_start, window_end HAVING total > 1000"""
 RECORD_HEADER_BYTES = 46
 RECORD_LENGTH = slice(34, 38)
 
@@ -45,10 +49,12 @@ class Cluster:
         self.random = random.Random(1)
         self.saved: list[Json] = []
         self.facts: Json = {"lost": []}
+        self.store = folder / "cold"
 
     def run(self, *words: object, check: bool = True) -> subprocess.CompletedProcess[str]:
-        name = 2 if words[0] == "members" else 1
-        command = [self.checkout / "tidemark", *words[:name], "--dir", self.folder, *words[name:]]
+        name = 2 if words[0] in ("members", "views") else 1
+        source = [] if "--cold" in words else ["--dir", self.folder]
+        command = [self.checkout / "tidemark", *words[:name], *source, *words[name:]]
         done = subprocess.run([str(word) for word in command], capture_output=True, text=True, timeout=300)
         if check and done.returncode != 0:
             sys.exit(f"{words} failed:\n{done.stderr}")
@@ -87,6 +93,8 @@ class Cluster:
                         event["amount"] = self.random.randint(-5_000, 90_000_000_000)
                     if bits(1):
                         event["device"] = f"till-{bits(1)}"
+                    if "view" in self.facts:
+                        event["card"] = f"card-{bits(2)}"
                     if stamp_from is not None:
                         earliest = stamp_from + self.random.randrange(SECOND)
                         event |= {"earliest": earliest, "latest": earliest + self.random.randrange(SECOND // 2)}
@@ -132,7 +140,10 @@ class Cluster:
         self.facts["stopped"] = now()
         for name, node in nodes.items():
             shutil.copytree(node["data"], to / "data" / name)
-        shutil.copy(self.folder / "cluster.toml", to)
+        if self.store.exists():
+            shutil.copytree(self.store, to / self.store.name)
+        settings = (self.folder / "cluster.toml").read_text()
+        (to / "cluster.toml").write_text(settings.replace(str(self.folder), str(to)))
         for node in nodes.values():
             os.kill(node["pid"], signal.SIGCONT)
         if torn:
@@ -192,8 +203,13 @@ def changed_members(cluster: Cluster) -> str | None:
 
 
 def accepted_loss(cluster: Cluster) -> str | None:
-    """Two nodes save events while cut off, and lose their disks. One comes back empty."""
     cluster.up(4)
+    lose_two_disks(cluster)
+    return None
+
+
+def lose_two_disks(cluster: Cluster) -> None:
+    """Two nodes save events while cut off, and lose their disks. One comes back empty."""
     cluster.send_to_all()
     outlast_loss()
     cluster.send_to_all()
@@ -212,7 +228,6 @@ def accepted_loss(cluster: Cluster) -> str | None:
     outlast_loss()
     cluster.send_to_all()
     time.sleep(3)
-    return None
 
 
 def lost_history(cluster: Cluster) -> str | None:
@@ -231,6 +246,25 @@ def lost_history(cluster: Cluster) -> str | None:
     outlast_loss()
     cluster.send_to_all()
     time.sleep(3)
+    return None
+
+
+def cold_store(cluster: Cluster) -> str | None:
+    """A view, an accepted loss and a checkpoint. The first events are left only in the store."""
+    cluster.up(4, f"cold=file:{cluster.store}", "keep_local=0")
+    statements = cluster.folder.with_suffix(".sql")
+    statements.write_text(VIEW)
+    cluster.run("sql", statements)
+    cluster.facts["view"] = "spend"
+    time.sleep(2)
+    lose_two_disks(cluster)
+    end = now() + 3 * HORIZON_SECONDS * SECOND
+    for node in [name for name in cluster.nodes() if name != "frankfurt-0"]:
+        while cluster.call("/v1/status", node)["cold"].get("stored_before", 0) < end:
+            cluster.call("/v1/cold/upload", node, "POST")
+            time.sleep(2)
+    time.sleep(30)
+    cluster.facts["checkpoint"] = cluster.run("checkpoint", "--cold", f"file:{cluster.store}").stdout
     return None
 
 
@@ -258,12 +292,21 @@ def json_lines(text: str) -> list[Any]:
 
 def audit(cluster: Cluster) -> Json:
     records, results = cluster.folder.with_suffix(".records"), cluster.folder.with_suffix(".results")
-    done = cluster.run("audit", "--json", "--records", records, "--results", results, check=False)
+    source = ["--cold", f"file:{cluster.store}"] if cluster.store.exists() else []
+    done = cluster.run("audit", *source, "--json", "--records", records, "--results", results, check=False)
     return {
         "audit": json.loads(done.stdout),
         "records": json_lines(records.read_text()),
         "results": json_lines(results.read_text()),
     }
+
+
+def view_answers(cluster: Cluster, view: str, saved: list[Json]) -> Iterator[Json]:
+    ends = sorted({event["window"] + SECOND for event in saved})
+    for end in ends:
+        yield read(cluster, f"/v1/views/{view}/keys/{KEYS[0]}?window_end={end}&wait=20s", end)
+    words = ["views", "alerts", view, f"--from={ends[0]}", f"--to={ends[0] + 6 * SECOND}", "--json"]
+    yield {"command": words, "window": ends[0], "body": json_lines(cluster.run(*words).stdout)}
 
 
 def answers(cluster: Cluster, saved: list[Json]) -> Iterator[Json]:
@@ -306,14 +349,22 @@ def record(checkout: Path, out: Path, story: Callable[[Cluster], str | None]) ->
             first.copy_as_in_power_cut(again.folder, torn=story(first))
         finally:
             first.run("down")
+        # The originals have run on, so `adopt` would refuse the copies beside them.
+        shutil.rmtree(first.folder)
         with zipfile.ZipFile(out.with_suffix(".zip"), "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
             for path in sorted(path for path in again.folder.rglob("*") if path.is_file()):
-                archive.write(path, path.relative_to(again.folder))
+                if path.name == "cluster.toml":
+                    archive.writestr(path.name, path.read_text().replace(str(again.folder), "."))
+                else:
+                    archive.write(path, path.relative_to(again.folder))
         lines = [first.facts | audit(again)]
         try:
+            again.run("adopt", *(folder.name for folder in (again.folder / "data").iterdir()))
             again.run("up", "--detach")
             again.await_whole()
             lines += answers(again, first.saved)
+            if "view" in first.facts:
+                lines += view_answers(again, first.facts["view"], first.saved)
         finally:
             again.run("down")
         text = "".join(json.dumps(line, separators=(",", ":")) + "\n" for line in lines)
@@ -367,7 +418,8 @@ def main() -> None:
         sys.exit(__doc__)
     checkout, out = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
     out.mkdir(parents=True, exist_ok=True)
-    stories = {one.__name__.replace("_", "-"): one for one in (one_node, changed_members, accepted_loss, lost_history)}
+    every = (one_node, changed_members, accepted_loss, lost_history, cold_store)
+    stories = {one.__name__.replace("_", "-"): one for one in every}
     for case in sys.argv[3:] or [*stories, "interfaces"]:
         if case == "interfaces":
             record_interfaces(checkout, out)

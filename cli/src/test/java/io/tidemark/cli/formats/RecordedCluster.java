@@ -64,7 +64,14 @@ public record RecordedCluster(String name) {
         clusterFile,
         Files.readString(clusterFile)
             .replaceAll("\\{ offset_us = -?\\d+", "{ offset_us = " + offsetMicros)
-            .replaceAll("drift_ppm = -?\\d+", "drift_ppm = 0"));
+            .replaceAll("drift_ppm = -?\\d+", "drift_ppm = 0")
+            .replace("file:./cold", "file:" + dir.resolve("cold")));
+  }
+
+  /** How a command finds its history. The folders name the store where it was recorded. */
+  public String source(Path dir) {
+    Path store = dir.resolve("cold");
+    return Files.exists(store) ? "--cold=file:" + store : "--dir=" + dir;
   }
 
   /** Unpacks it, and gives the word that the folders were only moved. */

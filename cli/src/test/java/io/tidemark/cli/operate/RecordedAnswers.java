@@ -86,7 +86,9 @@ final class RecordedAnswers {
         LOST_TIME.matcher(facts.path("accept_loss_said").toString()).results().toList();
     assertThat(times.isEmpty()).isEqualTo(facts.get("lost").isEmpty());
     for (MatchResult time : times) {
-      long window = Instant.parse(time.group(1)).getEpochSecond() * Micros.SECOND;
+      Instant inside =
+          Instant.parse(time.group(1)).minusNanos(time.group().startsWith("until") ? 1 : 0);
+      long window = inside.getEpochSecond() * Micros.SECOND;
       JsonNode result = calls.get(node + "/v1/windows/" + window + "/keys/bakery?wait=5s");
       assertThat(result.at("/totals/status").asText()).as("%s", result).isEqualTo("incomplete");
     }
@@ -95,7 +97,8 @@ final class RecordedAnswers {
   private void compareCall(String node, JsonNode old) throws Exception {
     HttpResponse<String> reply = calls.call("GET", node + old.get("get").asText(), "");
     boolean wasWithheld = old.get("status").asInt() > 404;
-    if (wasWithheld || isIncomplete(reply)) {
+    boolean wasIncomplete = old.get("body").toString().contains(":\"incomplete\"");
+    if (wasWithheld || (isIncomplete(reply) && !wasIncomplete)) {
       assertThat(isIncomplete(reply) && isNearLoss(facts, old.get("window").asLong()))
           .as(
               "only what a loss touches is incomplete, and nothing is withheld: %s gives %s",
@@ -128,6 +131,8 @@ final class RecordedAnswers {
         String[] field = lines.next().split(": ?", 2);
         if (field.length == 2) {
           fields.put(field[0], field[1]);
+        } else if ("incomplete".equals(fields.get("event"))) {
+          fields.clear();
         } else if (fields.containsKey("data")) {
           break;
         }

@@ -15,6 +15,7 @@ import io.tidemark.wire.Format;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -38,9 +39,15 @@ class RecordedClustersTest {
     recorded.unpack(dir);
     JsonNode facts = recorded.facts();
 
-    JsonNode report = audit();
+    JsonNode report = audit(facts, recorded.source(dir));
 
-    assertThat(exported("records")).containsExactlyInAnyOrderElementsOf(facts.get("records"));
+    // Earlier releases left out the copies of lost entries that the archives still have.
+    List<JsonNode> others = exported("records");
+    facts.get("records").forEach(one -> assertThat(others.remove(one)).as("%s", one).isTrue());
+    assertThat(others)
+        .doesNotHaveDuplicates()
+        .allMatch(one -> RecordedAnswers.isNearLoss(facts, one.get("earliest").asLong()))
+        .noneMatch(one -> facts.get("records").valueStream().anyMatch(one::equals));
     if (facts.get("lost").isEmpty()) {
       assertThat(exported("results")).containsExactlyInAnyOrderElementsOf(facts.get("results"));
       for (String name : List.of("ok", "copies", "events", "results", "finals_compared")) {
@@ -81,7 +88,22 @@ class RecordedClustersTest {
       calls.awaitFinalSum(first, "/v1/windows/" + receipt.get("window") + "/keys/m", 7);
     }
 
-    assertKeepsWhatWasExported(facts, audit());
+    assertKeepsWhatWasExported(facts, audit(facts, "--dir=" + dir));
+  }
+
+  @Tag("slow")
+  @Test
+  void aClusterIsRestoredFromTheColdStoreOfAnEarlierRelease() throws Exception {
+    var recorded = new RecordedCluster("0.2.0/cold-store");
+    recorded.unpack(exports);
+    try {
+      var outcome = tidemark("restore", recorded.source(exports), "--dir", dir.resolve("new"));
+      assertThat(outcome.exit()).as(outcome.err()).isZero();
+
+      new RecordedAnswers(recorded).assertGivenBy(LocalCluster.open(dir.resolve("new")).address(0));
+    } finally {
+      tidemark("down", "--dir", dir.resolve("new"));
+    }
   }
 
   /** Unpacking keeps no file's times, and those folders have no seal. */
@@ -108,14 +130,15 @@ class RecordedClustersTest {
         .isEqualTo(facts.get("lost").isEmpty());
   }
 
-  private JsonNode audit() throws IOException {
-    OperatorCalls.Outcome outcome =
-        tidemark(
-            "audit",
-            "--json",
-            "--dir=" + dir,
-            "--records=" + exports.resolve("records"),
-            "--results=" + exports.resolve("results"));
+  private JsonNode audit(JsonNode facts, String source) throws IOException {
+    List<String> words = new ArrayList<>(List.of("audit", "--json", source));
+    words.add("--records=" + exports.resolve("records"));
+    words.add("--results=" + exports.resolve("results"));
+    if (facts.has("checkpoint")) {
+      Path file = exports.resolve("checkpoint");
+      words.add("--checkpoint=" + Files.writeString(file, facts.get("checkpoint").asText()));
+    }
+    OperatorCalls.Outcome outcome = tidemark(words.toArray());
     assertThat(outcome.out()).as(outcome.err()).isNotEmpty();
     return JSON.readTree(outcome.out());
   }
