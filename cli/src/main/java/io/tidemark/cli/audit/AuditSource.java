@@ -9,6 +9,7 @@ import io.tidemark.history.Ranges;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.loss.LossRecords;
 import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,6 +60,14 @@ public abstract sealed class AuditSource permits DataFolders, ColdHistory, Runni
 
   /** The same when all has been read. */
   abstract void finish(AuditFindings findings, boolean hasComparedFinals) throws IOException;
+
+  /**
+   * Call it before anything is reported as wrong.
+   *
+   * @throws SetupException if part of the source fell away while it was read, which could explain
+   *     that
+   */
+  void requireStillReachable() {}
 
   /** Takes the newest layout and losses, since nodes may have been added or removed. */
   abstract void readChanges() throws IOException;

@@ -36,6 +36,7 @@ public final class CheckpointCommand implements Callable<Integer> {
     AuditFindings findings = new AuditFindings();
     Optional<Checkpoint> made = new CheckpointMaker(history, findings).make();
     if (made.isEmpty()) {
+      history.requireStillReachable();
       history.reportTo(findings);
       AuditReport report = findings.report(0, 0, 0, 0, List.of());
       PrintWriter err = spec.commandLine().getErr();

@@ -67,6 +67,7 @@ public final class ExportCommand implements Callable<Integer> {
       var replay = new HistoryReplay(history, span, scratch.path()).progress(err::println);
       replay.run(export);
       if (!replay.damage().isEmpty()) {
+        history.requireStillReachable();
         replay.damage().forEach(finding -> err.println(finding.kind() + "  " + finding.detail()));
         err.println("Nothing was exported, since the results could be wrong.");
         return 1;

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +38,9 @@ public final class RunningCluster extends AuditSource {
    */
   private final Map<String, String> silences;
 
+  /** The nodes that have answered at any look, by name. */
+  private final Set<String> heard;
+
   private volatile Survey survey;
 
   /** {@code newest} is the summary with the newest description, and {@code nodes} are by number. */
@@ -46,7 +50,12 @@ public final class RunningCluster extends AuditSource {
   private record Answering(ServingNode node, HistorySummary summary) {}
 
   private RunningCluster(
-      NodeHttp http, HistorySummary first, Map<String, String> silences, Survey survey) {
+      NodeHttp http,
+      HistorySummary first,
+      Map<String, String> silences,
+      Set<String> heard,
+      Survey survey) {
+    this.heard = heard;
     this.http = http;
     this.first = first;
     this.silences = silences;
@@ -70,6 +79,7 @@ public final class RunningCluster extends AuditSource {
             http,
             first,
             new ConcurrentHashMap<>(),
+            ConcurrentHashMap.newKeySet(),
             new Survey(first, first.description(), Map.of()));
     cluster.readChanges();
     if (cluster.survey.nodes.isEmpty()) {
@@ -126,9 +136,23 @@ public final class RunningCluster extends AuditSource {
   @Override
   void finish(AuditFindings findings, boolean hasComparedFinals) {
     reportTo(findings);
+    if (silences.keySet().containsAll(heard)) {
+      requireStillReachable();
+    }
     if (!findings.isEmpty() && again().survey.newest.epoch() != survey.newest.epoch()) {
       throw new SetupException(
           "A loss was accepted while the history was being read. Run this again.");
+    }
+  }
+
+  @Override
+  void requireStillReachable() {
+    for (var silence : new TreeMap<>(silences).entrySet()) {
+      if (heard.contains(silence.getKey())) {
+        throw new SetupException(
+            "Could not finish, so nothing is known to be wrong or right. Part way through, %s failed: %s Run this again once that is mended."
+                .formatted(silence.getKey(), silence.getValue()));
+      }
     }
   }
 
@@ -147,6 +171,7 @@ public final class RunningCluster extends AuditSource {
               .findAny();
       if (newer.isEmpty()) {
         survey = new Survey(newest, cluster, ofEpoch(newest.epoch(), nodes, cluster.layout()));
+        survey.nodes.keySet().forEach(node -> heard.add(name(node)));
         return;
       }
       newest = newer.get();
@@ -186,7 +211,7 @@ public final class RunningCluster extends AuditSource {
 
   @Override
   RunningCluster again() {
-    RunningCluster now = new RunningCluster(http, first, silences, survey);
+    RunningCluster now = new RunningCluster(http, first, silences, heard, survey);
     now.readChanges();
     return now;
   }

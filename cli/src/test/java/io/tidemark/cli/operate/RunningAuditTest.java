@@ -122,6 +122,39 @@ class RunningAuditTest {
   }
 
   @Test
+  void aColdStoreThatTheNodesCannotReachIsNoDamage() throws Exception {
+    Path store = out.resolve("cold");
+    var settings =
+        Map.of(
+            "cold",
+            "file:" + store,
+            "keep_local",
+            "0",
+            "horizon",
+            "1s",
+            "window",
+            "100ms",
+            "partitions",
+            "1");
+    try (LocalCluster cluster =
+        LocalCluster.start(new LocalSpec(dir).nodes(1).settings(settings)).awaitReady()) {
+      String node = cluster.address(0);
+      OperatorCalls calls = new OperatorCalls(null, null);
+      calls.awaitFinalSum(node, calls.save(node, "old", 1_200), 1_200);
+      long savedMicros = System.currentTimeMillis() * MILLI;
+      Disk disk = FolderDisk.forReading(cluster.dataFolder(0));
+      until(() -> Catalog.open(disk, SeriesId.archive(0)).coverage().cold().end() > savedMicros);
+      Object[] access = {"--url", node};
+
+      Files.move(store, out.resolve("away"));
+      run(2, access, "audit");
+
+      Files.move(out.resolve("away"), store);
+      run(0, access, "audit");
+    }
+  }
+
+  @Test
   void aHistoryThatWasForgedWhileTheNodesWereDownIsCaught() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(3)).awaitReady()) {
       send(cluster);
