@@ -12,6 +12,7 @@ import io.tidemark.cli.use.TextFormats;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.server.http.read.ResultJson;
 import io.tidemark.server.runtime.SetupException;
+import io.tidemark.sort.ScratchFolder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -223,7 +224,9 @@ public final class AuditCommand implements Callable<Integer> {
     require(Files.isDirectory(scratch), "--scratch " + scratch + " is not a folder.");
     WindowSpan span = WindowSpan.parse(from, to);
     if (givenUp != null && history instanceof DataFolders folders) {
-      GivenUpEvents.export(folders, givenUp);
+      try (var folder = new ScratchFolder(scratch, "tidemark-given-up")) {
+        GivenUpEvents.export(folders, givenUp, folder.path());
+      }
     }
     return new Audit(history)
         .checkpoint(checkpoint == null ? null : Checkpoint.read(checkpoint))

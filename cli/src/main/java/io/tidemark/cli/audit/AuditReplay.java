@@ -230,9 +230,7 @@ final class AuditReplay {
     }
 
     private boolean repeats(CopyRow copy, CopyRow before) {
-      return copy.hasIdentityOf(before)
-          && (isOriginal(before)
-              || copy.earliest() - before.earliest() <= 2 * settings.horizonMicros());
+      return isOriginal(before) ? copy.hasIdentityOf(before) : copy.repeats(before, settings);
     }
 
     private void takeRepeat(CopyRow copy, CopyRow before, CopyRow counting) throws IOException {

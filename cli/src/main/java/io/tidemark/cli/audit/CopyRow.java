@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import io.tidemark.batch.ByteColumn;
 import io.tidemark.batch.EventColumns;
+import io.tidemark.cluster.Settings;
 import io.tidemark.event.AddedFields;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
@@ -187,6 +188,11 @@ final class CopyRow {
   boolean hasIdentityOf(CopyRow other) {
     return Arrays.equals(
         bytes, start + KIND_AT, deviceAt(), other.bytes, other.start + KIND_AT, other.deviceAt());
+  }
+
+  /** Whether it is a further copy of the event of one that is no later. */
+  boolean repeats(CopyRow before, Settings settings) {
+    return hasIdentityOf(before) && earliest() - before.earliest() <= 2 * settings.horizonMicros();
   }
 
   /** A resend gets a stamp of its own, so stamps are not compared. */

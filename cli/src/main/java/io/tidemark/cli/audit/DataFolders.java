@@ -62,6 +62,7 @@ public final class DataFolders extends AuditSource {
   private final Function<Path, Disk> disks;
   private final Map<Integer, Path> byNode = new TreeMap<>();
   private final Map<Path, String> unreadable = new TreeMap<>();
+  private final Set<Path> behindALoss = new TreeSet<>();
   private final Map<Integer, Set<Integer>> nodesByPartition = new HashMap<>();
   private final Map<Integer, Set<Integer>> nodesByChunks = new HashMap<>();
   private final Map<Integer, Long> keepMicros = new HashMap<>();
@@ -91,14 +92,22 @@ public final class DataFolders extends AuditSource {
 
   static DataFolders find(List<Path> roots, Function<Path, Disk> disks) throws IOException {
     DataFolders folders = new DataFolders(roots, disks);
+    List<Path> found = new ArrayList<>();
     for (Path root : roots) {
       if (!Files.isDirectory(root)) {
         throw new SetupException(
             root + " is not a folder. Name a cluster's folder, or a node's data folder.");
       }
-      for (Path folder : search(root, SEARCH_DEPTH)) {
-        folders.add(folder);
+      found.addAll(search(root, SEARCH_DEPTH));
+    }
+    for (Path folder : found) {
+      Optional<SavedCluster> saved = folders.clusterOf(folder);
+      if (saved.isPresent()) {
+        folders.losses = folders.losses.merge(folders.lossesOf(folder, saved.get()));
       }
+    }
+    for (Path folder : found) {
+      folders.add(folder);
     }
     if (folders.layout == null) {
       throw new SetupException(
@@ -157,6 +166,14 @@ public final class DataFolders extends AuditSource {
   /** The folders that were found, by node number. */
   public Map<Integer, Path> byNode() {
     return new TreeMap<>(byNode);
+  }
+
+  /**
+   * The folders that have missed an accepted loss. They have other entries under the same numbers,
+   * and so are no part of the history.
+   */
+  Set<Path> behindALoss() {
+    return behindALoss;
   }
 
   /** Empty if that node's folder is absent, as after a lost disk. */
@@ -380,6 +397,11 @@ public final class DataFolders extends AuditSource {
   @Override
   void reportTo(AuditFindings findings) {
     reportUnreadable(findings);
+    for (Path folder : behindALoss) {
+      findings.note(
+          "%s was not compared: it has not installed the last accepted loss. --given-up exports what only it has."
+              .formatted(folder));
+    }
     for (int node : byNode.keySet()) {
       if (node >= layout().cluster().size()) {
         findings.damage(name(node), "it was added, but no folder's members/layout says so");
@@ -420,18 +442,25 @@ public final class DataFolders extends AuditSource {
     return one.subList(0, common).equals(other.subList(0, common));
   }
 
+  private Optional<SavedCluster> clusterOf(Path folder) throws IOException {
+    try {
+      return SavedCluster.read(disks.apply(folder));
+    } catch (UnusableFolderException otherFormat) {
+      throw new SetupException(
+          "Can't audit " + folder + ". " + otherFormat.getMessage(), otherFormat);
+    }
+  }
+
+  private LossRecords lossesOf(Path folder, SavedCluster saved) throws IOException {
+    return LossRecords.savedOn(disks.apply(folder), saved.cluster().settings());
+  }
+
   private void add(Path folder) throws IOException {
     Disk disk = disks.apply(folder);
     // A node that is just starting on an empty disk writes lanes/cluster before any log.
     boolean hasLogs =
         disk.list("lanes").stream().anyMatch(name -> !name.matches("format-.*|cluster.*"));
-    Optional<SavedCluster> saved;
-    try {
-      saved = SavedCluster.read(disk);
-    } catch (UnusableFolderException otherFormat) {
-      throw new SetupException(
-          "Can't audit " + folder + ". " + otherFormat.getMessage(), otherFormat);
-    }
+    Optional<SavedCluster> saved = clusterOf(folder);
     if (saved.isEmpty()) {
       if (hasLogs) {
         unreadable.put(folder, NO_CLUSTER_FILE);
@@ -456,6 +485,10 @@ public final class DataFolders extends AuditSource {
     // The folder of a node that was added lists more nodes than the founders.
     if (cluster.size() < layout.founding().size()) {
       layout = new Layout(cluster);
+    }
+    if (lossesOf(folder, saved.get()).agreed().size() < losses.agreed().size()) {
+      behindALoss.add(folder);
+      return;
     }
     Path other = byNode.putIfAbsent(saved.get().node(), folder);
     if (other != null && !other.equals(folder)) {

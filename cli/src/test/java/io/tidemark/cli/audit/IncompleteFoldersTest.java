@@ -201,13 +201,11 @@ class IncompleteFoldersTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 12})
   void theEventsThatADiskBringsBackAfterItsLossCanBeExported(long seconds) throws IOException {
+    pay("one-that-counts");
+    world.runFor(Micros.SECOND);
     var cut = world.network().isolate(2);
     world.runFor(2 * Micros.SECOND);
-    EventWriter events = new EventWriter(64);
-    events.add(Event.authorization("the-last", "shop", 1_200).withSent(world.nowMicros()));
-    boolean[] answered = {false};
-    nodes[0].submit(events.batch(), all -> answered[0] = true);
-    assertThat(world.runUntil(() -> answered[0], Micros.SECOND)).isTrue();
+    pay("the-last");
     world.runFor(seconds * Micros.SECOND);
     SimulatedDisk late = world.machine(0).disk().snapshot();
     restore(world.machine(0), new SimulatedDisk(0));
@@ -220,16 +218,39 @@ class IncompleteFoldersTest {
     }
     assertThat(nodes[2].lossRecords().list()).hasSize(1);
 
+    world.runFor(15 * Micros.SECOND);
+    Path unstarted = newer.resolve("unstarted");
+    FileTamperer.export(late, unstarted);
+    assertThatThrownBy(() -> givenUp(unstarted)).hasMessageContaining("Name the members' folders");
+    assertThat(audit().findings()).isEmpty();
+    assertThat(new Audit(DataFolders.find(List.of(folder, unstarted))).run().findings()).isEmpty();
+    List<String> ofUnstarted = givenUp(folder, unstarted);
+
     restore(world.machine(0), late);
     world.runFor(15 * Micros.SECOND);
 
     assertThat(nodes[0].status().whole()).isTrue();
     assertThat(audit().findings()).isEmpty();
-    Path exported = newer.resolve("given-up.ndjson");
-    GivenUpEvents.export(DataFolders.find(List.of(folder)), exported);
-    assertThat(Files.readAllLines(exported))
+    assertThat(givenUp(folder))
+        .isEqualTo(ofUnstarted)
+        .noneMatch(line -> line.contains("one-that-counts"))
         .filteredOn(line -> line.contains("the-last"))
-        .hasSizeGreaterThanOrEqualTo(seconds == 0 ? 1 : 3);
+        .hasSize(1);
+  }
+
+  private void pay(String id) {
+    EventWriter events = new EventWriter(64);
+    events.add(Event.authorization(id, "shop", 1_200).withSent(world.nowMicros()));
+    boolean[] answered = {false};
+    nodes[0].submit(events.batch(), all -> answered[0] = true);
+    assertThat(world.runUntil(() -> answered[0], Micros.SECOND)).isTrue();
+  }
+
+  private List<String> givenUp(Path... roots) throws IOException {
+    Path exported = newer.resolve("given-up.ndjson");
+    GivenUpEvents.export(
+        DataFolders.find(List.of(roots)), exported, Files.createTempDirectory(newer, "scratch"));
+    return Files.readAllLines(exported);
   }
 
   private static void restore(SimulatedMachine machine, SimulatedDisk backup) {
