@@ -1,12 +1,16 @@
 package io.tidemark.history;
 
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What the cold store had of one series at one moment. Later uploads don't change it. Its calls
  * block, and throw as those of the {@link ColdStore} do.
  */
 public final class ColdCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(ColdCopy.class);
+
   private final Manifest manifest;
   private final ColdStore store;
   private final ColdReader reader;
@@ -14,7 +18,15 @@ public final class ColdCopy {
 
   /** Reads the newest manifest, or the last sound one if that is damaged for good. */
   ColdCopy(ColdSeries series) {
-    this(series.store(), series.newest().usable(), Ranges.NONE);
+    this(series.store(), newestOf(series), Ranges.NONE);
+  }
+
+  private static Manifest newestOf(ColdSeries series) {
+    ColdSeries.Head head = series.newest();
+    if (head.source() == ColdSeries.Source.REBUILT) {
+      LOG.warn("{} The one before it is used.", series.damaged(head).getMessage());
+    }
+    return head.usable();
   }
 
   private ColdCopy(ColdStore store, Manifest manifest, Ranges lost) {

@@ -3,6 +3,7 @@ package io.tidemark.history;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.wire.MalformedException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -205,6 +206,7 @@ final class ColdSeries implements RemoteSeries {
         .map(name -> name.substring(folder.length()))
         .filter(name -> name.matches("[0-7][0-9a-f]{15}"))
         .map(name -> Long.MAX_VALUE - Long.parseLong(name, 16))
+        .sorted(Comparator.reverseOrder())
         .toList();
   }
 
@@ -234,7 +236,7 @@ final class ColdSeries implements RemoteSeries {
     }
     Manifest manifest = sound == 0 ? Manifest.none(id, epoch) : manifest(sound);
     while (manifest.sequence() < newest) {
-      manifest = manifest.next(0, 0);
+      manifest = manifest.next(Manifest.UNKNOWN_UPLOAD, 0);
     }
     return Optional.of(manifest);
   }

@@ -125,7 +125,10 @@ final class ColdUpload {
     Matcher parts = ATTEMPT.matcher(name);
     return parts.matches()
         && base.stored().uploadOf(Long.parseLong(parts.group(1))).stream()
-            .anyMatch(winner -> winner != HexFormat.fromHexDigitsToLong(parts.group(2)));
+            .anyMatch(
+                winner ->
+                    winner != Manifest.UNKNOWN_UPLOAD
+                        && winner != HexFormat.fromHexDigitsToLong(parts.group(2)));
   }
 
   /**

@@ -33,6 +33,9 @@ record Manifest(
     List<ColdRef> superseded,
     List<String> garbage,
     ClusterTimes times) {
+  /** Stands for the upload of a manifest that nobody could read. Its objects are never deleted. */
+  static final long UNKNOWN_UPLOAD = 0;
+
   private static final int REMEMBERED_UPLOADS = 32;
 
   Manifest {

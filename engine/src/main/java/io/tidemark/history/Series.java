@@ -119,6 +119,12 @@ final class Series {
           "It had decided to delete %s before it needed that again, and waits for its disk."
               .formatted(folder));
     }
+    if (cold.isEmpty()
+        && !catalog.forgottenCold().with(lacking().within(sources.cold())).isEmpty()) {
+      return Optional.of(
+          "Some of %s has been left to the cold store, and the setting cold is not set."
+              .formatted(folder));
+    }
     Optional<String> ofStore = cold.flatMap(ColdSync::doubt);
     if (ofStore.isPresent()) {
       return ofStore;
@@ -154,7 +160,7 @@ final class Series {
   Ranges mayBeInColdStore() {
     return cold.filter(unused -> policy.duty() != SeriesPolicy.Duty.FORMER)
         .map(ColdSync::mayHave)
-        .orElse(Ranges.NONE);
+        .orElseGet(catalog::forgottenCold);
   }
 
   /** As {@link History#prospect}. */

@@ -13,12 +13,14 @@ import io.tidemark.host.Host;
 import io.tidemark.testkit.world.SimulatedStore.Trouble;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +41,11 @@ class ColdLossTest extends ColdFixture {
     assertThat(lost).isNotEmpty();
     under(prefix).clear();
     return lost;
+  }
+
+  /** The whole second half, since a read does without the headers between blocks. */
+  private static void harm(byte[] object) {
+    Arrays.fill(object, object.length / 2, object.length, (byte) 1);
   }
 
   /** The store has all 200 entries, and so has each node. */
@@ -87,7 +94,7 @@ class ColdLossTest extends ColdFixture {
     List<String> harmed =
         under(DATA).keySet().stream().filter(name -> name.contains(kind)).toList();
     assertThat(harmed).isNotEmpty();
-    harmed.stream().map(store.objects()::get).forEach(bytes -> bytes[bytes.length / 2] ^= 1);
+    harmed.stream().map(store.objects()::get).forEach(ColdLossTest::harm);
     keepLocalFrom(150);
     cluster.runSeconds(60);
 
@@ -145,8 +152,7 @@ class ColdLossTest extends ColdFixture {
     }
     cluster.runSeconds(10);
     assertThat(holders()).allMatch(node -> node.lane().coverage().cold().size() == 200);
-    byte[] harmed = under(DATA + "0/2-").firstEntry().getValue();
-    harmed[harmed.length / 2] ^= 1;
+    harm(under(DATA + "0/2-").firstEntry().getValue());
     cluster.away.clear();
     cluster.runSeconds(60);
 
@@ -163,6 +169,10 @@ class ColdLossTest extends ColdFixture {
       assertThat(node.history.unavailable(LANE).contains(0)).isTrue();
       assertThat(status(node).problems()).first().asString().contains("has lost objects");
     }
+
+    ColdCopy copy = cluster.node(0).history.coldCopy(LANE).get();
+    assertThat(copy.without(Ranges.of(Range.ALL)).coverage().gaps())
+        .isEqualTo(cluster.node(0).history.lacking(LANE));
 
     store.objects().putAll(lost);
     cluster.runSeconds(15);
@@ -275,13 +285,20 @@ class ColdLossTest extends ColdFixture {
     appendEverywhere(entries);
     cluster.runSeconds(25);
     under(MANIFESTS).firstEntry().getValue()[9] ^= 1;
+    Set<String> pieces =
+        under(DATA).keySet().stream()
+            .filter(name -> name.contains(ColdRef.PART))
+            .collect(Collectors.toSet());
     IntStream.of(cluster.proper).forEach(cluster::restart);
     assertThat(cluster.node(0).history.coldCopy(LANE).get().coverage().end().position())
         .isLessThan(entries);
     assertThatThrownBy(() -> stored(LANE)).hasMessageContaining("is damaged");
     cluster.runSeconds(30);
+    appendEverywhere(entries + 20);
+    cluster.runSeconds(15);
 
-    assertReadable(stored(LANE), 0, entries);
+    assertReadable(stored(LANE), 0, entries + 20);
+    assertThat(under(DATA).keySet()).containsAll(pieces);
     assertThat(holders()).allMatch(node -> status(node).problems().isEmpty());
   }
 
@@ -308,7 +325,10 @@ class ColdLossTest extends ColdFixture {
                     method.getName().equals("coldStore")
                         ? Optional.empty()
                         : method.invoke(host, arguments));
-    Catalog lane = History.open(unset, () -> new SampleCluster(Epoch.FIRST)).catalog(LANE);
+    History history = History.open(unset, () -> new SampleCluster(Epoch.FIRST));
+    history.register(SeriesKind.LANE, cluster.node(0));
+    Catalog lane = history.catalog(LANE);
+    assertThat(history.doubts()).singleElement().asString().contains("cold is not set");
     assertThat(lane.coverage().gaps()).isEqualTo(Ranges.of(0, 140));
 
     lane.tidy();
