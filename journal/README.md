@@ -139,6 +139,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [copied-view-steps.md](copied-view-steps.md) | How does a restarted owner get its views back, without everybody reading history again? |
 | [replay-speed.md](replay-speed.md) | How does `replay` stay within its memory, and how far is it from the roofline? |
 | [cold-store.md](cold-store.md) | How does history get to an object store once, and what does that cost? |
+| [proof-before-deletion.md](proof-before-deletion.md) | What must a node know before it lets the cold store have the only copy? |
 | [restoring-from-the-cold-store.md](restoring-from-the-cold-store.md) | How does a cluster come back from its cold store alone, and how does an export get there? |
 | [diagnosis.md](diagnosis.md) | How does `status` find the root cause of an incident? |
 | [kubernetes.md](kubernetes.md) | What does Tidemark need from Kubernetes, and how much of that was run? |
