@@ -130,7 +130,7 @@ final class RecoveryCheck {
   }
 
   /** A change that was saved during a stall is judged only once finals have passed it. */
-  private void awaitSettledMembers() {
+  void awaitSettledMembers() {
     if (!nodes.allowances().membersMayChange()) {
       return;
     }

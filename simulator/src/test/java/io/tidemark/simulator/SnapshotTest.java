@@ -103,8 +103,8 @@ class SnapshotTest {
 
   @Test
   void aBusyPastIsCopiedFasterThanItCameThoughThePresentIsIdle() {
-    boot(3, Map.of(), 5 * Micros.MILLI);
-    shrink(SizeLimit.SNAPSHOT_CHUNK_BYTES, 1 << 10);
+    boot(3, Map.of("window", "100ms"), 10 * Micros.MILLI);
+    shrink(SizeLimit.SNAPSHOT_CHUNK_BYTES, 1 << 8);
     world.runFor(15 * SECOND);
     producer.stop();
     world.runFor(SECOND);

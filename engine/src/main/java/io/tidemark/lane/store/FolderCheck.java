@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * <pre>
  * what it sees                                                     finding
  * a *.damaged file that the seal names is gone                     SET_ASIDE_REMOVED
- * a sound journal ends before the seal's mark, or mark_dir's       OLD_COPY
+ * a sound journal ends before its seal, mark_dir or the note says  OLD_COPY
  * the machine has noted a later seal                               SUPERSEDED
  * the seal is broken, or a program has set the mark's mtime back   COPY
  * a folder of format 8 was made after its newest entry             COPY
@@ -112,7 +112,8 @@ public final class FolderCheck {
     Optional<SyncedMark> outer =
         markFolder.isEmpty() ? Optional.empty() : OuterMark.read(markFolder.get(), facts.markId());
     boolean endsBeforeOuter = outer.isPresent() && outer.get().isBeyond(replay.end());
-    if (!replay.damaged() && (endsBeforeOuter || facts.synced().isBeyond(replay.end()))) {
+    SyncedMark known = facts.synced().orFurther(JournalNote.read(disk, seal.orElse(Seal.NONE)));
+    if (!replay.damaged() && (endsBeforeOuter || known.isBeyond(replay.end()))) {
       return FolderFinding.OLD_COPY;
     }
     boolean hasRecords = !replay.scan().records().isEmpty();

@@ -46,6 +46,11 @@ public final class FolderGuard {
   /** Whether the {@link SealNote} follows the seals. It does once the node is a current holder. */
   private boolean isNoted;
 
+  /** Empty with a {@code mark_dir}, which says the same. */
+  private final Optional<JournalNote> journalNote;
+
+  private SyncedMark notedUpTo = SyncedMark.START;
+  private boolean isNoting;
   private boolean hasWarnedOfNote;
   private boolean hasAgreedTime;
   private LongSupplier passedMicros = () -> Micros.BEGINNING;
@@ -114,6 +119,8 @@ public final class FolderGuard {
     this.appender = appender;
     this.logs = logs;
     worker = host.worker("seal", host.loop());
+    journalNote =
+ host.disk().noteFolder().filter(any -> host.disk().markFolder().isEmpty()).map(JournalNote::new);
     damagedPaths = QuarantinedSegments.damagedPaths(host.disk());
     finding = seal.facts().finding();
     isNewlyLost = finding.countsAsLost() && !seal.facts().isInJournal();
@@ -143,7 +150,7 @@ public final class FolderGuard {
     }
     isNoted = holdsEntries();
     if (isNoted) {
-      SealNote.write(host.disk(), this.seal).ifPresent(this::warnOfNote);
+      note(this.seal).ifPresent(this::warnOfNote);
     }
   }
 
@@ -183,6 +190,23 @@ public final class FolderGuard {
       finding = FolderFinding.OLD_COPY;
       change(Standing.UNPROVEN, Standing.OUTDATED);
       review();
+    }
+  }
+
+  /** Call it after each batch. */
+  void noteSyncedEvents() {
+    SyncedMark synced = appender.eventsSyncedUpTo();
+    if (journalNote.isPresent() && isNoted && !isNoting && synced.isBeyond(notedUpTo)) {
+      isNoting = true;
+      notedUpTo = synced;
+      Seal present = seal;
+      worker.submit(
+          () -> journalNote.get().write(present, synced),
+          unnoted -> {
+            unnoted.ifPresent(this::warnOfNote);
+            isNoting = false;
+            noteSyncedEvents();
+          });
     }
   }
 
@@ -242,11 +266,14 @@ public final class FolderGuard {
           }
           Seal renewed = last.renew(host.disk(), facts, leastSerial);
           Optional<String> unnoted =
-              isHolder ? SealNote.write(host.disk(), renewed) : Optional.empty();
+              isHolder ? note(renewed) : Optional.empty();
           return () -> {
             unnoted.ifPresent(this::warnOfNote);
             isNoted |= isHolder;
             seal = renewed;
+            // Events that were synced meanwhile are noted under the seal before.
+            notedUpTo = facts.synced();
+            noteSyncedEvents();
             endRenewal();
             review();
           };
@@ -268,6 +295,12 @@ public final class FolderGuard {
         .mapToLong(log -> log.frontierAt(log.committed()))
         .filter(micros -> micros < Micros.NEVER)
         .reduce(passedMicros.getAsLong(), Math::max);
+  }
+
+  /** Blocks. It makes the journal's note too, since making a file takes longer than a receipt. */
+  private Optional<String> note(Seal durable) {
+    return SealNote.write(host.disk(), durable)
+        .or(() -> journalNote.flatMap(note -> note.write(durable, durable.facts().synced())));
   }
 
   private void endRenewal() {

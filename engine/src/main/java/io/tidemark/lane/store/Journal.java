@@ -402,6 +402,7 @@ public final class Journal {
 
   private void afterBatch() {
     writeStalls.finished();
+    folder.noteSyncedEvents();
     chargeMemory();
     onWrite.accept(appender.writeDelayMicros());
     if (appender.syncedBytes() - bytesAtLastLook > LOOK_AFTER_BYTES) {

@@ -60,6 +60,9 @@ final class JournalAppender {
   /** The segment that a start would read, and how much of it. */
   private SyncedMark syncedUpTo;
 
+  /** The end of this process's last batch with events. */
+  private SyncedMark eventsSyncedUpTo = SyncedMark.START;
+
   /** The newest segment that a checkpoint has to replace, or 0, and what is wrong with it. */
   private long unsoundSegment;
 
@@ -212,6 +215,10 @@ final class JournalAppender {
     return syncedUpTo;
   }
 
+  SyncedMark eventsSyncedUpTo() {
+    return eventsSyncedUpTo;
+  }
+
   boolean canStartSegment() {
     return nextExists;
   }
@@ -307,6 +314,9 @@ final class JournalAppender {
             synced = upTo;
             syncedBytes = upToBytes;
             syncedUpTo = new SyncedMark(last.segment(), last.end());
+            if (records.stream().anyMatch(JournalRecord::hasEvents)) {
+              eventsSyncedUpTo = syncedUpTo;
+            }
             onBatch.run();
           } else {
             abandon(last.segment(), "was deleted or replaced");

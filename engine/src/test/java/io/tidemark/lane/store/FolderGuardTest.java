@@ -149,6 +149,27 @@ class FolderGuardTest {
     }
   }
 
+  @Test
+  void theNoteShowsASnapshotFromJustBeforeTheLastEvent() throws IOException {
+    disk.addNoteDevice();
+    // The steps are no divisor of the seal's period, so some fall near a renewal.
+    for (long micros = 0; micros < 12 * SECOND; micros += SECOND / 3) {
+      machine.crash();
+      disk.wipe();
+      begin();
+      world.runFor(micros);
+      SimulatedDisk snapshot = disk.snapshot();
+      saveAnEntry();
+      world.runFor(SECOND / 100);
+      machine.crash();
+      disk.rollBackTo(snapshot);
+
+      machine.start();
+
+      assertThat(log().standing()).isEqualTo(Standing.OUTDATED);
+    }
+  }
+
   /** The first machine's note is from a long life of an earlier folder. */
   @ParameterizedTest
   @ValueSource(longs = {0, 86_400})
