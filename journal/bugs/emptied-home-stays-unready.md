@@ -1,6 +1,11 @@
-# An emptied node can stay unready after many overlapping faults
+# A home behind a broken link never got its lane back
 
-**Open.** Found by `simulate --seeds 4504223`.
+**How it showed.** In seed 4504223 of 8482ce9b, an emptied node had caught up, but still did not lead its lane 26 s later.
 
-After some twenty overlapping failures among six overloaded nodes, one returns with an empty disk. It catches up and computes its keys, and its lane begins to take it back as a holder.
-But 26 s later it still does not lead that lane, so it sends producers to other nodes. Finals go on, and no answer was wrong. We have not found the cause.
+**Found by.** The simulation.
+
+**Cause.** The empty disk had no part in it. The link between the home and the leader was broken. Both searched for a detour at once, and each took the other's proxy. The paths were asymmetric, so a trip out by one proxy and back by the other took 629 ms where 322 ms were expected. A home may lag by only 300 ms.
+
+**Fix.** If the two ends use different proxies, the higher number pings through the lower's, and takes it if that answers.
+
+**Test.** `ForwardingNetworkTest.endsThatHaveTakenDifferentProxiesAgreeOnOne`.

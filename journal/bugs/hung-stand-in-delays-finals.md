@@ -1,11 +1,12 @@
-# A stand-in whose disk hangs just after it takes a lane can delay finals
+# A leader whose disk hung delayed finals, or kept its lane
 
-**Open.** Found by `simulate --seeds 4501455`.
+**How it showed.** In seed 4501455 of 8482ce9b, one of five holders paused and the leader's disk hung. A window took 2.3 s. In seed 4508051, a node still led a lane 9 s into a hang.
 
-A home pauses, its neighbour takes the lane over, and 54 ms later that neighbour's disk hangs. `survive=two-nodes` should bear that within 2 s. The window took 2.3 s, and came only when the home woke. No answer was wrong.
+**Found by.** The simulation.
 
-The neighbour's own lane went on committing through its three other holders. The lane that it had just taken did not. We think that one of those holders needed entries from the hung disk, since this seed's cache has 88 bytes, but have not shown it.
-A leader gives up its lanes after 5 s without a write, which should bound the delay.
+**Cause.** There were two. In the first seed, a follower that the quorum now needed was nine entries behind. Those had left the leader's cache, so it waited for the hung disk. We had guessed the lane that the node had just taken over, but the trace showed its own.
+In the second, a stalled node only stopped listening, and left it to its time limits to end its lead. Elections had stretched those to 12 s.
 
-It does not always do so. In seed 4508051, among many other faults, a node took over a lane 137 ms after its disk had hung. It noticed the hang, but 9 s after that began it had still not logged giving the lane up.
-The two may have one cause.
+**Fix.** A follower skips to the committed entry if its next has not been read in 300 ms. A leader steps down as soon as its disk counts as stalled.
+
+**Test.** In `DiskTroubleTest`: `aFollowerThatLagsDoesNotWaitForTheLeadersHungDisk` and `aLeaderWhoseDiskHangsStepsAsideHoweverPatientElectionsHaveMadeIt`.

@@ -10,7 +10,7 @@ It was also seen on three real nodes whose folders were copied and adopted, and 
 **Cause.** A block snapshot brings back the files' change times too. So every node that can be heard has the very disk that it would have if the event had never been sent, and then finals must go on.
 
 **Fix.** Only something that was not reverted can tell the two cases apart. By default that is [a note outside the folder](../copied-folders.md#a-note-outside-the-folder), and `adopt` marks an original that it can see.
-If the note goes back too, or is not later than the snapshot, only `mark_dir` helps. [The guarantees](../../docs/reference/guarantees.md#what-remains-impossible) say so.
+The note [follows each receipt](unseen-rollback.md). If it goes back too, only `mark_dir` helps. [The guarantees](../../docs/reference/guarantees.md#what-remains-impossible) say so.
 
 We looked again for a default that would catch the rest:
 
@@ -19,6 +19,7 @@ We looked again for a default that would catch the rest:
 | Other members | Used. A restarted quorum now [hears most of them first](given-up-folders-save-events.md). In the failing cases none that answers knows, and waiting for the last breaks Progress |
 | The time since the last write, or a new boot id | The same after a power cut |
 | The hypervisor's generation id, or the volume's serial number | Not built or tried. Neither need change when a volume is reverted in place, and a false alarm on most machines stops the cluster. They might catch a restore to new volumes |
+| The generation id, looked at again | Linux uses it to seed its random numbers, and a proposal on QEMU's list calls it unfit to show to programs. We had no virtual machine to try it on |
 | The cold store | It is unset by default, and minutes behind |
 
 **Tests.** `CopiedFoldersTest.adoptedNodesThatStartOnTheirOriginalsGiveNoFinalZeros`, `FolderGuardTest`, and `BackupsTest` on real processes.

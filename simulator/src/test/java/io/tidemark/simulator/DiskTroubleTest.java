@@ -15,6 +15,7 @@ import io.tidemark.node.Node;
 import io.tidemark.node.PeerStatus;
 import io.tidemark.node.Redundancy;
 import io.tidemark.node.ReplicaStatus;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.NodeProgram;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -215,6 +216,24 @@ class DiskTroubleTest {
     disk(0).repair();
     assertThat(world.runUntil(() -> nodes[0].status().whole(), 30 * Micros.SECOND)).isTrue();
     awaitReady();
+  }
+
+  @Test
+  void aNodeRestartsThoughAnotherProgramHasTakenTheLastBytesOfOneDisk() {
+    boot(Map.of());
+    disk(0).fill(0);
+    send(1, 100, 10 * Micros.SECOND);
+    world.machine(1).kill();
+    world.machine(1).start();
+    world.runFor(20 * Micros.SECOND);
+    long lagMicros = world.nowMicros() - nodes[2].status().frontier();
+
+    disk(0).repair();
+    world.runFor(20 * Micros.SECOND);
+    awaitReady();
+    KnownBug.expectFailure(
+        "disk-filled-by-another-program-blocks-a-restart",
+        () -> assertThat(lagMicros).isLessThan(2 * Micros.SECOND));
   }
 
   /** Of five holders, one is down, so the leader needs the follower that has fallen behind. */

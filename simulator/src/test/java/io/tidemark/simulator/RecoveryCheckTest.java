@@ -3,20 +3,16 @@ package io.tidemark.simulator;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.testkit.world.World;
 import io.tidemark.cluster.Cluster;
-import io.tidemark.cluster.Settings;
-import io.tidemark.simulator.check.SimulatedCluster;
-import io.tidemark.simulator.check.FaultAllowances;
-import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.cluster.MemberChange;
-import io.tidemark.simulator.fault.RandomDraws;
-import io.tidemark.simulator.client.EventGenerator;
-import io.tidemark.simulator.client.QueryClient;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Settings;
+import io.tidemark.simulator.check.FaultAllowances;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 

@@ -120,7 +120,10 @@ public final class FolderGuard {
     this.logs = logs;
     worker = host.worker("seal", host.loop());
     journalNote =
- host.disk().noteFolder().filter(any -> host.disk().markFolder().isEmpty()).map(JournalNote::new);
+        host.disk()
+            .noteFolder()
+            .filter(any -> host.disk().markFolder().isEmpty())
+            .map(JournalNote::new);
     damagedPaths = QuarantinedSegments.damagedPaths(host.disk());
     finding = seal.facts().finding();
     isNewlyLost = finding.countsAsLost() && !seal.facts().isInJournal();
@@ -265,8 +268,7 @@ public final class FolderGuard {
                         "may have been overwritten with a backup", () -> renew(now, needed, true));
           }
           Seal renewed = last.renew(host.disk(), facts, leastSerial);
-          Optional<String> unnoted =
-              isHolder ? note(renewed) : Optional.empty();
+          Optional<String> unnoted = isHolder ? note(renewed) : Optional.empty();
           return () -> {
             unnoted.ifPresent(this::warnOfNote);
             isNoted |= isHolder;

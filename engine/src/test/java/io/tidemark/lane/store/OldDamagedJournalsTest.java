@@ -1,8 +1,7 @@
 package io.tidemark.lane.store;
 
-import static java.util.Objects.requireNonNull;
-import java.lang.reflect.InvocationTargetException;
 import static io.tidemark.time.Micros.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
@@ -16,6 +15,7 @@ import io.tidemark.testkit.world.World;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +76,8 @@ class OldDamagedJournalsTest {
         proxy(
             Disk.class,
             (self, call, args) ->
-                call.getName().equals("open") && args[0].toString().endsWith(QuarantinedSegments.SUFFIX)
+                call.getName().equals("open")
+                        && args[0].toString().endsWith(QuarantinedSegments.SUFFIX)
                     ? watched(disk.open(args[0].toString()))
                     : call.invoke(disk, args));
     return proxy(
@@ -86,7 +87,8 @@ class OldDamagedJournalsTest {
 
   private Disk.File watched(Disk.File file) {
     System.gc();
-    mostInHeap = Math.max(mostInHeap, entriesRead.stream().filter(one -> one.get() != null).count());
+    mostInHeap =
+        Math.max(mostInHeap, entriesRead.stream().filter(one -> one.get() != null).count());
     return proxy(
         Disk.File.class,
         (self, call, args) -> {

@@ -1,0 +1,11 @@
+# Reads that hung on one node kept another unready
+
+**How it showed.** One disk took writes, and answered no reads. Another node restarted, and was unready for as long as that lasted, while the first led on and counted as well.
+
+**Found by.** An independent tester, on real processes.
+
+**Cause.** Only writes were timed. The restarted follower needed entries that had left the leader's memory, and the leader waited for that read for ever.
+
+**Fix.** The follower [skips them](hung-stand-in-delays-finals.md). A node whose lanes' reads wait for 20 s counts as one whose disk hangs.
+
+**Test.** `DiskTroubleTest.aNodeWhoseReadsHangStepsAside`.
