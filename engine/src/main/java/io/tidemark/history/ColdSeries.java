@@ -161,6 +161,15 @@ final class ColdSeries implements RemoteSeries {
     }
   }
 
+  /** Nothing, unless the newest manifest can be read. */
+  Coverage coverageOrNone() {
+    try {
+      return coverage();
+    } catch (MissingHistoryException e) {
+      return Coverage.empty(id.kind());
+    }
+  }
+
   private MalformedException missing(long sequence) {
     damage.noteManifest(true);
     return store.damage(manifestName(sequence), "is missing");

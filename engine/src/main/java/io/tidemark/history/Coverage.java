@@ -190,6 +190,19 @@ public final class Coverage {
     return new Coverage(removed.orLater(first), furthestRemoval, end, gaps, cold, edges());
   }
 
+  /** With the cold stretches as the store has them: removed by now, lacking, or there. */
+  Coverage heldAgainst(Coverage stored) {
+    Ranges lacking = cold.without(stored.present());
+    boolean areRemoved = cold.firstFrom(removed.position()) < stored.removed.position();
+    return new Coverage(
+        areRemoved ? stored.removed.orEarlier(end) : removed,
+        furthestRemoval,
+        end,
+        gaps.with(lacking),
+        cold,
+        Stream.concat(edges().stream(), stored.edgesAnd(new Span(removed, end)).stream()).toList());
+  }
+
   /** What was removed is a gap again. */
   Coverage restoredFrom(Boundary origin) {
     Ranges newGaps = gaps.with(origin.position(), removed.position());

@@ -64,10 +64,9 @@ public abstract sealed class AuditSource permits DataFolders, ColdHistory, Runni
   /**
    * Call it before anything is reported as wrong.
    *
-   * @throws SetupException if part of the source fell away while it was read, which could explain
-   *     that
+   * @throws SetupException if part of the source is out of reach, which could explain that
    */
-  void requireStillReachable() {}
+  void requireStillReachable() throws IOException {}
 
   /** Takes the newest layout and losses, since nodes may have been added or removed. */
   abstract void readChanges() throws IOException;

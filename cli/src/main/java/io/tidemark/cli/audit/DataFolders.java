@@ -350,6 +350,31 @@ public final class DataFolders extends AuditSource {
   }
 
   @Override
+  void requireStillReachable() throws IOException {
+    for (int node : byNode.keySet()) {
+      Disk disk = disk(node).orElseThrow();
+      Optional<ColdUrl> url = requireNonNull(coldUrls.get(node));
+      if (url.isPresent()
+          && hasLeftSomeToTheStore(disk)
+          && !ColdStore.identitiesIn(ObjectStores.at(url.get()))
+              .contains(SavedIdentity.read(disk).number())) {
+        throw new SetupException(
+            "%s has left history to the cold store %s, which has nothing of this cluster here. Is it mounted?"
+                .formatted(name(node), url.get()));
+      }
+    }
+  }
+
+  private static boolean hasLeftSomeToTheStore(Disk disk) throws IOException {
+    for (SeriesId id : Catalog.list(disk)) {
+      if (!Catalog.open(disk, id).coverage().cold().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
   void finish(AuditFindings findings, boolean hasComparedFinals) throws IOException {
     if (hasComparedFinals) {
       reportNodesWithoutFinals(findings);

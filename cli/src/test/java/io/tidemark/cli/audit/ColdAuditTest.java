@@ -2,8 +2,11 @@ package io.tidemark.cli.audit;
 
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cluster.ColdUrl;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.ObjectStore;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A simulated cluster that has left its first minute to a cold store, which is then a folder. */
@@ -168,6 +172,31 @@ class ColdAuditTest {
           .as("with damaged manifests of %s", series)
           .isFalse();
     }
+  }
+
+  @Test
+  @Timeout(value = 100, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aStoppedNodesFolderMayNameWhatKeepHasSinceRemovedFromTheStore(@TempDir Path dir)
+      throws IOException {
+    Path cold = dir.resolve("cold");
+    Path data = Files.createDirectory(dir.resolve("data"));
+    var kept =
+        new BusyCluster(
+            4, Map.of("horizon", "1s", "cold", "file:" + cold, "keep_local", "0", "keep", "60s"));
+    kept.world.runFor(45 * SECOND);
+    int leaver = kept.world.layout().owners(kept.world.layout().partitionOf("m1"))[0];
+    kept.world.onHalt((node, reason, cause) -> assertThat(node).as(reason).isEqualTo(leaver));
+    kept.propose((leaver + 1) % 4, new MemberChange.Leave(List.of(leaver)));
+    kept.await(() -> kept.world.layout().state(leaver) == MemberState.REMOVED);
+    kept.world.machine(leaver).kill();
+    kept.world.runFor(90 * SECOND);
+
+    assertThatThrownBy(() -> kept.audit(data)).hasMessageContaining("Is it mounted?");
+
+    kept.exportStore(cold);
+    AuditReport report = kept.audit(data);
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.finalsCompared()).isPositive();
   }
 
   @Test
