@@ -175,21 +175,24 @@ class ColdAuditTest {
   }
 
   @Test
-  @Timeout(value = 100, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aStoppedNodesFolderMayNameWhatKeepHasSinceRemovedFromTheStore(@TempDir Path dir)
       throws IOException {
     Path cold = dir.resolve("cold");
     Path data = Files.createDirectory(dir.resolve("data"));
     var kept =
         new BusyCluster(
-            4, Map.of("horizon", "1s", "cold", "file:" + cold, "keep_local", "0", "keep", "60s"));
-    kept.world.runFor(45 * SECOND);
+            4, Map.of("horizon", "1s", "cold", "file:" + cold, "keep_local", "0", "keep", "90s"));
+    kept.world.runFor(90 * SECOND);
     int leaver = kept.world.layout().owners(kept.world.layout().partitionOf("m1"))[0];
     kept.world.onHalt((node, reason, cause) -> assertThat(node).as(reason).isEqualTo(leaver));
     kept.propose((leaver + 1) % 4, new MemberChange.Leave(List.of(leaver)));
     kept.await(() -> kept.world.layout().state(leaver) == MemberState.REMOVED);
     kept.world.machine(leaver).kill();
-    kept.world.runFor(90 * SECOND);
+    SeriesId archive = SeriesId.archive(kept.world.layout().partitionOf("m1"));
+    assertThat(Catalog.open(kept.world.machine(leaver).disk(), archive).coverage().cold().end())
+        .isGreaterThan(START + SECOND);
+    kept.world.runFor(150 * SECOND);
 
     assertThatThrownBy(() -> kept.audit(data)).hasMessageContaining("Is it mounted?");
 
