@@ -61,7 +61,11 @@ final class LocalPlan {
             id, cluster, before.joined(), before.removed(), nodes, true, wan, 0, security);
   }
 
-  /** The file with which a cluster that has had those members runs on this machine. */
+  /**
+   * The file with which a cluster that has had those members runs on this machine. It takes only
+   * the settings that all nodes share for good. Any other is one node's at one time, and may delete
+   * history, or name the files of a cluster that still runs.
+   */
   static ClusterFile fileOf(Path dir, String id, Layout layout) {
     Cluster all = layout.cluster();
     int port = Ports.findFree(2 * all.size());
@@ -87,7 +91,11 @@ final class LocalPlan {
         removed.add(member.name());
       }
     }
-    return new ClusterFile(id, layout.founding(), joined, removed, nodes, true, false, 0, null);
+    Cluster founding = layout.founding();
+    Map<String, String> settings = new HashMap<>(founding.settings().binding());
+    settings.put("pace", String.valueOf(LocalSpec.usualPace(layout.members().length)));
+    var local = new Cluster(founding.members(), founding.regions(), Settings.of(settings));
+    return new ClusterFile(id, local, joined, removed, nodes, true, false, 0, null);
   }
 
   /** For each node, its process. A process fills up from one region, so its end is survivable. */
