@@ -338,6 +338,9 @@ paths:
               required: [code]
               properties:
                 code: {type: string, maxLength: 64, description: "The `found_code` in the status of any waiting node."}
+                identity: {type: string, description: "For `restore --cold`: the nodes become this cluster of their cold store."}
+                cold: {type: string, description: "With `identity`: the URL that the node's setting `cold` must have."}
+                reached: {type: object, description: "With `identity`: how far the command has seen the store's series go. The node must see as much."}
       responses:
         "200":
           description: The cluster is founded. Its nodes are ready some seconds later.

@@ -1,38 +1,49 @@
 package io.tidemark.loss;
 
+import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.history.ColdMarks;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.fenced.LaneEnding;
+import io.tidemark.lane.fenced.StoredLane;
 import io.tidemark.lane.store.SkipPoint;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A coordinator's work for one ballot: freeze all, read the cold store, gather the salvage, have
- * all save the record. It is one round of Paxos in which the only quorum is every remaining member.
- * A refusal ends it.
+ * A coordinator's work for one ballot: freeze all, agree on the cold store and read it, gather the
+ * salvage, have all save the record. It is one round of Paxos in which the only quorum is every
+ * remaining member. A refusal ends it.
  */
 final class Attempt {
   private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
 
+  private static final String NO_TRACE =
+      "The record waits, since the cold store has nothing of this cluster. Mend the mount or the setting cold, and restart the nodes. If the store is lost, or was never used, restart them without that setting until the restore is done.";
+
   private enum Step {
     FREEZING,
     READING_STORE,
+    /** The cluster still runs elsewhere. Only another run of the command may try again. */
+    REFUSED,
     GATHERING,
     SAVING,
     OVER
@@ -49,6 +60,9 @@ final class Attempt {
   private final NavigableMap<Integer, Report> reports = new TreeMap<>();
   private final Set<Integer> asked = new HashSet<>();
   private Step step = Step.FREEZING;
+
+  /** Why it does not go on with the cold store yet, in words for an operator. */
+  private Optional<String> doubt = Optional.empty();
 
   /** With all changes that were reported. A record that is adopted may have lost some of them. */
   private Layout reported;
@@ -91,10 +105,15 @@ final class Attempt {
     step = Step.OVER;
     calls.close();
     coldReads.close();
+    doubt = Optional.empty();
+  }
+
+  boolean isRefused() {
+    return step == Step.REFUSED;
   }
 
   Optional<String> coldProblem() {
-    return coldReads.problem();
+    return coldReads.problem().or(() -> doubt);
   }
 
   /** The nodes without whose answers it can't go on. */
@@ -165,9 +184,74 @@ final class Attempt {
     } else if (passedMicros == Micros.BEGINNING
         || 2 * reports.size() <= host.layout().holdersPerLane()) {
       host.loop().schedule(Timing.RETRY_MICROS, this::planOnceAllAreFrozen);
-    } else if (node.history().coldStore().isPresent()) {
+    } else {
       step = Step.READING_STORE;
-      int version = host.layout().version();
+      compareStores(() -> readStore(passedMicros));
+    }
+  }
+
+  /**
+   * Goes on once all see the same store, or none has one. Uploads may end meanwhile, so this node
+   * looks before the others and after them, and what they see must lie between.
+   */
+  private void compareStores(Runnable agreed) {
+    ColdSight.take(
+        node,
+        coldReads,
+        before ->
+            askAll(
+                Calls.Kind.LIST_STORE,
+                out -> {},
+                ColdSight::read,
+                sights ->
+                    ColdSight.take(
+                        node,
+                        coldReads,
+                        after -> {
+                          doubt = doubtAbout(before, sights, after);
+                          if (doubt.isEmpty()) {
+                            agreed.run();
+                          } else {
+                            host.loop().schedule(Timing.REFRESH_MICROS, () -> compareAgain(agreed));
+                          }
+                        })));
+  }
+
+  private void compareAgain(Runnable agreed) {
+    if (!isOver()) {
+      compareStores(agreed);
+    }
+  }
+
+  private Optional<String> doubtAbout(
+      ColdSight before, Map<Integer, ColdSight> sights, ColdSight after) {
+    Cluster cluster = host.layout().cluster();
+    for (Map.Entry<Integer, ColdSight> theirs : sights.entrySet()) {
+      ColdSight sight = theirs.getValue();
+      if (!sight.follows(before) || !after.follows(sight)) {
+        return Optional.of(
+            ColdSight.describeConflict(
+                cluster.name(host.self()), after, cluster.name(theirs.getKey()), sight));
+      }
+    }
+    // A running cluster leaves objects within seconds, and restored nodes leave none.
+    return after
+        .marks()
+        .filter(ColdMarks.NONE::equals)
+        .filter(none -> isRestore())
+        .map(none -> NO_TRACE);
+  }
+
+  /** Whether all disks are backups, or empty. The cluster's real disks may then be in use. */
+  private boolean isRestore() {
+    return reports.values().stream()
+        .flatMap(report -> report.holdings().lanes().stream())
+        .noneMatch(StoredLane::isCurrent);
+  }
+
+  private void readStore(long passedMicros) {
+    int version = host.layout().version();
+    if (node.history().coldStore().isPresent()) {
       var survey = new ColdSurvey(node, coldReads);
       survey.start(
           reports.values(), described -> planWith(survey, described, version, passedMicros));
@@ -206,6 +290,27 @@ final class Attempt {
     }
   }
 
+  /** Every node asks, since a fresh copy of a store can't be told from the store itself. */
+  private void claimStoreIfRestore(Runnable granted) {
+    if (!isRestore() || node.history().coldStore().isEmpty()) {
+      granted.run();
+      return;
+    }
+    doubt = Optional.of("Making sure that no running cluster uses the cold store.");
+    askAll(
+        Calls.Kind.CLAIM_STORE,
+        out -> {},
+        WireReader::bool,
+        refusals -> {
+          doubt = Optional.empty();
+          if (refusals.containsValue(true)) {
+            step = Step.REFUSED;
+          } else {
+            granted.run();
+          }
+        });
+  }
+
   /** Each node must first know every lane and member that the plan names. */
   private void gather(LossPlan plan) {
     step = Step.GATHERING;
@@ -213,7 +318,7 @@ final class Attempt {
     askAll(
         Calls.Kind.LEARN,
         out -> out.list(changes, (to, one) -> one.writeTo(to)),
-        () -> gatherEndings(plan));
+        () -> claimStoreIfRestore(() -> gatherEndings(plan)));
   }
 
   private void gatherEndings(LossPlan plan) {
@@ -257,17 +362,25 @@ final class Attempt {
   }
 
   private void askAll(Calls.Kind kind, Consumer<WireWriter> body, Runnable done) {
-    Set<Integer> answered = new HashSet<>();
+    askAll(kind, body, nothing -> true, answers -> done.run());
+  }
+
+  private <T> void askAll(
+      Calls.Kind kind,
+      Consumer<WireWriter> body,
+      Function<WireReader, T> decoder,
+      Consumer<Map<Integer, T>> done) {
+    Map<Integer, T> answers = new TreeMap<>();
     for (int member : reports.keySet()) {
       calls.ask(
           member,
           kind,
           out -> body.accept(token(out, member)),
-          nothing -> member,
-          one -> {
-            answered.add(one);
-            if (answered.equals(reports.keySet())) {
-              done.run();
+          decoder,
+          answer -> {
+            answers.put(member, answer);
+            if (answers.keySet().equals(reports.keySet())) {
+              done.accept(answers);
             }
           });
     }

@@ -36,7 +36,11 @@ final class Calls {
     ANSWER,
     REFUSAL,
     /** Brings a frozen node the changes with which a new record is being made. */
-    LEARN;
+    LEARN,
+    /** Asks what a node sees of the cold store. */
+    LIST_STORE,
+    /** Has a node ask its cold store whether the cluster still runs elsewhere. */
+    CLAIM_STORE;
 
     WireWriter message(long id) {
       return MessageTopic.LOSS.message().varint(ordinal()).int64(id);

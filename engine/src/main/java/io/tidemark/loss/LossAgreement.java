@@ -28,6 +28,9 @@ public final class LossAgreement {
   private static final String REPLACED =
       "An operator has accepted the loss of this node's disk while it ran, so this process is no longer listened to.";
 
+  private static final String STILL_RUNS =
+      "The cluster still runs with this cold store, and a restore would shut it out of its own history. Nothing was restored. To rehearse, restart these nodes with cold set to a copy of the store. To restore, turn the old machines off. Then run the command again.";
+
   private final NodeParts node;
   private final Host host;
   private final LossStore store;
@@ -122,6 +125,8 @@ public final class LossAgreement {
   public Optional<String> blocker() {
     if (!store.isFrozen() || store.missed().isPresent()) {
       return givenUp();
+    } else if (attempt.filter(Attempt::isRefused).isPresent()) {
+      return Optional.of(STILL_RUNS);
     }
     List<String> awaited =
         attempt.stream()
@@ -138,6 +143,13 @@ public final class LossAgreement {
   /** Why this node can't read what a record needs from the cold store, in words for an operator. */
   public Optional<String> coldProblem() {
     return attempt.flatMap(Attempt::coldProblem).or(participant::coldProblem);
+  }
+
+  /** Why that run of the command will make no record, in words for an operator. */
+  public Optional<String> refusalOf(long run) {
+    return attempt
+        .filter(open -> open.isRefused() && open.ballot.claim() == run)
+        .map(refused -> STILL_RUNS);
   }
 
   /** Names the running nodes that this one ignores for their records, in words for an operator. */
@@ -169,7 +181,13 @@ public final class LossAgreement {
     switch (kind) {
       case LEAD -> {
         Word word = Word.read(in);
-        attempt.filter(open -> open.needsAnyOf(word.absent())).ifPresent(Attempt::end);
+        attempt
+            .filter(
+                open ->
+                    open.isRefused()
+                        ? open.ballot.claim() != word.run()
+                        : open.needsAnyOf(word.absent()))
+            .ifPresent(Attempt::end);
         lead(word);
       }
       case REMIND -> {
@@ -185,7 +203,7 @@ public final class LossAgreement {
                   .word());
         }
       }
-      case FREEZE, LEARN, GATHER, READ_OWNER, READ_LOG, SAVE ->
+      case FREEZE, LIST_STORE, CLAIM_STORE, LEARN, GATHER, READ_OWNER, READ_LOG, SAVE ->
           participant.onRequest(from, kind, id, in);
       case ANSWER -> calls.onAnswer(id, in);
       case REFUSAL -> {

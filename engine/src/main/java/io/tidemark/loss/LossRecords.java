@@ -115,6 +115,11 @@ public record LossRecords(LossRecord inherited, List<LossRecord> agreed) {
     return agreed.stream().filter(record -> run != 0 && record.run() == run).findFirst();
   }
 
+  /** Whether a record came of that {@link Ballot#claim}. */
+  boolean wasClaimedAs(long claim) {
+    return agreed.stream().anyMatch(record -> record.id() == claim || record.run() == claim);
+  }
+
   /** Leaves out those whose numbers a later generation has used again. */
   public List<LostEntries> lostEntries() {
     List<LostEntries> lost = new ArrayList<>();

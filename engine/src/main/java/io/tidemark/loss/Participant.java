@@ -3,6 +3,7 @@ package io.tidemark.loss;
 import io.tidemark.batch.SavedBatch;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.history.Boundary;
+import io.tidemark.history.ColdClaims;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
@@ -15,9 +16,11 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -41,6 +44,9 @@ final class Participant {
 
     /** For each lane that it was asked to gather, the last entry once that is done. */
     final Map<Integer, Optional<SkipPoint>> gathered = new HashMap<>();
+
+    /** The requests that wait for the cold store. Each is sent again meanwhile. */
+    final Set<Caller> atStore = new HashSet<>();
 
     Optional<Report> report = Optional.empty();
 
@@ -93,6 +99,8 @@ final class Participant {
     } else if (kind == Calls.Kind.LEARN) {
       node.changes().learn(in.list(Proposal::read), Micros.BEGINNING);
       answer(caller, out -> {});
+    } else if (kind == Calls.Kind.LIST_STORE || kind == Calls.Kind.CLAIM_STORE) {
+      askStore(caller, kind, promise.get());
     } else if (kind == Calls.Kind.GATHER) {
       gather(caller, promise.get(), in);
     } else if (kind == Calls.Kind.READ_OWNER) {
@@ -173,6 +181,31 @@ final class Participant {
     return node.owner().salvageable().map(PartitionTimes::new);
   }
 
+  private void askStore(Caller caller, Calls.Kind kind, Promise promise) {
+    if (!promise.atStore.add(caller)) {
+      return;
+    }
+    Consumer<Consumer<WireWriter>> reply =
+        body -> {
+          promise.atStore.remove(caller);
+          answer(caller, body);
+        };
+    Optional<ColdClaims> claims = node.history().coldStore().map(ColdClaims::new);
+    if (kind == Calls.Kind.LIST_STORE) {
+      ColdSight.take(node, promise.coldReads, sight -> reply.accept(sight::writeTo));
+    } else if (claims.isEmpty()) {
+      refuse(caller);
+    } else {
+      new ColdClaimant(
+              host.loop(),
+              promise.coldReads,
+              claims.get(),
+              promise.ballot.claim(),
+              isRefused -> reply.accept(out -> out.bool(isRefused)))
+          .start();
+    }
+  }
+
   private void gather(Caller caller, Promise promise, WireReader in) {
     SalvagePlan plan = SalvagePlan.read(in);
     Map<Integer, Long> tokens = new HashMap<>();
@@ -204,7 +237,6 @@ final class Participant {
             new Gathering(host, store.staging(), reads, cold, plan, tokens, kept, path, done)
                 .start();
     if (plan.needsColdStore() && node.history().coldStore().isEmpty()) {
-      LOG.error("The loss can't be recorded until this node has the setting cold, as others have.");
       fail.run();
     } else if (plan.isKeptCold()) {
       cold.pointAt(plan.kept(), start);

@@ -36,9 +36,12 @@ public record ClusterDescription(String clusterId, Layout layout, LossRecords lo
    * ColdStore} does.
    */
   public static Optional<ClusterDescription> in(ObjectStore objects, int identity) {
-    return new ColdStore(objects, new Counters(), 0)
-        .enter(identity)
-        .description(ClusterDescription::read);
+    return storeOf(objects, identity).description(ClusterDescription::read);
+  }
+
+  /** The objects of the cluster with that identity, for a reader that is not yet part of it. */
+  public static ColdStore storeOf(ObjectStore objects, int identity) {
+    return new ColdStore(objects, new Counters(), 0).enter(identity);
   }
 
   /** Why nodes with those founders and settings can't go on with this history. */

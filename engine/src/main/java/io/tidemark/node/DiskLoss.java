@@ -17,6 +17,7 @@ import java.util.Set;
  * @param history older entries that no node which answered has, unless their loss was accepted
  * @param unfinished whether some node waits for the record of a loss
  * @param blocker what keeps this word from making a record, in words for an operator
+ * @param refusal why this run of the command will never make one, likewise
  * @param accepted the losses that have been accepted so far
  */
 public record DiskLoss(
@@ -26,6 +27,7 @@ public record DiskLoss(
     List<LostEntries> history,
     boolean unfinished,
     Optional<String> blocker,
+    Optional<String> refusal,
     LossRecords accepted) {
   /** Events with an {@code earliest} from that time on may have been on the lost disks alone. */
   public record Tail(int lane, long fromMicros) {}

@@ -1,5 +1,8 @@
 package io.tidemark.node;
 
+import io.tidemark.cluster.ColdSettings;
+import io.tidemark.history.ColdMarks;
+import io.tidemark.history.ColdStore;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.OneTimeCode;
@@ -103,10 +106,11 @@ final class FoundingPoll {
   }
 
   /** As {@link NodeService#foundAgain}. It may be repeated. */
-  void foundAgain(String given, int stored, Consumer<FoundOutcome> done) {
+  void foundAgain(String given, NamedStore named, Consumer<FoundOutcome> done) {
+    int stored = named.identity();
     host.worker("cold-description", host.loop())
         .attempt(
-            () -> objectionTo(stored),
+            () -> objectionTo(named),
             objection -> {
               if (objection.isPresent()) {
                 done.accept(
@@ -124,15 +128,29 @@ final class FoundingPoll {
   }
 
   /** It blocks. */
-  private Optional<String> objectionTo(int stored) {
+  private Optional<String> objectionTo(NamedStore named) {
+    String self = name(host.self());
+    ColdSettings own = host.layout().settings().cold();
+    if (named.url().isPresent() && own.url().isPresent() && !named.url().equals(own.url())) {
+      return Optional.of(
+          "%s has cold set to %s, and would restore from there, but the command names another store. Give the URL as it stands in that setting, or correct the setting and restart the nodes."
+              .formatted(self, own.text()));
+    }
     try {
-      return host.coldStore()
-          .flatMap(objects -> ClusterDescription.in(objects, stored))
-          .map(described -> described.objectionTo(host.layout().founding()))
-          .orElse(
-              Optional.of(
-                  "%s finds no cluster %08x in its cold store. Set cold to that store's URL, and restart the nodes."
-                      .formatted(name(host.self()), stored)));
+      Optional<ColdStore> store =
+          host.coldStore().map(objects -> ClusterDescription.storeOf(objects, named.identity()));
+      Optional<ClusterDescription> described =
+          store.flatMap(cold -> cold.description(ClusterDescription::read));
+      if (described.isEmpty()) {
+        return Optional.of(
+            "%s finds no cluster %08x in its cold store. Set cold to that store's URL, and restart the nodes."
+                .formatted(self, named.identity()));
+      } else if (!ColdMarks.of(store.orElseThrow()).includes(named.marks())) {
+        return Optional.of(
+            "%s finds less history in its cold store than the command does, so it has an older copy. Mend its mount or its setting cold, and restart the nodes."
+                .formatted(self));
+      }
+      return described.get().objectionTo(host.layout().founding());
     } catch (MalformedException e) {
       return Optional.ofNullable(e.getMessage());
     }

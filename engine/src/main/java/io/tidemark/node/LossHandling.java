@@ -92,6 +92,7 @@ final class LossHandling {
                 .or(() -> listConflict(heard.keySet()))
                 .or(() -> clockConflict(seen))
                 .or(agreement::coldProblem),
+            agreement.refusalOf(telling.run()),
             agreement.records());
     if (loss.allows(word)) {
       if (isNewWord) {

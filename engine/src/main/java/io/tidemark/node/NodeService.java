@@ -79,10 +79,10 @@ public interface NodeService {
   void found(String code, Consumer<FoundOutcome> done);
 
   /**
-   * As {@link #found}, but the nodes become the cluster that has this identity in the cold store.
-   * All their lanes then wait for an accepted loss.
+   * As {@link #found}, but the nodes become that cluster of the cold store. All their lanes then
+   * wait for an accepted loss.
    */
-  void foundAgain(String code, int identity, Consumer<FoundOutcome> done);
+  void foundAgain(String code, NamedStore stored, Consumer<FoundOutcome> done);
 
   /** Reaches any node's owner, this one's included. */
   QuerySender querySender();

@@ -5,7 +5,7 @@ import io.tidemark.time.Loop;
 import java.util.Optional;
 
 /** Passes every call on to another host, so that a variant need only name what differs. */
-interface ForwardingHost extends Host {
+public interface ForwardingHost extends Host {
   Host real();
 
   @Override

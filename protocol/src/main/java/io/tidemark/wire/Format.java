@@ -49,7 +49,7 @@ public enum Format {
   DIGEST(Scope.EVERYWHERE, 1, 1),
 
   /** Nodes talk only if they share it. Builds that do can replace each other node by node. */
-  PEER_MESSAGES(Scope.PEERS, 9, 9),
+  PEER_MESSAGES(Scope.PEERS, 10, 10),
   CLIENT_PROTOCOL(Scope.CLIENTS, 2, 2),
 
   /** The answers under {@code /v1/history}. It rises with each stored format that they contain. */

@@ -13,6 +13,7 @@ import io.tidemark.event.Receipts;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesKind;
+import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Tuning;
@@ -45,6 +46,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -63,6 +65,9 @@ abstract class LossStories {
   /** The latest answer to {@link #acceptTheLossOf}. */
   DiskLoss told;
 
+  /** What a node is given at each start. */
+  UnaryOperator<Host> hostOf = host -> host;
+
   LossStories() {
     boot(3);
   }
@@ -79,7 +84,7 @@ abstract class LossStories {
     world = new World(1, Cluster.standard(size, Settings.of(settings)));
     nodes = new Node[size];
     world.machines().forEach(machine -> machine.setTuning(tuning));
-    world.boot(host -> (nodes[host.self()] = Node.open(host, segmentBytes))::receive);
+    world.boot(host -> (nodes[host.self()] = Node.open(hostOf.apply(host), segmentBytes))::receive);
     awaitWhole();
   }
 
@@ -354,6 +359,14 @@ abstract class LossStories {
     }
     in.skip(2 * Long.BYTES); // The request's id, and the revision.
     return in.count() > 0 && Boundary.read(in).position() < number;
+  }
+
+  void uploadAll() {
+    world.runFor(4 * SECOND);
+    for (int turn = 0; turn < 3; turn++) {
+      Arrays.stream(nodes).forEach(Node::hurryUploads);
+      world.runFor(SECOND);
+    }
   }
 
   void empty(int node) {

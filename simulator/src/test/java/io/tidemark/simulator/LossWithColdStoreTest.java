@@ -16,6 +16,7 @@ import io.tidemark.lane.store.Journal;
 import io.tidemark.loss.LossRecord;
 import io.tidemark.node.ClusterDescription;
 import io.tidemark.node.DiskLoss;
+import io.tidemark.node.NamedStore;
 import io.tidemark.node.Node;
 import io.tidemark.result.Result;
 import io.tidemark.result.Status;
@@ -198,7 +199,8 @@ class LossWithColdStoreTest extends LossStories {
       IntStream.range(0, nodes.length).forEach(this::empty);
       world.runFor(3 * SECOND);
 
-      nodes[1].foundAgain(nodes[2].status().foundCode(), identity, outcome -> {});
+      nodes[1].foundAgain(
+          nodes[2].status().foundCode(), NamedStore.anyWith(identity), outcome -> {});
       world.runFor(3 * SECOND);
       runTheCommand(Set.of(), seconds);
       awaitWhole();
@@ -274,14 +276,6 @@ class LossWithColdStoreTest extends LossStories {
       world.machine(node).disk().rollBackTo(snapshots.get(node));
     }
     return window;
-  }
-
-  private void uploadAll() {
-    world.runFor(4 * SECOND);
-    for (int turn = 0; turn < 3; turn++) {
-      Arrays.stream(nodes).forEach(Node::hurryUploads);
-      world.runFor(SECOND);
-    }
   }
 
   private Boundary storedEnd(SeriesId series) throws IOException {

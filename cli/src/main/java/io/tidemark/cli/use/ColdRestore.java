@@ -1,6 +1,8 @@
 package io.tidemark.cli.use;
 
 import io.tidemark.cluster.ColdUrl;
+import io.tidemark.history.ColdMarks;
+import io.tidemark.host.ObjectStore;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.node.ClusterDescription;
 import io.tidemark.server.cold.ObjectStores;
@@ -24,11 +26,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class ColdRestore {
   private final ClusterOptions options;
+  private final String url;
   private final StoredCluster stored;
+  private final ColdMarks marks;
 
   ColdRestore(ClusterOptions options, String url, OptionalInt identity) throws IOException {
     this.options = options;
-    stored = StoredCluster.find(ObjectStores.at(ColdUrl.parse(url)), identity);
+    this.url = url;
+    ObjectStore objects = ObjectStores.at(ColdUrl.parse(url));
+    stored = StoredCluster.find(objects, identity);
+    marks = ColdMarks.of(ClusterDescription.storeOf(objects, stored.identity()));
   }
 
   /** Gives a new folder the stored cluster's file, and refuses a folder of another cluster. */
@@ -36,6 +43,11 @@ final class ColdRestore {
     ClusterDescription cluster = stored.description();
     if (!Files.exists(dir.resolve(ClusterFile.NAME))) {
       LocalCluster.describe(dir, cluster.clusterId(), cluster.layout());
+      options
+          .err()
+          .printf(
+              "%s has the stored cluster's fixed settings. All others have their defaults, so it keeps history for ever, and has no mark_dir.%n",
+              dir.resolve(ClusterFile.NAME));
     }
     LocalCluster local = LocalCluster.open(dir);
     Optional<String> objection = cluster.objectionTo(local.file().cluster());
@@ -55,7 +67,9 @@ final class ColdRestore {
   /** Returns once the running nodes have the stored cluster's identity. */
   void found(@Nullable String code) throws IOException, InterruptedException {
     try {
-      new FoundingWord(options, code).give(Map.of("identity", "%08x".formatted(stored.identity())));
+      String identity = "%08x".formatted(stored.identity());
+      new FoundingWord(options, code)
+          .give(Map.of("identity", identity, "cold", url, "reached", marks.reached()));
     } catch (NodeHttp.Refused e) {
       throw new SetupException(String.valueOf(e.getMessage()), e);
     }

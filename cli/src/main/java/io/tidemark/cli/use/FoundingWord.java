@@ -30,11 +30,11 @@ final class FoundingWord {
   }
 
   /** Posts the code, with those further members, until all nodes answer. */
-  JsonNode give(Map<String, String> members) throws IOException, InterruptedException {
+  JsonNode give(Map<String, ?> members) throws IOException, InterruptedException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     for (boolean first = true; ; first = false) {
       try {
-        Map<String, String> body = new HashMap<>(members);
+        Map<String, Object> body = new HashMap<>(members);
         body.put("code", code != null ? code : shownCode());
         return cluster.post("/v1/found", body);
       } catch (SetupException e) {

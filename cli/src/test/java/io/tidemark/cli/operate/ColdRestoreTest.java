@@ -146,6 +146,47 @@ class ColdRestoreTest {
     saveAFinal(first, "after");
   }
 
+  @Test
+  void nodesRestoreOnlyFromTheStoreThatTheCommandNames() throws Exception {
+    String url = "file:" + root.resolve("store");
+    LocalCluster cluster = start(1, url);
+    String node = cluster.address(0);
+    uploadAll(cluster);
+    cluster.wipe(0);
+    Folders.copy(root.resolve("store"), root.resolve("copy"));
+    cluster.startNode(0);
+    until(() -> calls.get(node + "/v1/status").hasNonNull("found_code"));
+    String code = calls.get(node + "/v1/status").path("found_code").asText();
+
+    var ofCopy =
+        tidemark(
+            "restore", "--cold", "file:" + root.resolve("copy"), "--url", node, "--code", code);
+    String sawMore =
+        "{\"code\": \"%s\", \"identity\": \"%s\", \"reached\": {\"lane-0/\": 1000}}"
+            .formatted(
+                code, root.resolve("store").toFile().list((in, name) -> !name.startsWith("."))[0]);
+
+    assertThat(ofCopy.exit()).isEqualTo(1);
+    assertThat(ofCopy.err()).contains("has cold set to " + url);
+    assertThat(calls.call("POST", node + "/v1/found", sawMore).body()).contains("older copy");
+    succeed("restore", "--cold", url, "--url", node, "--code", code);
+  }
+
+  @Test
+  void aRehearsalThatIsGivenTheStoreOfARunningClusterIsRefused() throws Exception {
+    String url = "file:" + root.resolve("store");
+    LocalCluster cluster = start(1, url);
+    saveAFinal(cluster.address(0), "before");
+    uploadAll(cluster);
+
+    var rehearsal = tidemark("restore", "--cold", url, "--dir", root.resolve("new"));
+
+    assertThat(rehearsal.exit()).isEqualTo(1);
+    assertThat(rehearsal.err()).contains("still runs with this cold store");
+    saveAFinal(cluster.address(0), "after");
+    assertThatTheAuditPasses(cluster, url, 2);
+  }
+
   private LocalCluster start(int nodes, String url) {
     var settings = Map.of("cold", url, "horizon", "2s", "window", "100ms");
     return LocalCluster.start(new LocalSpec(root.resolve("lost")).nodes(nodes).settings(settings))

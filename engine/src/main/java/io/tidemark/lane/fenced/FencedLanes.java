@@ -325,6 +325,13 @@ public final class FencedLanes {
         || find(lane).filter(open -> open.replica.saved().blank()).isPresent();
   }
 
+  /**
+   * False for a node that has started empty or on a backup, until it has caught up in some lane.
+   */
+  public boolean hasCurrentCopy() {
+    return IntStream.of(store.lanes()).anyMatch(lane -> stored(lane).isCurrent());
+  }
+
   /** What the lanes make of a data folder that is not known to be current. */
   public CopiedFolder folder() {
     return folder;

@@ -104,6 +104,11 @@ public record StoredLane(
         missing);
   }
 
+  /** Whether it has entries, and all that its node has acknowledged. A backup's copy is not. */
+  public boolean isCurrent() {
+    return !blank && committed > 0;
+  }
+
   /** How many accepted losses have ended the lane, as far as this node knows. */
   public int generation() {
     return membership.configuration().generation();

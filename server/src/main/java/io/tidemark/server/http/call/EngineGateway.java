@@ -15,6 +15,7 @@ import io.tidemark.host.Host;
 import io.tidemark.liveview.ViewOwner;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.node.FoundOutcome;
+import io.tidemark.node.NamedStore;
 import io.tidemark.node.NodeService;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.node.PeerStatus;
@@ -175,8 +176,8 @@ public final class EngineGateway {
     return await((service, done) -> service.found(code, done));
   }
 
-  public CompletableFuture<FoundOutcome> foundAgain(String code, int identity) {
-    return await((service, done) -> service.foundAgain(code, identity, done));
+  public CompletableFuture<FoundOutcome> foundAgain(String code, NamedStore stored) {
+    return await((service, done) -> service.foundAgain(code, stored, done));
   }
 
   /** Gives the reason if that is refused. */

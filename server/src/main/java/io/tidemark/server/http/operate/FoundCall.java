@@ -1,13 +1,19 @@
 package io.tidemark.server.http.operate;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cluster.ColdUrl;
 import io.tidemark.event.Refusal;
+import io.tidemark.history.ColdMarks;
 import io.tidemark.node.FoundOutcome;
+import io.tidemark.node.NamedStore;
 import io.tidemark.server.http.call.EngineGateway;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Json;
 import io.tidemark.server.http.call.Problem;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes an operator's word to found a cluster. */
@@ -17,7 +23,7 @@ public final class FoundCall {
   private FoundCall() {}
 
   public static CompletableFuture<HttpReply> answer(EngineGateway engine, HttpCall call) {
-    JsonNode body = call.object("{\"code\": \"3f9a-07c1\"}", "identity");
+    JsonNode body = call.object("{\"code\": \"3f9a-07c1\"}", "identity", "cold", "reached");
     JsonNode code = body.path("code");
     if (!code.isTextual() || code.textValue().length() > MAX_CODE_LENGTH) {
       throw Problem.malformed("code", "'code' must be the code that a waiting node shows.");
@@ -28,9 +34,30 @@ public final class FoundCall {
     } else if (!identity.isTextual() || !identity.textValue().matches("[0-9a-f]{8}")) {
       throw Problem.malformed("identity", "'identity' must be eight hexadecimal digits.");
     }
-    return engine
-        .foundAgain(code.textValue(), Integer.parseUnsignedInt(identity.textValue(), 16))
-        .thenApply(FoundCall::reply);
+    var named =
+        new NamedStore(
+            Integer.parseUnsignedInt(identity.textValue(), 16),
+            urlIn(body.path("cold")),
+            marksIn(body.path("reached")));
+    return engine.foundAgain(code.textValue(), named).thenApply(FoundCall::reply);
+  }
+
+  private static Optional<ColdUrl> urlIn(JsonNode cold) {
+    try {
+      return cold.isMissingNode() ? Optional.empty() : Optional.of(ColdUrl.parse(cold.asText()));
+    } catch (IllegalArgumentException e) {
+      throw Problem.malformed("cold", String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static ColdMarks marksIn(JsonNode reached) {
+    if (!reached.isMissingNode()
+        && !(reached.isObject() && reached.valueStream().allMatch(JsonNode::isIntegralNumber))) {
+      throw Problem.malformed("reached", "'reached' must be an object of whole numbers.");
+    }
+    NavigableMap<String, Long> marks = new TreeMap<>();
+    reached.forEachEntry((name, number) -> marks.put(name, number.longValue()));
+    return new ColdMarks(marks);
   }
 
   private static HttpReply reply(FoundOutcome outcome) {

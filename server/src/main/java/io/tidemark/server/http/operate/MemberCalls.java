@@ -126,6 +126,8 @@ public final class MemberCalls {
             loss -> {
               if (!loss.intact().isEmpty()) {
                 throw ChangeProposals.objection(describeIntact(loss));
+              } else if (loss.refusal().isPresent()) {
+                throw ChangeProposals.objection(loss.refusal().get());
               }
               return HttpReply.json(toJson(loss).put("declared", loss.allows(word)));
             });

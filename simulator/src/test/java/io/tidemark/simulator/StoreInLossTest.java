@@ -1,0 +1,160 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.host.ForwardingHost;
+import io.tidemark.host.Host;
+import io.tidemark.host.ObjectStore;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.lane.store.Journal;
+import io.tidemark.node.DiskLoss;
+import io.tidemark.node.NamedStore;
+import io.tidemark.node.Node;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.SimulatedStore;
+import io.tidemark.testkit.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No record is made from a cold store that only some nodes see, or that a running cluster uses. */
+@Tag("slow")
+class StoreInLossTest extends LossStories {
+  private static final Map<String, String> SETTINGS =
+      Map.of("horizon", "2s", "cold", "file:/simulated", "keep_local", "1h");
+
+  private record HostWithStore(Host real, Optional<ObjectStore> coldStore)
+      implements ForwardingHost {}
+
+  /** What these nodes get in place of the world's store, from their next start on. */
+  private final Map<Integer, Optional<ObjectStore>> otherStores = new HashMap<>();
+
+  @BeforeEach
+  void bootWithAStore() {
+    hostOf =
+        host -> new HostWithStore(host, otherStores.getOrDefault(host.self(), host.coldStore()));
+    boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, SETTINGS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, unmounted, do not see the same cold store",
+    "0, older, do not see the same cold store",
+    "0, unset, has none",
+    "2, unmounted, do not see the same cold store"
+  })
+  void aRestoreWaitsForANodeThatDoesNotSeeTheStore(int node, String how, String words) {
+    uploadAll();
+    SimulatedStore wrong = how.equals("older") ? copyOfStore() : new SimulatedStore(1);
+    otherStores.put(node, how.equals("unset") ? Optional.empty() : Optional.of(wrong));
+    long window = saveAndRestoreEarlierBackups();
+
+    runTheCommand(Set.of(), 9);
+
+    assertThat(records().list()).isEmpty();
+    assertThat(consider(0, Set.of(), DiskLoss.Declaration.DRY_RUN).blocker().orElseThrow())
+        .contains(words, world.layout().cluster().name(node));
+    otherStores.clear();
+    world.machine(node).crash();
+    world.machine(node).start();
+    awaitWhole();
+    assertThat(finalSum(window)).isEqualTo(7);
+    assertThatNewEventsBecomeFinal(0);
+  }
+
+  @Test
+  void aRestoreIsRefusedWhileTheClusterRunsAndOnlyAnotherRunTriesAgain() {
+    long window = save(0, "stored", 7);
+    uploadAll();
+    World live = world;
+    Node[] liveNodes = nodes;
+    startEmptyNodesOnTheSameStore();
+
+    assertThat(tellWhileRunning(live, 9).refusal().orElseThrow()).contains("still runs");
+    assertThat(records().list()).isEmpty();
+    long refusedAtMicros = live.nowMicros();
+    live.runFor(30 * SECOND);
+    for (Node node : liveNodes) {
+      assertThat(node.status().cold().orElseThrow().problems()).isEmpty();
+      assertThat(node.status().cold().orElseThrow().storedBeforeMicros())
+          .isGreaterThan(refusedAtMicros);
+    }
+
+    // The rehearsal is forgotten, and outlasts the cluster.
+    live.machines().forEach(SimulatedMachine::crash);
+    world.machines().forEach(SimulatedMachine::crash);
+    world.runFor(live.nowMicros() - world.nowMicros());
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(30 * SECOND);
+    assertThat(records().list()).isEmpty();
+
+    runTheCommand(Set.of(), 10);
+    awaitWhole();
+    assertThat(finalSum(window)).isEqualTo(7);
+  }
+
+  /** From here on the story is about another world, which shares only the store and the time. */
+  private void startEmptyNodesOnTheSameStore() {
+    World live = world;
+    int identity = nodes[0].identity();
+    hostOf = host -> new HostWithStore(host, Optional.empty());
+    boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, SETTINGS);
+    world.runFor(live.nowMicros() - world.nowMicros());
+    hostOf = host -> new HostWithStore(host, Optional.of(live.store()));
+    IntStream.range(0, nodes.length).forEach(this::empty);
+    runBeside(live, 3 * SECOND);
+    nodes[1].foundAgain(nodes[2].status().foundCode(), NamedStore.anyWith(identity), any -> {});
+    runBeside(live, 3 * SECOND);
+  }
+
+  /** Returns the coordinator's last answer. */
+  private DiskLoss tellWhileRunning(World live, int run) {
+    List<DiskLoss> answers = new ArrayList<>();
+    for (int turn = 0; turn < 20; turn++) {
+      var telling = new DiskLoss.Telling(turn > 0, run, Set.of());
+      nodes[0].considerGone(Set.of(), DiskLoss.Declaration.ACCEPT_LOSS, telling, answers::add);
+      runBeside(live, SECOND);
+    }
+    return answers.get(answers.size() - 1);
+  }
+
+  private void runBeside(World live, long micros) {
+    for (long done = 0; done < micros; done += 100 * MILLI) {
+      live.runFor(100 * MILLI);
+      world.runFor(100 * MILLI);
+    }
+  }
+
+  /** Returns the window of an event that only the store has. */
+  private long saveAndRestoreEarlierBackups() {
+    List<SimulatedDisk> backups =
+        world.machines().stream().map(one -> one.disk().snapshot()).toList();
+    long window = save(0, "after the backups", 7);
+    uploadAll();
+    world.machines().forEach(SimulatedMachine::crash);
+    for (int node = 0; node < nodes.length; node++) {
+      world.machine(node).disk().restoreFiles(backups.get(node));
+    }
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(5 * SECOND);
+    return window;
+  }
+
+  private SimulatedStore copyOfStore() {
+    var copy = new SimulatedStore(1);
+    copy.objects().putAll(world.store().objects());
+    return copy;
+  }
+}
