@@ -1,5 +1,7 @@
 package io.tidemark.loss;
 
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Catalog;
@@ -115,6 +117,9 @@ public final class LossStore {
     }
     if (!(state.stage() instanceof LossState.Installing installing)) {
       deleteStagedIfRunning();
+      if (!isFrozen() && journal.folder().finding().countsAsLost()) {
+        catchUpWithRecords(journal);
+      }
       return;
     }
     for (int lane : journal.lanes()) {
@@ -141,6 +146,28 @@ public final class LossStore {
   }
 
   /**
+   * A backup reads one file after another, so its journal may be from before a record that it has.
+   * A log whose chunks were read after the record only lacks the new generation. Any other is cut,
+   * by a further start, as if the node had just heard of the record.
+   */
+  private void catchUpWithRecords(Journal journal) throws IOException {
+    Predicate<LaneEnding> isMissed =
+        ending ->
+            IntStream.of(journal.lanes()).anyMatch(lane -> lane == ending.lane())
+                && ending.isAheadOf(journal.log(ending.lane()));
+    for (LaneEnding ending : records.endings().toList()) {
+      if (isMissed.test(ending) && ending.isPassedBy(journal.log(ending.lane()))) {
+        ending.begin(journal.log(ending.lane()), false);
+      }
+    }
+    if (records.endings().anyMatch(isMissed)) {
+      LOG.warn("This folder's journal is older than its record of a loss, which is installed again.");
+      saveNow(state.with(installing(records, isMissed, false)));
+      host.loop().execute(host::restart);
+    }
+  }
+
+  /**
    * The folder may be a backup from the middle of the steps. The word and the fence in it are out
    * of date then, and its node may have acknowledged later entries.
    */
@@ -149,9 +176,13 @@ public final class LossStore {
         state.stage() instanceof LossState.Installing was
             ? new LossState.Installing(was.keptByLane(), was.archivesUntilMicros(), false)
             : new LossState.Running();
-    state = state.with(stage);
-    LossState.FILE.write(host.disk(), state);
-    saved = state;
+    saveNow(state.with(stage));
+  }
+
+  private void saveNow(LossState next) throws IOException {
+    LossState.FILE.write(host.disk(), next);
+    state = next;
+    saved = next;
   }
 
   private String givenUpFolder() {
@@ -212,26 +243,30 @@ public final class LossStore {
    */
   void adopt(LossRecords newer, IntUnaryOperator generationOf) {
     boolean tookPart = frozen().filter(own -> tookPart(own, newer)).isPresent();
-    NavigableMap<Integer, Long> keptByLane = new TreeMap<>();
-    long archivesUntilMicros = Micros.NEVER;
     List<LaneEnding> installed = records.endings().toList();
-    for (LossRecord record : newer.list()) {
-      for (LaneEnding ending : record.endings()) {
-        if (!installed.contains(ending)
-            && generationOf.applyAsInt(ending.lane()) < ending.generation()) {
-          keptByLane.merge(ending.lane(), ending.kept(), Math::min);
-          archivesUntilMicros = Math.min(archivesUntilMicros, record.unknownFromMicros());
-        }
-      }
-    }
+    Predicate<LaneEnding> isMissed =
+        ending ->
+            !installed.contains(ending)
+                && generationOf.applyAsInt(ending.lane()) < ending.generation();
     LOG.warn(
         "An operator has accepted the loss of saved events, in record {}. These windows are incomplete: {}.",
         newer.list().size(),
         newer.incomplete().anywhere().pairs());
-    var installing =
-        new LossState.Installing(
-            keptByLane, tookPart ? Micros.NEVER : archivesUntilMicros, tookPart);
-    change(new LossState(newer, installing, Optional.empty()));
+    change(new LossState(newer, installing(newer, isMissed, tookPart), Optional.empty()));
+  }
+
+  private static LossState.Installing installing(
+      LossRecords all, Predicate<LaneEnding> isMissed, boolean tookPart) {
+    NavigableMap<Integer, Long> keptByLane = new TreeMap<>();
+    long archivesUntilMicros = Micros.NEVER;
+    for (LossRecord record : all.list()) {
+      for (LaneEnding ending : record.endings().stream().filter(isMissed).toList()) {
+        keptByLane.merge(ending.lane(), ending.kept(), Math::min);
+        archivesUntilMicros = Math.min(archivesUntilMicros, record.unknownFromMicros());
+      }
+    }
+    return new LossState.Installing(
+        keptByLane, tookPart ? Micros.NEVER : archivesUntilMicros, tookPart);
   }
 
   /**

@@ -84,6 +84,17 @@ public record LaneEnding(
     log.setStanding(isSeated ? Standing.CURRENT : Standing.EMPTY);
   }
 
+  /** Whether a log's saved state is of an earlier generation. One that has none shows nothing. */
+  public boolean isAheadOf(LaneLog log) {
+    LaneConfiguration saved = LaneMembership.savedIn(log).configuration();
+    return !holders.isEmpty() && saved.exists() && saved.generation() < generation;
+  }
+
+  /** Whether a log's last committed entry is of this generation, or of a later one. */
+  public boolean isPassedBy(LaneLog log) {
+    return log.termAt(log.committed()) >= configuration().term();
+  }
+
   LaneConfiguration configuration() {
     if (holders.isEmpty()) {
       return LaneConfiguration.NONE;

@@ -1,0 +1,62 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.host.Disk;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import java.io.IOException;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backup takes long, and a loss is accepted between its first file and its last. */
+@Tag("slow")
+class BackupAcrossLossTest extends LossStories {
+  @ParameterizedTest
+  @ValueSource(strings = {"lanes", "lanes|history", "history", "losses", "losses|history", "losses|lanes"})
+  void finalsFromBeforeTheBackupStayFinal(String readFirst) throws IOException {
+    Predicate<String> isEarly = path -> path.matches("(" + readFirst + ")/.*");
+    long window = save(0, "before", 7);
+    world.runFor(20 * SECOND);
+    world.machine(1).crash();
+    world.machine(2).crash();
+    world.runFor(3 * SECOND);
+    SimulatedDisk early = world.machine(0).disk().snapshot(isEarly);
+    loseAndAccept(1, 2);
+    for (int second = 0; second < 13; second++) {
+      save(second % nodes.length, "after-" + second, 1);
+      world.runFor(SECOND);
+    }
+    SimulatedDisk backup = world.machine(0).disk().snapshot(isEarly.negate());
+    copy(early, backup);
+
+    world.machines().forEach(SimulatedMachine::crash);
+    world.machine(0).disk().restoreFiles(backup);
+    world.machine(0).start();
+    empty(1);
+    empty(2);
+    world.runFor(8 * SECOND);
+    runTheCommand(Set.of(), 9);
+    awaitWhole();
+
+    assertThat(incomplete().pairs().firstFrom(0)).isGreaterThan(window + 15 * SECOND);
+    assertThat(finalSum(window)).isEqualTo(7);
+    assertThatNewEventsBecomeFinal(0);
+  }
+
+  private static void copy(SimulatedDisk from, SimulatedDisk to) throws IOException {
+    for (String path : from.paths()) {
+      try (Disk.File source = from.open(path);
+          Disk.File target = to.open(path)) {
+        byte[] bytes = new byte[(int) from.size(path)];
+        source.read(0, bytes, 0, bytes.length);
+        target.write(0, bytes, 0, bytes.length);
+        target.sync();
+      }
+    }
+  }
+}
