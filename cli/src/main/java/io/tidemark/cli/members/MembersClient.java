@@ -54,6 +54,8 @@ public final class MembersClient {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final Duration RESTART_PATIENCE = Duration.ofSeconds(30);
+
   /** So many nodes are asked, at most, in the hope of one that is not cut off from the rest. */
   private static final int MAX_NODES_ASKED = 8;
 
@@ -61,6 +63,7 @@ public final class MembersClient {
   private final @Nullable String token;
   private final HttpClient http;
   private int current;
+  private boolean hasAnswered;
 
   /** {@code token} and {@code tls} may be null. */
   public MembersClient(List<String> urls, @Nullable String token, @Nullable SSLContext tls) {
@@ -80,12 +83,21 @@ public final class MembersClient {
     this.http = http;
   }
 
-  /** The members, if possible as seen by a node that hears most of them. */
+  /**
+   * The members, if possible as seen by a node that hears most of them. All engines restart at once
+   * when a loss is recorded, so it is patient with a cluster that has answered before.
+   */
   public MembersResponse list() {
-    try {
-      return poll();
-    } catch (Unavailable e) {
-      throw noNodeAnswers(e.getMessage());
+    long untilNanos = System.nanoTime() + RESTART_PATIENCE.toNanos();
+    while (true) {
+      try {
+        return poll();
+      } catch (Unavailable e) {
+        if (!hasAnswered || System.nanoTime() - untilNanos > 0) {
+          throw noNodeAnswers(e.getMessage());
+        }
+        RetryLoop.pause();
+      }
     }
   }
 
@@ -94,6 +106,7 @@ public final class MembersClient {
     var seen =
         new MembersResponse(
             anyNode(url -> request(url, "/v1/members").timeout(READ_TIMEOUT), true));
+    hasAnswered = true;
     learnAddresses(seen);
     return 2 * seen.answering().size() > seen.urls().size() ? seen : secondOpinion(seen);
   }
@@ -159,6 +172,7 @@ public final class MembersClient {
       throw noNodeAnswers(describe(urls.get(0), requireNonNullElse(failure.getCause(), failure)));
     }
     current = winner.join();
+    hasAnswered = true;
     return this;
   }
 

@@ -42,11 +42,15 @@ final class RetryLoop {
         return;
       }
       show(awaited.get());
-      try {
-        Thread.sleep(BETWEEN_TRIES.toMillis());
-      } catch (InterruptedException e) {
-        throw interrupted();
-      }
+      pause();
+    }
+  }
+
+  static void pause() {
+    try {
+      Thread.sleep(BETWEEN_TRIES.toMillis());
+    } catch (InterruptedException e) {
+      throw interrupted();
     }
   }
 
