@@ -1,12 +1,14 @@
 package io.tidemark.cli.members;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.cluster.Settings;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.StoppedFolder;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,19 +27,14 @@ public final class RestoreBackups {
 
   /**
    * Starts the nodes of a local cluster that do not run, and waits until they answer. If none runs,
-   * their folders are first marked as backups, since a block snapshot does not look like one. They
-   * then start with those settings.
+   * their folders are first marked as backups, and they start with those settings.
    */
   public void start(LocalCluster local, Map<String, String> settings) {
     if (!local.file().simulated()) {
       return;
     }
     if (local.pids().isEmpty()) {
-      for (int node : local.nodes()) {
-        StoppedFolder.of(
-                local.file(), local.dir().resolve(ClusterFile.NAME), local.cluster().name(node))
-            .ifPresent(StoppedFolder::declareBackup);
-      }
+      declareBackups(local, local.cluster().settings().with(settings));
       LocalCluster.start(new LocalSpec(local.dir()).settings(settings).detached(true));
     } else {
       local.nodes().stream().filter(node -> !local.running(node)).forEach(local::startNode);
@@ -64,6 +61,28 @@ public final class RestoreBackups {
                 waiting.say(
                     "The backups have no member %s. Use the cluster file from their time, and add nodes again afterwards."
                         .formatted(name)));
+  }
+
+  /**
+   * Marks all, since a block snapshot does not look like a backup. The mark makes a loss of the
+   * time since the stop, so it refuses if too few look like one. Nor does it start them then:
+   * snapshots would give finals without the later events.
+   */
+  private static void declareBackups(LocalCluster local, Settings settings) {
+    Path config = local.dir().resolve(ClusterFile.NAME);
+    List<StoppedFolder> folders =
+        local.nodes().stream()
+            .flatMap(
+                node -> StoppedFolder.of(local.file(), config, local.cluster().name(node)).stream())
+            .toList();
+    boolean hasStore = settings.cold().url().isPresent();
+    long complete = folders.stream().filter(folder -> folder.looksComplete(hasStore)).count();
+    // A lane outlasts the loss of any one disk, unless it has no other.
+    if (local.nodes().size() - complete < Math.min(2, local.nodes().size())) {
+      throw new SetupException(
+          "The data folders are current, or all but one, so there is nothing to restore. Nothing was changed. Start the cluster with `tidemark up`, and run this again if its status asks for that. But if the disks were reverted to block snapshots, first run `touch lanes/seal-*` in each data folder, and then this command.");
+    }
+    folders.forEach(StoppedFolder::declareBackup);
   }
 
   /** Returns once finals flow. Fails by {@link SetupException} if nothing waits for that word. */

@@ -56,6 +56,25 @@ class BackupsTest {
   }
 
   @Test
+  void aRestoreOfStoppedFoldersThatLookCurrentIsRefusedUntilTheyAreTouched() throws Exception {
+    String before = startAndSave(3);
+    run("./tidemark down --dir $D");
+
+    Outcome refused = tidemark("restore", "--accept-loss", "--dir", cluster.dir());
+
+    assertThat(refused.exit()).isEqualTo(1);
+    assertThat(refused.err()).contains("nothing to restore", "touch lanes/seal-*");
+    assertThat(cluster.pids()).isEmpty();
+    succeed("up", "--dir", cluster.dir(), "--detach");
+    saveUntilFinal("after", 9);
+    assertThat(status(0).get("incomplete")).isEmpty();
+
+    run("./tidemark down --dir $D; touch $D/data/*/lanes/seal-*");
+    succeed("restore", "--accept-loss", "--dir", cluster.dir());
+    calls.awaitFinalSum(cluster.address(0), before, 7);
+  }
+
+  @Test
   void aNodeThatIsStartedOnItsBackupWaitsAndNamesTheCommand() throws Exception {
     String before = startAndSave(1);
     run(stepsUnder("Of a running cluster"));

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  * the machine has noted a later seal                               SUPERSEDED
  * the seal is broken, or a program has set the mark's mtime back   COPY
  * a folder of format 8 was made after its newest entry             COPY
- * a folder of format 8, where the machine has noted any seal       COPY
+ * a folder of format 8 has no entry from after the machine's note  COPY
  * a damaged journal and its own mark end before mark_dir's         COPY
  * the mark is missing or overwritten, here or in mark_dir          NO_MARK
  * the journal is damaged, and its mark has lost the lanes' ends   NO_MARK
@@ -43,12 +43,9 @@ public final class FolderCheck {
     if (saved.isEmpty()) {
       return Optional.of("Its data folder is empty, or does not say whose it is.");
     }
-    Optional<Seal> found = Seal.read(disk);
-    Seal seal = found.orElse(Seal.NONE);
+    Seal seal = Seal.read(disk).orElse(Seal.NONE);
     JournalReplay replay = JournalReplay.read(disk, JournalSegment.SecondCopy.NONE);
-    Settings settings = saved.get().cluster().settings();
-    Optional<String> refusal =
-        refusalToAdopt(examine(disk, settings, found, replay).orWorse(seal.facts().finding()));
+    Optional<String> refusal = refusalToAdopt(nextFinding(disk, saved.get(), replay));
     if (refusal.isEmpty() && !dryRun) {
       FolderFormat.mark(disk);
       Optional<Disk> markFolder = disk.markFolder();
@@ -59,6 +56,26 @@ public final class FolderCheck {
       SyncedMark.rewrite(disk);
     }
     return refusal;
+  }
+
+  /** Whether a start would find a folder that its node last wrote, with a sound journal. */
+  public static boolean looksCurrent(Disk disk) throws IOException {
+    Optional<SavedCluster> saved = SavedCluster.readBeforeStart(disk);
+    if (saved.isEmpty() || QuarantinedSegments.exists(disk)) {
+      return false;
+    }
+    JournalReplay replay = JournalReplay.read(disk, JournalSegment.SecondCopy.NONE);
+    return !replay.damaged()
+        && replay.lanes().values().stream()
+            .anyMatch(lane -> lane.last() > 0 && !Standing.ofVote(lane.votedFor()).isBlank())
+        && !nextFinding(disk, saved.get(), replay).countsAsLost();
+  }
+
+  private static FolderFinding nextFinding(Disk disk, SavedCluster saved, JournalReplay replay)
+      throws IOException {
+    Optional<Seal> seal = Seal.read(disk);
+    return examine(disk, saved.cluster().settings(), seal, replay)
+        .orWorse(seal.orElse(Seal.NONE).facts().finding());
   }
 
   /**
@@ -117,8 +134,9 @@ public final class FolderCheck {
       return FolderFinding.OLD_COPY;
     }
     boolean hasRecords = !replay.scan().records().isEmpty();
+    boolean hasGoneBack = seal.isPresent() && hasRunSinceNote(disk, settings, seal.get(), replay);
     boolean isBehindNote =
-        hasRecords && seal.isPresent() && seal.get().serial() < SealNote.read(disk);
+        hasRecords && !hasGoneBack && seal.isPresent() && seal.get().serial() < SealNote.read(disk);
     // Release 926ea8bf notes nothing, so its folder may be the later one all the same. So may one
     // with the first seal, which a crash can leave on the way to a serial beyond the note.
     if (isBehindNote && seal.get().serial() > 1) {
@@ -134,6 +152,7 @@ public final class FolderCheck {
     }
     boolean lacksOuter =
         markFolder.isPresent()
+            && !hasGoneBack
             && (outer.isEmpty()
                 ? facts.hasOuterMark() || OuterMark.hasOtherThan(markFolder.get(), facts.markId())
                 : facts.hasOuterMark() && OuterMark.hasLostASlot(markFolder.get(), facts.markId()));
@@ -160,13 +179,25 @@ public final class FolderCheck {
         TimeUnit.NANOSECONDS.toMicros(made.get().changedNanos())
             - settings.graceMicros()
             - settings.maxUncertaintyMicros();
-    long lastFrontierMicros =
-        replay.lanes().values().stream()
-            .mapToLong(lane -> lane.boundaryAt(lane.last()).frontierMicros())
-            .filter(micros -> micros > Micros.BEGINNING && micros < Micros.NEVER)
-            .max()
-            .orElse(Micros.NEVER);
-    return lastFrontierMicros < firstFrontierMicros;
+    return lastFrontierMicros(replay).orElse(Micros.NEVER) < firstFrontierMicros;
+  }
+
+  /**
+   * Whether an operator has gone back to release 926ea8bf, which notes nothing. A folder that was
+   * only left behind at an upgrade has no entry from after it, since that takes a running cluster.
+   */
+  private static boolean hasRunSinceNote(
+      Disk disk, Settings settings, Seal seal, JournalReplay replay) {
+    return seal.serial() == 0
+        && lastFrontierMicros(replay).orElse(Micros.BEGINNING) - settings.maxUncertaintyMicros()
+            > SealNote.writtenMicros(disk);
+  }
+
+  private static OptionalLong lastFrontierMicros(JournalReplay replay) {
+    return replay.lanes().values().stream()
+        .mapToLong(lane -> lane.boundaryAt(lane.last()).frontierMicros())
+        .filter(micros -> micros > Micros.BEGINNING && micros < Micros.NEVER)
+        .max();
   }
 
   /** This needs no seal, so it also shows most copies of a folder that has never had one. */

@@ -528,6 +528,21 @@ class FolderGuardTest {
     assertStartFinds(finding);
   }
 
+  /** The note is from a first upgrade, after which an operator may have gone back. */
+  @ParameterizedTest
+  @CsvSource({"60, NONE", "0, COPY"})
+  void aFolderOfFormat8IsCurrentIfItHasEntriesFromAfterTheNote(
+      long laterSeconds, FolderFinding finding) {
+    disk.addNoteDevice();
+    disk.addMarkDevice();
+    begin();
+    saveAnEntry(SealNote.writtenMicros(disk) + laterSeconds * SECOND);
+    machine.crash();
+    disk.lose("lanes/seal");
+
+    assertStartFinds(finding);
+  }
+
   @Test
   void aCopyStaysBlankIfTheRecordOfThatIsDamaged() {
     begin();

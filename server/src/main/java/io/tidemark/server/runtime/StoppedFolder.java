@@ -3,6 +3,7 @@ package io.tidemark.server.runtime;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.store.FolderCheck;
+import io.tidemark.lane.store.SavedCluster;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +48,20 @@ public final class StoppedFolder {
   /** As {@link FolderCheck#adopt}. */
   public Optional<String> adopt(boolean dryRun) {
     return whileLocked(() -> FolderCheck.adopt(disk, dryRun));
+  }
+
+  /**
+   * As {@link FolderCheck#looksCurrent}. A folder that last ran with a cold store may lack what it
+   * has left to that.
+   */
+  public boolean looksComplete(boolean hasColdStore) {
+    return whileLocked(
+        () ->
+            FolderCheck.looksCurrent(disk)
+                && (hasColdStore
+                    || SavedCluster.read(disk)
+                        .flatMap(saved -> saved.cluster().settings().cold().url())
+                        .isEmpty()));
   }
 
   /** As {@link FolderCheck#declareBackup}. */
