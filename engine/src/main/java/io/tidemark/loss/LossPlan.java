@@ -120,7 +120,9 @@ final class LossPlan {
             + 2 * settings.maxUncertaintyMicros()
             + Timing.REFRESH_MICROS;
 
-    remains.lanes().forEach(this::judge);
+    if (ballot.word().givesUpEntries()) {
+      remains.lanes().forEach(this::judge);
+    }
     planSalvage();
   }
 

@@ -84,7 +84,8 @@ public record LossRecords(LossRecord inherited, List<LossRecord> agreed) {
   /** Inherited entries are numbered in the newest generation that their folder knew of. */
   private boolean isCurrentIn(LostEntries lost, LossRecords other) {
     return inherited.lost().contains(lost)
-        && inheritedGeneration(lost.lane()) >= other.inheritedGeneration(lost.lane());
+        && (lost.hasOnlyTimes()
+            || inheritedGeneration(lost.lane()) >= other.inheritedGeneration(lost.lane()));
   }
 
   private int inheritedGeneration(int lane) {
@@ -103,6 +104,15 @@ public record LossRecords(LossRecord inherited, List<LossRecord> agreed) {
     return list().stream()
         .map(LossRecord::incomplete)
         .reduce(IncompleteWindows.NONE, IncompleteWindows::with);
+  }
+
+  /** Whether no record has yet said which windows the {@link InheritedLosses} leave incomplete. */
+  public boolean awaitsUpgrade(Settings settings) {
+    IncompleteWindows.Windows named = inherited.incomplete().everywhere();
+    return agreed.isEmpty()
+        && !named
+            .with(IncompleteWindows.Windows.affectedBy(missingFromLanes(), settings))
+            .equals(named);
   }
 
   public LostStatements lostStatements() {

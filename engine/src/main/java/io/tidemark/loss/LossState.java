@@ -60,7 +60,9 @@ record LossState(LossRecords records, Stage stage, Optional<RecordsNotice> misse
 
   /** Blocks. If the file is damaged, the other nodes have the records. */
   static LossState savedOn(Disk disk, Settings settings) throws IOException {
-    Optional<LossState> saved = FILE.read(disk);
+    // The old release may have accepted further losses since a start that failed has saved them.
+    Optional<LossState> saved =
+        InheritedLosses.awaitUpgrade(disk) ? Optional.empty() : FILE.read(disk);
     return saved.isPresent()
         ? saved.get()
         : new LossState(

@@ -1,7 +1,5 @@
 package io.tidemark.loss;
 
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Catalog;
@@ -25,6 +23,8 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,15 +36,22 @@ public final class LossStore {
   private final LossRecords records;
   private final StateSaver<LossState> saver;
   private final Worker staging;
+  private final boolean isUpgrade;
   private LossState state;
   private LossState saved;
 
-  /** Blocks while it reads the disk, and writes nothing. */
+  /**
+   * Blocks while it reads the disk. It writes nothing that a folder of format 8 does not ignore.
+   */
   public LossStore(Host host) throws IOException {
     this.host = host;
     requireRecordsIfAlone(host);
     state = LossState.savedOn(host.disk(), host.layout().settings());
     saved = state;
+    isUpgrade = InheritedLosses.awaitUpgrade(host.disk());
+    if (isUpgrade) {
+      LossState.FILE.write(host.disk(), state);
+    }
     staging = host.worker("salvage", host.loop());
     records = state.records();
     saver = new StateSaver<>(host, LossState.FILE, this::onSaved);
@@ -112,6 +119,9 @@ public final class LossStore {
 
   /** The rest of that work. It blocks, and comes before anything else uses the logs or archives. */
   public void install(Journal journal, History history) throws IOException {
+    if (isUpgrade) {
+      InheritedLosses.setAside(host.disk());
+    }
     if (journal.folder().isNewlyLost() && isFrozen()) {
       forgetOwnPart();
     }
@@ -161,7 +171,8 @@ public final class LossStore {
       }
     }
     if (records.endings().anyMatch(isMissed)) {
-      LOG.warn("This folder's journal is older than its record of a loss, which is installed again.");
+      LOG.warn(
+          "This folder's journal is older than its record of a loss, which is installed again.");
       saveNow(state.with(installing(records, isMissed, false)));
       host.loop().execute(host::restart);
     }

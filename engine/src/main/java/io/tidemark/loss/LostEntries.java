@@ -25,6 +25,11 @@ public record LostEntries(int lane, MissingEntries entries) {
     return entries.writeTo(out.varint(lane));
   }
 
+  /** Whether it names no entry. Format 8 kept only the times of those that it cut off. */
+  boolean hasOnlyTimes() {
+    return entries.after() == entries.upTo();
+  }
+
   /** Where the {@code earliest} of their events lay. */
   static Ranges times(List<LostEntries> all) {
     return MissingEntries.times(

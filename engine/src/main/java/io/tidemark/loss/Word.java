@@ -15,10 +15,25 @@ import java.util.stream.IntStream;
  * @param absent those of them that do not run. Every other member takes part
  */
 public record Word(long run, List<Integer> named, List<Integer> absent) {
+  /** A command's run has 32 bits. */
+  private static final long UPGRADE = 1L << 32;
+
   public Word {
     if (!named.containsAll(absent)) {
       throw new MalformedException("Only a node that was named may be left out.");
     }
+  }
+
+  /**
+   * Asks for a record that gives up nothing. Like any other it names the windows which need entries
+   * that were lost earlier, and which no archive has.
+   */
+  public static Word ofUpgrade(List<Integer> absent) {
+    return new Word(UPGRADE, absent, absent);
+  }
+
+  boolean givesUpEntries() {
+    return run != UPGRADE;
   }
 
   static Word read(WireReader in) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -55,8 +56,7 @@ final class LossHandling {
       DiskLoss.Declaration word,
       DiskLoss.Telling telling,
       List<PeerStatus> seen) {
-    Map<Integer, Holdings> heard = new TreeMap<>();
-    seen.forEach(one -> heard.put(one.node(), one.copies().holdings()));
+    Map<Integer, Holdings> heard = holdingsOf(seen);
     Remains remains = agreement.remains(heard, named);
     boolean isNewWord = !telling.repeated() || !named.equals(lastNamed) || telling.run() != lastRun;
     NavigableSet<Integer> absent = new TreeSet<>(named);
@@ -113,6 +113,43 @@ final class LossHandling {
       }
     }
     return loss;
+  }
+
+  /**
+   * Has the windows named that an earlier release's losses leave incomplete. All members freeze for
+   * that, so it waits until they run, and lack nothing that an operator would have to give up.
+   */
+  void finishUpgrade(ClusterSurvey survey) {
+    if (agreement.records().awaitsUpgrade(host.layout().settings())) {
+      host.loop()
+          .every(
+              host.layout().settings().paced(Timing.FAILOVER_MICROS),
+              () -> {
+                if (membersWithDisks().findFirst().equals(OptionalInt.of(host.self()))) {
+                  survey.all(this::finishUpgradeIfAllRun);
+                }
+              });
+    }
+  }
+
+  private IntStream membersWithDisks() {
+    return IntStream.of(host.layout().members())
+        .filter(node -> !gossip.failureDetector().isGone(node));
+  }
+
+  private void finishUpgradeIfAllRun(List<PeerStatus> seen) {
+    Map<Integer, Holdings> heard = holdingsOf(seen);
+    if (membersWithDisks().allMatch(heard::containsKey)
+        && seen.stream().allMatch(one -> one.copies().hasItsData())) {
+      IntStream absent = IntStream.of(host.layout().members()).filter(n -> !heard.containsKey(n));
+      agreement.accept(Word.ofUpgrade(absent.boxed().toList()));
+    }
+  }
+
+  private static Map<Integer, Holdings> holdingsOf(List<PeerStatus> seen) {
+    Map<Integer, Holdings> heard = new TreeMap<>();
+    seen.forEach(one -> heard.put(one.node(), one.copies().holdings()));
+    return heard;
   }
 
   /** Only the absent ones among the named nodes are marked in the lanes. */

@@ -347,6 +347,10 @@ final class NodeHealth {
     }
     reasons.addAll(owner.missingHistory());
     reasons.addAll(history.doubts());
+    if (losses.records().awaitsUpgrade(host.layout().settings())) {
+      reasons.add(
+          "It finds out which windows an earlier release's loss leaves incomplete, once every member runs and has its data.");
+    }
     return reasons;
   }
 

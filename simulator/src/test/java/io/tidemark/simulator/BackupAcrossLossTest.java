@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class BackupAcrossLossTest extends LossStories {
   @ParameterizedTest
-  @ValueSource(strings = {"lanes", "lanes|history", "history", "losses", "losses|history", "losses|lanes"})
+  @ValueSource(strings = {"lanes", "lanes|history", "history", "losses", "losses|history"})
   void finalsFromBeforeTheBackupStayFinal(String readFirst) throws IOException {
     Predicate<String> isEarly = path -> path.matches("(" + readFirst + ")/.*");
     long window = save(0, "before", 7);

@@ -53,6 +53,11 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     return FILE.read(disk);
   }
 
+  /** Whether the last release that started on the folder wrote that format. */
+  public static boolean hasFormat(Disk disk, int version) throws IOException {
+    return FILE.formatVersion(disk).equals(Optional.of(version));
+  }
+
   /**
    * As {@link #read}, for a node that means to write to the folder.
    *
@@ -85,7 +90,7 @@ public record SavedCluster(String clusterId, Cluster cluster, int node) {
     Disk disk = host.disk();
     Optional<SavedCluster> saved = readBeforeStart(disk);
     saved.ifPresent(this::requireSameAs);
-    boolean hasThisFormat = FILE.formatVersion(disk).equals(Optional.of(Format.FOLDER.version()));
+    boolean hasThisFormat = hasFormat(disk, Format.FOLDER.version());
     try {
       FolderFormat.mark(disk);
       if (!hasThisFormat || !saved.equals(Optional.of(this))) {
