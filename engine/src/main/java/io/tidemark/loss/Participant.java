@@ -7,6 +7,7 @@ import io.tidemark.history.ColdClaims;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.fenced.ForgottenEnding;
 import io.tidemark.lane.fenced.StoredLane;
 import io.tidemark.lane.store.SkipPoint;
 import io.tidemark.owner.state.SnapshotChunk;
@@ -125,7 +126,10 @@ final class Participant {
       current = Optional.of(promise);
       store.freeze(ballot);
       node.owner().freeze();
-      once(promise, () -> store.isSaved() && owned().isPresent(), () -> report(caller, promise));
+      once(
+          promise,
+          () -> store.isSaved() && owned().isPresent(),
+          () -> findForgottenEndings(caller, promise));
     }
   }
 
@@ -143,14 +147,39 @@ final class Participant {
     return store.missed().isPresent() ? copy.asBackup() : copy;
   }
 
-  private void report(Caller caller, Promise promise) {
+  private void findForgottenEndings(Caller caller, Promise promise) {
+    Holdings holdings = holdings();
+    List<StoredLane> backups =
+        holdings.lanes().stream()
+            .filter(StoredLane::distrusted)
+            .filter(copy -> copy.committed() > 0)
+            .toList();
+    List<StoredLane> lanes = new ArrayList<>(holdings.lanes());
+    Set<Integer> marked = new HashSet<>();
+    for (StoredLane copy : backups) {
+      ForgottenEnding.mark(
+          node.journal().log(copy.lane()),
+          copy,
+          store.records().lastEnding(copy.lane()),
+          found -> {
+            lanes.set(found.lane(), found);
+            marked.add(found.lane());
+          });
+    }
+    once(
+        promise,
+        () -> marked.size() == backups.size() && owned().isPresent(),
+        () -> report(caller, promise, new Holdings(true, lanes, holdings.archived())));
+  }
+
+  private void report(Caller caller, Promise promise, Holdings holdings) {
     LossState.Frozen frozen = store.frozen().orElseThrow();
     var report =
         new Report(
             promise.token,
             frozen.disk(),
             frozen.vote(),
-            holdings(),
+            holdings,
             IntStream.range(0, host.layout().cluster().size())
                 .mapToObj(node.lanes()::evidence)
                 .toList(),

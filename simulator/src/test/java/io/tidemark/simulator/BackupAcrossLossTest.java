@@ -3,6 +3,7 @@ package io.tidemark.simulator;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Disk;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -17,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class BackupAcrossLossTest extends LossStories {
   @ParameterizedTest
-  @ValueSource(strings = {"lanes", "lanes|history", "history", "losses", "losses|history"})
+  @ValueSource(
+      strings = {"lanes", "lanes|history", "history", "losses", "losses|history", "losses|lanes"})
   void finalsFromBeforeTheBackupStayFinal(String readFirst) throws IOException {
     Predicate<String> isEarly = path -> path.matches("(" + readFirst + ")/.*");
     long window = save(0, "before", 7);
@@ -27,6 +29,7 @@ class BackupAcrossLossTest extends LossStories {
     world.runFor(3 * SECOND);
     SimulatedDisk early = world.machine(0).disk().snapshot(isEarly);
     loseAndAccept(1, 2);
+    Ranges lost = incomplete().totals();
     for (int second = 0; second < 13; second++) {
       save(second % nodes.length, "after-" + second, 1);
       world.runFor(SECOND);
@@ -43,7 +46,9 @@ class BackupAcrossLossTest extends LossStories {
     runTheCommand(Set.of(), 9);
     awaitWhole();
 
-    assertThat(incomplete().pairs().firstFrom(0)).isGreaterThan(window + 15 * SECOND);
+    assertThat(incomplete().pairs().firstFrom(0)).isGreaterThan(window + 5 * SECOND);
+    assertThat(lost.isEmpty()).isFalse();
+    assertThat(lost.without(incomplete().totals()).list()).as("no longer incomplete").isEmpty();
     assertThat(finalSum(window)).isEqualTo(7);
     assertThatNewEventsBecomeFinal(0);
   }

@@ -46,6 +46,9 @@ public final class LaneRemains {
   private final LaneConfiguration configuration;
   private LaneMembership membership;
 
+  /** A backup may know of entries from after a loss of which it has no record. */
+  private int seenGeneration;
+
   /**
    * @param copies by node. One that has answered and is not among them has nothing
    * @param last the lane's latest ending. It may be all that is left of its generation
@@ -77,6 +80,7 @@ public final class LaneRemains {
    * seen committed. Only for the copies of frozen nodes, since any other may merely lag.
    */
   public void holdAgainst(Collection<CommitPoint> seen) {
+    seen.forEach(entry -> seenGeneration = Math.max(seenGeneration, entry.generation()));
     LogPosition best = bestOfVoters();
     boolean lacksOne =
         seen.stream()
@@ -211,7 +215,7 @@ public final class LaneRemains {
   }
 
   public int nextGeneration() {
-    return configuration.generation() + 1;
+    return Math.max(configuration.generation(), seenGeneration) + 1;
   }
 
   /** The present, or a later time if the next generation's terms need that to be the highest. */

@@ -90,18 +90,17 @@ public record StoredLane(
 
   /** The same entries, in a folder that is known to be old. */
   public StoredLane asBackup() {
+    return asBackup(membership);
+  }
+
+  /** For a backup. */
+  StoredLane with(LaneRollback rollback) {
+    return asBackup(membership.with(rollback));
+  }
+
+  private StoredLane asBackup(LaneMembership known) {
     return new StoredLane(
-        lane,
-        membership,
-        true,
-        true,
-        term,
-        removed,
-        committed,
-        frontierMicros,
-        last,
-        setAside,
-        missing);
+        lane, known, true, true, term, removed, committed, frontierMicros, last, setAside, missing);
   }
 
   /** Whether it has entries, and all that its node has acknowledged. A backup's copy is not. */
