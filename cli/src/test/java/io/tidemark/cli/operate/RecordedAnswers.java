@@ -31,7 +31,7 @@ final class RecordedAnswers {
   /** Words for people, and which of the equal owners answered. */
   private static final Set<String> FREE_TO_DIFFER = Set.of("detail", "computed_by");
 
-  private static final Pattern LOST_TIME = Pattern.compile("(?:from|until) (\\d[-:.T\\d]+Z)");
+  private static final Pattern LOST_TIME = Pattern.compile("(?<!beginning )(?:from|until) (\\d[-:.T\\d]+Z)");
 
   private final OperatorCalls calls = new OperatorCalls(null, null);
   private final JsonNode facts;
@@ -50,6 +50,11 @@ final class RecordedAnswers {
             lost ->
                 lost.get("from").asLong() - LOSS_MARGIN_MICROS <= window
                     && window <= lost.get("until").asLong() + LOSS_MARGIN_MICROS);
+  }
+
+  /** Whether a lane lost its newest entries. Archives stand for older ones, so finals stay. */
+  static boolean hasLostATail(JsonNode facts) {
+    return LOST_TIME.matcher(facts.path("accept_loss_said").toString()).find();
   }
 
   static List<JsonNode> parseLines(String text) throws IOException {
@@ -80,11 +85,10 @@ final class RecordedAnswers {
     }
   }
 
-  /** Asks for each time that the earlier release named as it gave a lane's events up. */
+  /** Asks for each time that the earlier release named as it gave a lane's tail up. */
   void assertLostTimesAreIncomplete(String node) throws Exception {
     List<MatchResult> times =
         LOST_TIME.matcher(facts.path("accept_loss_said").toString()).results().toList();
-    assertThat(times.isEmpty()).isEqualTo(facts.get("lost").isEmpty());
     for (MatchResult time : times) {
       Instant inside =
           Instant.parse(time.group(1)).minusNanos(time.group().startsWith("until") ? 1 : 0);
@@ -98,7 +102,7 @@ final class RecordedAnswers {
     HttpResponse<String> reply = calls.call("GET", node + old.get("get").asText(), "");
     boolean wasWithheld = old.get("status").asInt() > 404;
     boolean wasIncomplete = old.get("body").toString().contains(":\"incomplete\"");
-    if (wasWithheld || (isIncomplete(reply) && !wasIncomplete)) {
+    if (wasWithheld || (isIncomplete(reply) && !wasIncomplete && hasLostATail(facts))) {
       assertThat(isIncomplete(reply) && isNearLoss(facts, old.get("window").asLong()))
           .as(
               "only what a loss touches is incomplete, and nothing is withheld: %s gives %s",

@@ -127,7 +127,7 @@ class RecordedClustersTest {
     assertThat(report.get("ok").asBoolean()).as("%s", report).isTrue();
     assertThat(report.get("incomplete").isEmpty())
         .as("%s", report)
-        .isEqualTo(facts.get("lost").isEmpty());
+        .isEqualTo(!RecordedAnswers.hasLostATail(facts));
   }
 
   private JsonNode audit(JsonNode facts, String source) throws IOException {
