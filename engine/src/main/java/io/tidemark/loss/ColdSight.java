@@ -27,7 +27,7 @@ record ColdSight(Optional<ColdMarks> marks) {
 
   /** Whether both have no store, or this may be the same store at the same time or later. */
   boolean follows(ColdSight earlier) {
-    return marks.isPresent() && earlier.marks.isPresent()
+    return (marks.isPresent() && earlier.marks.isPresent())
         ? marks.get().includes(earlier.marks.get())
         : equals(earlier);
   }
