@@ -170,6 +170,11 @@ public final class ChangeLog {
     advance(untilMicros);
   }
 
+  /** Whether a proposal that has come on a feed is yet to be accepted. */
+  public boolean expectsChange() {
+    return undecided.stream().anyMatch(one -> host.layout().objection(one.change()).isEmpty());
+  }
+
   public boolean hasUndecidedBefore(long micros) {
     return !undecided.isEmpty() && undecided.first().timeMicros() < micros;
   }

@@ -62,6 +62,12 @@ public interface NodeService {
   void confirmNewest(Schema schema, Consumer<Boolean> done);
 
   /**
+   * Gives true once this node's layout has every change that was saved before the call, and will be
+   * accepted. It gives false if that takes seconds, as in a stall.
+   */
+  void confirmNonePending(Consumer<Boolean> done);
+
+  /**
    * Calls back once no node would confirm an older schema than this one's, and its views have
    * begun. That takes a few seconds at most: it does not wait for the end of a longer window. It
    * gives false if it can not make sure of that, as when a cut has just stalled finals.

@@ -1,13 +1,13 @@
 package io.tidemark.node;
 
 import io.tidemark.cluster.Settings;
-import io.tidemark.gossip.ClusterStart;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Says that there is no such window, where the owner would give zeros for one that ended over a
@@ -16,15 +16,17 @@ import java.util.function.Consumer;
  */
 final class WindowsBeforeStart implements QueryTransport.Local {
   private static final Answer START_UNKNOWN =
-      new Answer.Unavailable("This node has not heard from its peers yet. Ask another.");
+      new Answer.Unavailable(
+          "This node has not heard yet when the cluster began. Ask another, or again later.");
 
   private final Settings settings;
-  private final ClusterStart start;
+  private final LongSupplier startMicros;
   private final QueryTransport.Local owner;
 
-  WindowsBeforeStart(Settings settings, ClusterStart start, QueryTransport.Local owner) {
+  /** {@code startMicros} gives {@code NEVER} while the start is not known. */
+  WindowsBeforeStart(Settings settings, LongSupplier startMicros, QueryTransport.Local owner) {
     this.settings = settings;
-    this.start = start;
+    this.startMicros = startMicros;
     this.owner = owner;
   }
 
@@ -34,7 +36,7 @@ final class WindowsBeforeStart implements QueryTransport.Local {
   }
 
   private Answer checked(Query query, Answer answer) {
-    long time = start.timeMicros();
+    long time = startMicros.getAsLong();
     if (!(query instanceof Query.OfWindow one)
         || one.window() >= time - settings.horizonMicros() - settings.windowMicros()
         || !isEmpty(answer)) {

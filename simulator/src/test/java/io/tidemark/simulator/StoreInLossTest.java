@@ -12,6 +12,7 @@ import io.tidemark.lane.store.Journal;
 import io.tidemark.node.DiskLoss;
 import io.tidemark.node.NamedStore;
 import io.tidemark.node.Node;
+import io.tidemark.query.Answer;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedStore;
@@ -72,6 +73,24 @@ class StoreInLossTest extends LossStories {
     awaitWhole();
     assertThat(finalSum(window)).isEqualTo(7);
     assertThatNewEventsBecomeFinal(0);
+  }
+
+  @Test
+  void noStoredWindowIsDeniedWhileEmptyNodesWaitToBeRestored() {
+    long window = save(0, "stored", 7);
+    uploadAll();
+    int identity = nodes[0].identity();
+    IntStream.range(0, nodes.length).forEach(this::empty);
+    world.runFor(3 * SECOND);
+
+    nodes[1].foundAgain(nodes[2].status().foundCode(), NamedStore.anyWith(identity), any -> {});
+    world.runFor(10 * SECOND);
+
+    assertThat(result(window)).isInstanceOf(Answer.Unavailable.class);
+    runTheCommand(Set.of(), 9);
+    awaitWhole();
+    assertThat(finalSum(window)).isEqualTo(7);
+    assertThat(result(World.EPOCH_MICROS - 10 * SECOND)).isInstanceOf(Answer.BeforeStart.class);
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -80,6 +81,36 @@ class ConfigureTest {
     load.assertEveryNodeCountsWhatWasSaved(LocalCluster.open(dir));
     succeed("down", "--dir", dir);
     succeed("audit", "--dir", dir);
+  }
+
+  @Test
+  void theOldValuesTakeBackAChangeThatStillWaitsForAHold() throws Exception {
+    var settings = Map.of("survive", "two-nodes", "horizon", "120s");
+    String node =
+        LocalCluster.start(
+                new LocalSpec(dir).nodes(5).perProcess(5).settings(settings).detached(true))
+            .awaitReady()
+            .address(0);
+    until(
+        () -> {
+          String from =
+              "{\"from\": %d}"
+                  .formatted(calls.get(node + "/v1/status").get("now").asLong() + 500_000);
+          return calls.call("PUT", node + "/v1/holds/h", from).statusCode() == 200;
+        });
+    long heldAtMicros = calls.get(node + "/v1/status").at("/holds/h").asLong();
+    until(() -> calls.get(node + "/v1/status").get("now").asLong() > heldAtMicros + 1_000_000);
+    String survive = "{\"settings\": {\"survive\": \"%s\"}}";
+
+    assertThat(calls.call("POST", node + "/v1/configure", survive.formatted("one")).statusCode())
+        .isEqualTo(503);
+    assertThat(
+            calls.call("POST", node + "/v1/configure", survive.formatted("two-nodes")).statusCode())
+        .isEqualTo(503);
+
+    calls.call("DELETE", node + "/v1/holds/h", "");
+    assertThat(configure("survive=two-nodes").get("survives_nodes").asInt()).isEqualTo(2);
+    assertThat(members().get("version").asInt()).isGreaterThanOrEqualTo(2);
   }
 
   @Test

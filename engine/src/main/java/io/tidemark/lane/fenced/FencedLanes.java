@@ -329,7 +329,8 @@ public final class FencedLanes {
    * False for a node that has started empty or on a backup, until it has caught up in some lane.
    */
   public boolean hasCurrentCopy() {
-    return IntStream.of(store.lanes()).anyMatch(lane -> stored(lane).isCurrent());
+    return IntStream.of(store.lanes())
+        .anyMatch(lane -> !isBlank(lane) && store.log(lane).committed() > 0);
   }
 
   /** What the lanes make of a data folder that is not known to be current. */

@@ -47,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The way from any thread onto the node's loop, with the answers as futures. */
 public final class EngineGateway {
+  public static final ChangeOutcome OVERTAKEN =
+      new ChangeOutcome.Rejected("Another change came first.");
+
   /** A question to our own owner goes to no other, so it needs an end of its own. */
   private static final long LOCAL_TIMEOUT_MICROS = 5 * Micros.SECOND;
 
@@ -144,6 +147,24 @@ public final class EngineGateway {
 
   public CompletableFuture<Boolean> confirmNewest(Schema schema) {
     return await((service, done) -> service.confirmNewest(schema, done));
+  }
+
+  /**
+   * For a request that changes nothing in that layout. It gives {@link #OVERTAKEN} if the layout
+   * has changed meanwhile.
+   */
+  public CompletableFuture<ChangeOutcome> confirmUnchanged(Layout seen) {
+    return this.<Boolean>await(NodeService::confirmNonePending)
+        .thenApply(
+            isSure -> {
+              if (!isSure) {
+                return new ChangeOutcome.Unknown(
+                    "An earlier change may still take effect, once finals go on. Ask again.");
+              }
+              return layout().version() == seen.version()
+                  ? new ChangeOutcome.Accepted(seen)
+                  : OVERTAKEN;
+            });
   }
 
   /** Fails with a 503 if there may be a newer one, as on a node that is cut off or was emptied. */

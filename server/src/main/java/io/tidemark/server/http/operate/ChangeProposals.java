@@ -32,11 +32,13 @@ final class ChangeProposals {
   }
 
   /**
+   * @param mayTakeBack whether a call that finds nothing to do may be meant to undo an earlier one
    * @param remaining gives what is left to do in a layout: nothing, if an earlier call did it
    * @param describe adds to the answer, given the layout that the change leads to
    */
   CompletableFuture<HttpReply> propose(
       boolean dryRun,
+      boolean mayTakeBack,
       Function<Layout, Optional<MemberChange>> remaining,
       BiConsumer<ObjectNode, Layout> describe) {
     Layout before = engine.layout();
@@ -50,11 +52,12 @@ final class ChangeProposals {
     Layout after = change.map(one -> withJoinersActive(before, one)).orElse(before);
     ObjectNode json = effect(before, after).put("dry_run", dryRun);
     describe.accept(json, after);
-    if (change.isEmpty() || dryRun) {
+    if (dryRun || (change.isEmpty() && !mayTakeBack)) {
       return HttpReply.json(json.put("version", before.version())).now();
     }
-    return engine
-        .propose(change.get())
+    return change
+        .map(engine::propose)
+        .orElseGet(() -> engine.confirmUnchanged(before))
         .thenApply(
             outcome -> {
               if (outcome instanceof ChangeOutcome.Unknown unknown) {
@@ -62,7 +65,7 @@ final class ChangeProposals {
               } else if (outcome instanceof ChangeOutcome.Rejected rejected) {
                 // Another change came first. It may have done all of this one, or some.
                 Optional<MemberChange> left = remaining.apply(engine.layout());
-                if (left.equals(change)) {
+                if (left.isPresent() && left.equals(change)) {
                   throw objection(rejected.detail());
                 }
                 if (left.isPresent()) {

@@ -104,6 +104,7 @@ public final class MemberCalls {
     MemberChange change = new MemberChange.Configure(values);
     return proposals.propose(
         flag(body, "dry_run"),
+        true,
         layout ->
             layout.objection(change).filter(Layout.CONFIGURED_ALREADY::equals).isPresent()
                 ? Optional.empty()
@@ -189,7 +190,7 @@ public final class MemberCalls {
 
   private CompletableFuture<HttpReply> change(
       JsonNode body, Function<Layout, Optional<MemberChange>> remaining) {
-    return proposals.propose(flag(body, "dry_run"), remaining, (json, after) -> {});
+    return proposals.propose(flag(body, "dry_run"), false, remaining, (json, after) -> {});
   }
 
   private static boolean hasJoined(Layout layout, MemberChange.Joiner joiner) {

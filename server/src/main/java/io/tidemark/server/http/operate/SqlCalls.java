@@ -122,15 +122,12 @@ public final class SqlCalls {
         .call(service -> service.readLatest().orElse(0))
         .thenApplyAsync(nowMicros -> compile(script, layout, nowMicros), COMPILER)
         .thenCompose(
-            change ->
-                change
-                    .map(engine::propose)
-                    .orElseGet(
-                        () ->
-                            CompletableFuture.completedFuture(new ChangeOutcome.Accepted(layout))))
+            change -> change.map(engine::propose).orElseGet(() -> engine.confirmUnchanged(layout)))
         .thenCompose(
             outcome -> {
-              if (outcome instanceof ChangeOutcome.Rejected rejected) {
+              if (outcome.equals(EngineGateway.OVERTAKEN)) {
+                return save(script);
+              } else if (outcome instanceof ChangeOutcome.Rejected rejected) {
                 return startOverOr(script, layout, ChangeProposals.objection(rejected.detail()));
               } else if (outcome instanceof ChangeOutcome.Unknown unknown) {
                 throw Problem.refused(
