@@ -252,7 +252,7 @@ final class Attempt {
   private void readStore(long passedMicros) {
     int version = host.layout().version();
     if (node.history().coldStore().isPresent()) {
-      var survey = new ColdSurvey(node, coldReads);
+      var survey = new ColdSurvey(node, coldReads, records);
       survey.start(
           reports.values(), described -> planWith(survey, described, version, passedMicros));
     } else {

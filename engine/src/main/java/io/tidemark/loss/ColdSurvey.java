@@ -11,6 +11,7 @@ import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.StoredLane;
+import io.tidemark.membership.IncompleteWindows.Windows;
 import io.tidemark.membership.KnownChanges;
 import io.tidemark.time.Micros;
 import java.util.Collection;
@@ -23,7 +24,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * Makes the {@link ColdReport}, once all nodes have reported. It only reads, so a full store will
@@ -33,11 +33,13 @@ final class ColdSurvey {
   private final NodeParts node;
   private final Layout layout;
   private final ColdReads reads;
+  private final Ranges lostEarlier;
   private final NavigableMap<Integer, StoredLane> lanes = new TreeMap<>();
   private final NavigableMap<Integer, Ranges> windows = new TreeMap<>();
   private ClusterTimes times = ClusterTimes.UNKNOWN;
 
-  ColdSurvey(NodeParts node, ColdReads reads) {
+  ColdSurvey(NodeParts node, ColdReads reads, LossRecords records) {
+    lostEarlier = records.missingFromLanes();
     this.node = node;
     this.reads = reads;
     layout = node.host().layout();
@@ -45,30 +47,48 @@ final class ColdSurvey {
 
   /** Calls back with the store's description of the cluster, if it has one. */
   void start(Collection<Report> reports, Consumer<Optional<RecordsNotice>> done) {
+    for (int number = 0; number < layout.cluster().size(); number++) {
+      int lane = number;
+      List<Boundary> edges =
+          reports.stream().flatMap(report -> report.edgesOf(lane).stream()).distinct().toList();
+      Ranges suspects = onNoDisk(lane, reports);
+      read(
+          SeriesId.lane(lane),
+          copy -> asDisk(lane, copy.without(suspects), edges),
+          lanes,
+          () -> {
+            if (lanes.size() == layout.cluster().size()) {
+              readArchives(reports, done);
+            }
+          });
+    }
+  }
+
+  /**
+   * A window whose entries are lost depends on the store alone. If its owner runs, and has not been
+   * able to leave it to the store, it is read back.
+   */
+  private void readArchives(Collection<Report> reports, Consumer<Optional<RecordsNotice>> done) {
     ColdStore store = node.history().coldStore().orElseThrow();
-    // A description is written before the manifests that vouch for it, so it is read after them.
-    Runnable describeIfComplete =
-        () -> {
-          if (lanes.size() == layout.cluster().size() && windows.size() == layout.partitions()) {
-            reads.read(() -> store.description(node.description()), done);
-          }
-        };
-    IntStream.range(0, layout.cluster().size())
-        .forEach(
-            lane -> {
-              List<Boundary> edges =
-                  reports.stream()
-                      .flatMap(report -> report.edgesOf(lane).stream())
-                      .distinct()
-                      .toList();
-              read(
-                  SeriesId.lane(lane),
-                  copy -> asDisk(lane, copy, edges),
-                  lanes,
-                  describeIfComplete);
-            });
+    Ranges lostTimes =
+        lanes.values().stream()
+            .map(lane -> MissingEntries.times(lane.missing()))
+            .reduce(lostEarlier, Ranges::with);
+    Ranges dependent = Windows.affectedBy(lostTimes, layout.settings()).pairs();
+    var archived = PartitionTimes.union(reports.stream().map(one -> one.holdings().archived()));
     for (int partition = 0; partition < layout.partitions(); partition++) {
-      read(SeriesId.archive(partition), ColdSurvey::windowsOf, windows, describeIfComplete);
+      Ranges held = archived.of(partition);
+      Ranges suspects = dependent.within(Micros.BEGINNING, held.end()).without(held);
+      read(
+          SeriesId.archive(partition),
+          copy -> windowsOf(copy.without(suspects)),
+          windows,
+          () -> {
+            // A description is written before the manifests that vouch for it, so it comes last.
+            if (windows.size() == layout.partitions()) {
+              reads.read(() -> store.description(node.description()), done);
+            }
+          });
     }
   }
 
@@ -106,6 +126,24 @@ final class ColdSurvey {
           into.put(id.number(), found.getValue());
           next.run();
         });
+  }
+
+  /**
+   * What a current holder lacks, and no node has. The store may have lost it, so it is read back.
+   */
+  private static Ranges onNoDisk(int lane, Collection<Report> reports) {
+    List<StoredLane> copies =
+        reports.stream()
+            .flatMap(report -> report.holdings().lanes().stream())
+            .filter(copy -> copy.lane() == lane)
+            .toList();
+    Ranges lacking =
+        MissingEntries.ranges(
+            copies.stream()
+                .filter(StoredLane::isCurrent)
+                .flatMap(copy -> copy.missing().stream())
+                .toList());
+    return copies.stream().map(StoredLane::present).reduce(lacking, Ranges::without);
   }
 
   private static Ranges windowsOf(ColdCopy archive) {

@@ -11,6 +11,7 @@ import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.history.Boundary;
+import io.tidemark.history.ColdStatus;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Host;
@@ -366,6 +367,16 @@ abstract class LossStories {
     for (int turn = 0; turn < 3; turn++) {
       Arrays.stream(nodes).forEach(Node::hurryUploads);
       world.runFor(SECOND);
+    }
+  }
+
+  void assertThatUploadsGoOn() {
+    long nowMicros = world.nowMicros();
+    world.runFor(30 * SECOND);
+    for (Node node : nodes) {
+      ColdStatus status = node.status().cold().orElseThrow();
+      assertThat(status.problems()).isEmpty();
+      assertThat(status.storedBeforeMicros()).isGreaterThan(nowMicros);
     }
   }
 

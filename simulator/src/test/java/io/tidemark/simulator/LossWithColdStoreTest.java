@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.event.Event;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Catalogs;
-import io.tidemark.history.ColdStatus;
 import io.tidemark.history.ColdStore;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
@@ -287,16 +286,6 @@ class LossWithColdStoreTest extends LossStories {
   private void assertFinalOnAllOwners(long window, long sum) {
     for (int owner : ownersOfKey()) {
       assertThat(finalSum(window, owner)).isEqualTo(sum);
-    }
-  }
-
-  private void assertThatUploadsGoOn() {
-    long nowMicros = world.nowMicros();
-    world.runFor(30 * SECOND);
-    for (Node node : nodes) {
-      ColdStatus status = node.status().cold().orElseThrow();
-      assertThat(status.problems()).isEmpty();
-      assertThat(status.storedBeforeMicros()).isGreaterThan(nowMicros);
     }
   }
 }

@@ -90,17 +90,8 @@ class ReturningHoldersTest {
     boot(0, 1, 2, 0, 1, 2);
     List<Integer> halted = new ArrayList<>();
     world.onHalt((node, reason, cause) -> halted.add(node));
-    Cancellable cut = world.network().isolate(survivors);
-    for (int round = 0; round < 15; round++) {
-      world.runFor(SECOND);
-      for (int node : survivors) {
-        cluster.on(
-            node,
-            one -> one.considerGone(Set.copyOf(lost), Declaration.ACCEPT_LOSS, true, loss -> {}));
-      }
-    }
+    Cancellable cut = giveUpWhileTheyRun();
     var records = cluster.node(survivors[0]).lossRecords();
-    assertThat(records.list()).isNotEmpty();
     cut.cancel();
     assertThat(world.runUntil(() -> halted.containsAll(lost), 30 * SECOND)).isTrue();
 
@@ -148,6 +139,16 @@ class ReturningHoldersTest {
     List<Receipt> receipts = receiptsWhereNoSurvivorIsHeard();
     assertThat(receipts).isNotEmpty();
     KnownBug.expectFailure("given-up-folders-save-events", () -> assertAllRefused(receipts));
+  }
+
+  /** To them, this is a cut that will heal, during which their lane must go on saving. */
+  @Test
+  void norIfTheyWereOnlyCutOffWhenTheyWereGivenUp() {
+    boot(0, 1, 2, 0, 1, 2);
+    giveUpWhileTheyRun();
+    List<Receipt> receipts = receiptsOfTheLost();
+    assertThat(receipts).isNotEmpty();
+    KnownBug.expectFailure("gone-advised-in-partition", () -> assertAllRefused(receipts));
   }
 
   @Test
@@ -215,6 +216,21 @@ class ReturningHoldersTest {
     world = cluster.world;
     lost = IntStream.of(world.layout().holders(0)).boxed().toList();
     survivors = IntStream.range(0, regions.length).filter(node -> !lost.contains(node)).toArray();
+  }
+
+  /** Returns the cut that keeps them from hearing of it. */
+  private Cancellable giveUpWhileTheyRun() {
+    Cancellable cut = world.network().isolate(survivors);
+    for (int round = 0; round < 15; round++) {
+      world.runFor(SECOND);
+      for (int node : survivors) {
+        cluster.on(
+            node,
+            one -> one.considerGone(Set.copyOf(lost), Declaration.ACCEPT_LOSS, true, loss -> {}));
+      }
+    }
+    assertThat(cluster.node(survivors[0]).lossRecords().list()).isNotEmpty();
+    return cut;
   }
 
   private boolean asksToBeEmptied(int node) {

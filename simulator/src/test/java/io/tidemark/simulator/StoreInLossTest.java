@@ -13,6 +13,7 @@ import io.tidemark.node.DiskLoss;
 import io.tidemark.node.NamedStore;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedStore;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No record is made from a cold store that only some nodes see, or that a running cluster uses. */
 @Tag("slow")
@@ -76,6 +78,89 @@ class StoreInLossTest extends LossStories {
   }
 
   @Test
+  void aRestoreWaitsIfNoNodeSeesTheStore() {
+    uploadAll();
+    var mountPoint = new SimulatedStore(1);
+    IntStream.range(0, nodes.length)
+        .forEach(node -> otherStores.put(node, Optional.of(mountPoint)));
+    long window = saveAndRestoreEarlierBackups();
+    world.runFor(20 * SECOND);
+
+    runTheCommand(Set.of(), 9);
+
+    assertThat(records().list()).isEmpty();
+    assertThat(consider(0, Set.of(), DiskLoss.Declaration.DRY_RUN).blocker().orElseThrow())
+        .contains("has nothing of this cluster");
+    otherStores.clear();
+    restartAll();
+    awaitWhole();
+    assertThat(finalSum(window)).isEqualTo(7);
+  }
+
+  /** The lanes' old entries are only in the store too. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatOnlyALostStoreHadIsGivenUpAndANewOneIsFilled(boolean isUnset) {
+    var settings = Map.of("horizon", "1s", "cold", "file:/simulated", "keep_local", "0");
+    boot(3, 4 << 10, SizeLimit::usual, settings);
+    long window = save(0, "stored", 7);
+    world.runFor(SECOND);
+    for (int second = 0; second < 90; second++) {
+      save(second % nodes.length, "later-" + second, 1);
+      world.runFor(SECOND);
+    }
+    Optional<ObjectStore> newStore = Optional.of(new SimulatedStore(1));
+    IntStream.range(0, nodes.length)
+        .forEach(
+            node -> otherStores.put(node, isUnset ? Optional.empty() : Optional.of(world.store())));
+    if (!isUnset) {
+      world.store().objects().keySet().removeIf(name -> name.contains("/data/"));
+    }
+    restartAll();
+    world.runFor(30 * SECOND);
+    result(window);
+    world.runFor(30 * SECOND);
+    assertThat(consider(0, Set.of(), DiskLoss.Declaration.DRY_RUN).history()).isNotEmpty();
+
+    runTheCommand(Set.of(), 9);
+    awaitWhole();
+
+    assertIncomplete(window, 0);
+    assertThatNewEventsBecomeFinal(0);
+    if (isUnset) {
+      otherStores.replaceAll((node, none) -> newStore);
+      restartAll();
+      awaitWhole();
+    }
+    assertThatUploadsGoOn();
+  }
+
+  /** To the restore, that is the same as a cluster whose disks are lost. */
+  @Test
+  void norDoesItHarmAClusterThatIsOnlyStopped() {
+    uploadAll();
+    World stopped = world;
+    Node[] itsNodes = nodes;
+    startEmptyNodesOnTheSameStore();
+    stopped.machines().forEach(SimulatedMachine::crash);
+    runTheCommand(Set.of(), 9);
+    uploadAll();
+
+    stopped.runFor(world.nowMicros() - stopped.nowMicros());
+    hostOf = host -> host;
+    world = stopped;
+    nodes = itsNodes;
+    restartAll();
+
+    KnownBug.expectFailure("rehearsal-shuts-out-the-live-cluster", this::assertThatUploadsGoOn);
+  }
+
+  private void restartAll() {
+    world.machines().forEach(SimulatedMachine::crash);
+    world.machines().forEach(SimulatedMachine::start);
+  }
+
+  @Test
   void noStoredWindowIsDeniedWhileEmptyNodesWaitToBeRestored() {
     long window = save(0, "stored", 7);
     uploadAll();
@@ -113,9 +198,8 @@ class StoreInLossTest extends LossStories {
 
     // The rehearsal is forgotten, and outlasts the cluster.
     live.machines().forEach(SimulatedMachine::crash);
-    world.machines().forEach(SimulatedMachine::crash);
     world.runFor(live.nowMicros() - world.nowMicros());
-    world.machines().forEach(SimulatedMachine::start);
+    restartAll();
     world.runFor(30 * SECOND);
     assertThat(records().list()).isEmpty();
 

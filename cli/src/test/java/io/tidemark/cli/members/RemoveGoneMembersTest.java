@@ -82,6 +82,21 @@ class RemoveGoneMembersTest {
         .hasMessageContaining("--accept-loss");
   }
 
+  @Test
+  void aClusterThatHasAnsweredIsAskedAgainWhileItsEnginesRestart() throws IOException {
+    AtomicInteger refusals = new AtomicInteger();
+    JsonNode outcome =
+        declare(
+            true,
+            answer ->
+                said.toString().contains("Finals flow") && refusals.incrementAndGet() <= 2
+                    ? BUSY
+                    : answer);
+
+    assertThat(refusals).hasValueGreaterThan(2);
+    assertThat(MembersResponse.texts(outcome.get("stay_members"))).containsExactly("c");
+  }
+
   private static String withRisk(String answer) {
     return answer.replace(
         "\"at_risk\": []", "\"at_risk\": [{\"lane\": \"a\", \"from\": 1, \"until\": 2}]");

@@ -31,7 +31,8 @@ final class RecordedAnswers {
   /** Words for people, and which of the equal owners answered. */
   private static final Set<String> FREE_TO_DIFFER = Set.of("detail", "computed_by");
 
-  private static final Pattern LOST_TIME = Pattern.compile("(?<!beginning )(?:from|until) (\\d[-:.T\\d]+Z)");
+  private static final Pattern LOST_TIME =
+      Pattern.compile("(?<!beginning )(?:from|until) (\\d[-:.T\\d]+Z)");
 
   private final OperatorCalls calls = new OperatorCalls(null, null);
   private final JsonNode facts;
