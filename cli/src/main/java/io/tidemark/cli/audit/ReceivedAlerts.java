@@ -108,7 +108,10 @@ final class ReceivedAlerts {
             .max(
                 Comparator.<AuditedView, Boolean>comparing(one -> one.hasWindowOf(json, endMicros))
                     .thenComparing(
-                        one -> lasts.containsKey(one.outline().id()) ? one.outline().id() : 0))
+                        one ->
+                            lastsBeforeDrop.containsKey(one.outline().id())
+                                ? one.outline().id()
+                                : 0))
             .orElse(null);
     if (view == null) {
       if (scope.hasEnd(endMicros)) {
