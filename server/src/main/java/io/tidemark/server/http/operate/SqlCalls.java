@@ -9,6 +9,7 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Schema;
 import io.tidemark.event.Field;
 import io.tidemark.event.Refusal;
+import io.tidemark.node.NodeStatus;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.server.http.call.EngineGateway;
 import io.tidemark.server.http.call.HttpCall;
@@ -119,7 +120,7 @@ public final class SqlCalls {
 
   private CompletableFuture<Void> compileAndPropose(Script script, Layout layout) {
     return engine
-        .call(service -> service.readLatest().orElse(0))
+        .call(service -> service.readLatest().orElseGet(() -> latestByOthers(service.status())))
         .thenApplyAsync(nowMicros -> compile(script, layout, nowMicros), COMPILER)
         .thenCompose(
             change -> change.map(engine::propose).orElseGet(() -> engine.confirmUnchanged(layout)))
@@ -137,6 +138,13 @@ public final class SqlCalls {
               }
               return CompletableFuture.completedFuture(null);
             });
+  }
+
+  /** For a node that does not trust its own clock. 0 if it knows of no other. */
+  private long latestByOthers(NodeStatus status) {
+    return EngineGateway.isKnown(status.nowMicros())
+        ? status.nowMicros() + engine.settings().maxUncertaintyMicros() / 2
+        : 0;
   }
 
   private CompletableFuture<Void> startOverOr(Script script, Layout compiledFor, Problem problem) {
@@ -161,7 +169,7 @@ public final class SqlCalls {
     if (nowMicros == 0 && change.filter(one -> !one.views().isEmpty()).isPresent()) {
       throw Problem.refused(
           Refusal.UNAVAILABLE,
-          "This node does not trust its clock, so it can't say when a view begins. Ask another.");
+          "This node does not know the time, so it can't say when a view begins. Ask another.");
     }
     return change.map(one -> one.forRequest(script.request()));
   }
