@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -41,7 +40,10 @@ final class ClusterMetadata {
   private final List<NodeLink> forReading = new ArrayList<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private volatile Layout layout;
-  private List<String> addresses;
+
+  /** Of every node that it has ever known. A restore may take some back, but not their links. */
+  private volatile List<String> addresses;
+
   private long refreshedAtMicros;
   private long newestAnnounced;
   private int nextToIntroduce;
@@ -99,6 +101,11 @@ final class ClusterMetadata {
     listeners.add(listener);
   }
 
+  /** Node numbers below this may have been given out. Any thread may call it. */
+  int knownNodes() {
+    return addresses.size();
+  }
+
   int region() {
     return region;
   }
@@ -140,7 +147,7 @@ final class ClusterMetadata {
   private NodeConnection open(int node) {
     Cluster cluster = layout.cluster();
     long delay =
-        config.simulateDistance
+        config.simulateDistance && node < cluster.size()
             ? cluster.regions().roundTripMicros(region, cluster.region(node)) / 2
             : 0;
     NodeConnection connection =
@@ -156,6 +163,8 @@ final class ClusterMetadata {
           if (announced > Math.max(newestAnnounced, recency())) {
             newestAnnounced = announced;
             describe(connection);
+          } else if (announced < recency()) {
+            confirm(connection);
           }
         });
     // A node that can't be reached may have been removed, or replaced at another address.
@@ -198,12 +207,23 @@ final class ClusterMetadata {
 
   /** Learns what that node knows, and gives whether it is sure to have all statements. */
   CompletableFuture<Boolean> confirm(int node) {
-    return forReading(node)
-        .connection()
-        .call(Frame.CONFIRM, new WireWriter().varint(recency()), Confirmation::read)
+    return confirm(forReading(node).connection());
+  }
+
+  /**
+   * A node that knows less may only be behind. But if it sends its directory all the same, it has
+   * passed this client's last change without it: an accepted loss has taken that back.
+   */
+  private CompletableFuture<Boolean> confirm(NodeConnection connection) {
+    long known = recency();
+    return connection
+        .call(Frame.CONFIRM, new WireWriter().varint(known), Confirmation::read)
         .thenApply(
             reply -> {
-              Optional.ofNullable(reply.newer()).ifPresent(this::adopt);
+              ClusterDirectory other = reply.newer();
+              if (other != null && (known == recency() || isNoOlder(other))) {
+                adopt(other);
+              }
               return reply.isSure();
             });
   }
@@ -211,7 +231,18 @@ final class ClusterMetadata {
   private void describe(NodeConnection connection) {
     connection
         .call(Frame.DESCRIBE, new WireWriter(), ClusterDirectory::read)
-        .thenAccept(this::adopt);
+        .thenAccept(
+            directory -> {
+              if (isNoOlder(directory)) {
+                adopt(directory);
+              } else {
+                confirm(connection);
+              }
+            });
+  }
+
+  private boolean isNoOlder(ClusterDirectory directory) {
+    return ClusterDirectory.recency(directory.history()) >= recency();
   }
 
   /**
@@ -228,7 +259,8 @@ final class ClusterMetadata {
     introduce(loop, config, addressFor(nextToIntroduce++, config.seeds, known))
         .thenAccept(
             other -> {
-              if (other.welcome().cluster() == seed.welcome().cluster()) {
+              if (other.welcome().cluster() == seed.welcome().cluster()
+                  && isNoOlder(other.directory())) {
                 adopt(other.directory());
               }
             });
@@ -247,14 +279,15 @@ final class ClusterMetadata {
 
   /** After an accepted loss, the cluster may have gone on without changes that are known here. */
   private void adopt(ClusterDirectory directory) {
-    long theirs = ClusterDirectory.recency(directory.history());
-    if (theirs < recency() || directory.addresses().size() < addresses.size()) {
-      return;
-    }
-    addresses = directory.addresses();
-    if (theirs > recency()) {
-      Layout newer =
-          layout.fits(directory.history()) ? layout.upTo(directory.history()) : directory.layout();
+    addresses =
+        Stream.concat(
+                directory.addresses().stream(),
+                addresses.stream().skip(directory.addresses().size()))
+            .toList();
+    if (ClusterDirectory.recency(directory.history()) != recency()) {
+      boolean goesOn = isNoOlder(directory) && layout.fits(directory.history());
+      Layout newer = goesOn ? layout.upTo(directory.history()) : directory.layout();
+      newestAnnounced = goesOn ? newestAnnounced : 0;
       addLinks();
       extendFields(newer.schema().fields());
       layout = newer;

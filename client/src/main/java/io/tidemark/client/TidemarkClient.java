@@ -240,7 +240,7 @@ public final class TidemarkClient implements AutoCloseable {
 
   private CompletableFuture<Receipt> send(Destination destination, Event event) {
     require(nodes.rights().maySend(), "send");
-    Objects.checkIndex(destination.node(), layout().cluster().size());
+    Objects.checkIndex(destination.node(), nodes.knownNodes());
     EventAccumulator batcher =
         batchers.computeIfAbsent(
             destination, to -> new EventAccumulator(producer, to, lingerMicros));
@@ -266,7 +266,7 @@ public final class TidemarkClient implements AutoCloseable {
    */
   public boolean trySend(int firstNode, byte[] run, int count, BatchListener listener) {
     require(nodes.rights().maySend(), "send");
-    Objects.checkIndex(firstNode, layout().cluster().size());
+    Objects.checkIndex(firstNode, nodes.knownNodes());
     if (count < 1 || count > Frame.MAX_SUBMIT_EVENTS || run.length > producer.maxBatchBytes()) {
       throw new IllegalArgumentException(
           "The batch has %d events in %d bytes; it needs 1 to %d, in at most %d bytes."

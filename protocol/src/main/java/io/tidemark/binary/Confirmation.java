@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The reply to {@link Frame#CONFIRM}.
  *
  * @param isSure whether the node has every statement that was answered before it was asked
- * @param newer null if the client knows as much as the node
+ * @param newer null if the client knows as much as the node. It has fewer changes than the client
+ *     only if an accepted loss has taken the rest back
  */
 public record Confirmation(boolean isSure, @Nullable ClusterDirectory newer) {
   public WireWriter write(WireWriter out) {

@@ -265,13 +265,14 @@ public final class Layout {
         .toList();
   }
 
+  /** A client may still hold the number of a node whose joining a restore has taken back. */
   public MemberState state(int node) {
-    return tables.members().get(node).state();
+    return node < cluster.size() ? tables.members().get(node).state() : MemberState.REMOVED;
   }
 
   /** Whether there is such a node, and it has not been removed. */
   public boolean isMember(int node) {
-    return node >= 0 && node < cluster.size() && state(node) != MemberState.REMOVED;
+    return node >= 0 && state(node) != MemberState.REMOVED;
   }
 
   /** The nodes that have not been removed. */

@@ -233,8 +233,18 @@ public final class HedgedReads {
   }
 
   long roundTripMicros(int node) {
+    return node == self ? 0 : layout().cluster().regions().roundTripMicros(region, regionOf(node));
+  }
+
+  /** A client's read may outlast a restore, after which the cluster has fewer nodes. */
+  int regionOf(int node) {
     Cluster cluster = layout().cluster();
-    return node == self ? 0 : cluster.regions().roundTripMicros(region, cluster.region(node));
+    return node < cluster.size() ? cluster.region(node) : region;
+  }
+
+  String nameOf(int node) {
+    Cluster cluster = layout().cluster();
+    return node < cluster.size() ? cluster.name(node) : "A former node";
   }
 
   /**

@@ -68,7 +68,7 @@ final class MirrorRoutes {
   Route open(Follow follow, boolean isHedge, Consumer<Push> pushes) {
     Layout layout = reads.layout();
     Route route = new Route(follow, pushes);
-    if (layout.cluster().region(follow.owner()) == region
+    if (reads.regionOf(follow.owner()) == region
         || layout.nodesIn(region).length == 0
         || reads.isHistory(follow.query())) {
       route.goDirectly(follow);
