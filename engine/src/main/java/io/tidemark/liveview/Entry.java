@@ -2,6 +2,8 @@ package io.tidemark.liveview;
 
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.result.ViewKey;
+import io.tidemark.views.Partial;
+import io.tidemark.views.View;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import java.util.Arrays;
@@ -52,6 +54,26 @@ final class Entry {
     }
     int start = keyStart(entry, offset);
     return KeyHash.hash(entry, start, keyEnd(entry, offset) - start);
+  }
+
+  /**
+   * Throws {@link MalformedException} unless these are entries of the view, each after its length.
+   * All that reads them later takes that for granted.
+   */
+  static void checkAll(byte[] listed, View view) {
+    for (WireReader in = new WireReader(listed); in.remaining() > 0; ) {
+      int end = in.natural() + in.position();
+      int keyEnd = in.natural() + in.position();
+      int values = 0;
+      while (in.position() < keyEnd && ViewKey.skipValue(in)) {
+        values++;
+      }
+      boolean hasKey = in.position() == keyEnd && values == view.keyColumns().size();
+      Partial.check(in, view);
+      if (!hasKey || in.position() != end) {
+        throw new MalformedException("An entry does not fit the view " + view.name() + ".");
+      }
+    }
   }
 
   static WireReader partial(byte[] entry, int offset, int length) {

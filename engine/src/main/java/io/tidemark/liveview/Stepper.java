@@ -114,7 +114,9 @@ final class Stepper {
       EntrySorter sorter = context.memory.borrowSorter();
       int taken = 0;
       while (taken < pieces.size() && sorter.sizeBytes() < context.memory.jobBytes()) {
-        sorter.addAll(pieces.get(taken++).entries());
+        byte[] entries = pieces.get(taken++).entries();
+        Entry.checkAll(entries, plan.view);
+        sorter.addAll(entries);
       }
       Prefetcher graded = current == null ? null : current.entering(sorter.count());
       Run run =

@@ -27,6 +27,7 @@ public final class Fuzz {
           new Listed("http", 30, HttpRequests::new),
           new Listed("json", 200, JsonBodies::new),
           new Listed("binary-requests", 30, BinaryRequests::new),
+          new Listed("live-queries", 20, LiveQueries::new),
           new Listed("client-replies", 20, ClientReplies::new),
           new Listed("journal", 30, DataFolder::journal),
           new Listed("archive", 30, DataFolder::archive),

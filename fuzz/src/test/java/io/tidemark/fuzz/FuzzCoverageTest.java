@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.host.MessageTopic;
+import io.tidemark.query.Answer;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.util.EnumSet;
@@ -25,6 +26,22 @@ class FuzzCoverageTest {
                 "POST /v1/events\n[{\"id\":\"s\",\"key\":\"k\",\"kind\":\"signal\",\"sent\":%d}]"
                     .formatted(SeedSamples.WINDOW + 4 * Micros.SECOND)))
         .contains("\"saved\"");
+  }
+
+  @Test
+  void queriesReachFinalsInTheArchiveAndAView() {
+    LiveQueries target = new LiveQueries();
+    Set<Class<?>> kinds = new HashSet<>();
+    target.seeds().forEach(seed -> target.ask(seed, answer -> kinds.add(answer.getClass())));
+    assertThat(kinds)
+        .contains(
+            Answer.Blocks.class,
+            Answer.Page.class,
+            Answer.PairPage.class,
+            Answer.Events.class,
+            Answer.Found.class,
+            Answer.NotFound.class,
+            Answer.ViewResults.class);
   }
 
   @Test

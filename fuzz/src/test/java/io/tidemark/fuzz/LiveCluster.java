@@ -25,11 +25,15 @@ final class LiveCluster {
   private final Map<Integer, Node> nodes = new HashMap<>();
 
   LiveCluster(int size) {
+    this(size, Map.of());
+  }
+
+  LiveCluster(int size, Map<String, String> settings) {
     // Nodes that are close together get through more protocol in each simulated second.
     Regions nearby = new Regions(List.of("here"), List.of(List.of(4)));
     List<Member> members =
         IntStream.range(0, size).mapToObj(node -> new Member("n" + node, 0)).toList();
-    world = new World(1, new Cluster(members, nearby, Settings.DEFAULTS));
+    world = new World(1, new Cluster(members, nearby, Settings.of(settings)));
   }
 
   /** For inputs that lie in good form, which no decoder can see through. */

@@ -3,6 +3,7 @@ package io.tidemark.views;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.result.ViewKey;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Arrays;
@@ -143,6 +144,23 @@ public final class Partial {
       pass(head >> FORM_BITS, weight, in.array(), offset, in.position(), sink);
     }
     return head != END_FORM;
+  }
+
+  /**
+   * Reads a written partial, and throws {@link MalformedException} unless that view can have it.
+   */
+  public static void check(WireReader in, View view) {
+    read(
+        in,
+        (aggregate, roles, weight, value, offset, length) -> {
+          if (aggregate >= view.aggregates().size()
+              || (view.aggregates().get(aggregate).function() == Aggregate.Function.COUNT_DISTINCT
+                  ? length == 0 || weight <= 0
+                  : length > 0)) {
+            throw new MalformedException(
+                "A partial has a term that fits no aggregate of its view.");
+          }
+        });
   }
 
   /** A written term is {@code head:natural weight:zigzag value}. The last head has no term. */
