@@ -79,6 +79,9 @@ final class CsvSource implements RawRow.Source {
     private @Nullable String fault;
     private boolean blank;
 
+    /** Where only one cell is read: how many of the others have their own column's name. */
+    private int namedUnread;
+
     long line() {
       return linesBefore + getStartingLineNumber();
     }
@@ -88,6 +91,7 @@ final class CsvSource implements RawRow.Source {
       cells = columns.newCells();
       fault = null;
       blank = true;
+      namedUnread = 0;
     }
 
     @Override
@@ -111,6 +115,9 @@ final class CsvSource implements RawRow.Source {
         fault = "Cell %s has a space before its quote. Take the space out.".formatted(column + 1);
       } else if (cell >= 0) {
         cells[cell] = new String(text, from, to - from);
+      } else if (cellsRead == 1
+          && header.columnNamed(new String(text, from, to - from)) == column) {
+        namedUnread++;
       }
     }
 
@@ -146,7 +153,7 @@ final class CsvSource implements RawRow.Source {
           others++;
         }
       }
-      return named > 1 && 2 * named > cellsRead;
+      return named + namedUnread > 1 && 2 * named > cellsRead;
     }
 
     private boolean repeatsHeader() {

@@ -236,6 +236,17 @@ class EventReaderTest {
   }
 
   @Test
+  void aRepeatedHeaderIsNoEventWhenOnlyOneColumnIsRead() throws IOException {
+    mapping =
+        new InputMapping(
+            null, 0, Map.of("key", "Shop"), Map.of("kind", "signal"), "p", null, Set.of("Cashier"));
+
+    read("Shop,Cashier\nbakery,Ann\nShop,Cashier\nShop,Bo\n");
+
+    assertLines("2: p1", "4: p2");
+  }
+
+  @Test
   void twoPrefixesNeverGiveTheSameId() {
     assertThatThrownBy(() -> new InputMapping(null, 0, Map.of(), Map.of(), "part1", null, Set.of()))
         .hasMessageContaining("part1-");

@@ -25,10 +25,15 @@ final class RecentIds {
 
   private static final long CONTENT_BITS = 0xFFFF_FFFFL;
 
+  /** How many copies have not been refused. Once that is at its limit, it stays there. */
+  private static final long COPIES_BITS = 0xFFL << Integer.SIZE;
+
+  private static final long ONE_COPY = 1L << Integer.SIZE;
+
   private final long periodMicros;
   private long periodEndMicros = Long.MIN_VALUE;
 
-  /** From 64 bits of an identity's hash to 32 more of them, and 32 of the content's. */
+  /** From 64 bits of an identity's hash to 24 more of them, the copies, and 32 of the content's. */
   private Long2LongOpenHashMap present = new Long2LongOpenHashMap();
 
   private Long2LongOpenHashMap previous = new Long2LongOpenHashMap();
@@ -46,20 +51,29 @@ final class RecentIds {
     }
     HashValue128 identity = identityHash(event);
     long key = identity.getLeastSignificantBits();
-    long value = (identity.getMostSignificantBits() & ~CONTENT_BITS) | contentHash(event);
-    long differing = value ^ present.getOrDefault(key, previous.getOrDefault(key, value));
+    long value =
+        (identity.getMostSignificantBits() & ~COPIES_BITS & ~CONTENT_BITS) | contentHash(event);
+    long known = present.getOrDefault(key, previous.getOrDefault(key, value));
+    long differing = (value ^ known) & ~COPIES_BITS;
     if (differing != 0 && (differing & ~CONTENT_BITS) == 0) {
       return Verdict.CONFLICT;
     }
-    boolean known = present.containsKey(key) || previous.containsKey(key);
-    present.put(key, value);
-    return known ? Verdict.REPEAT : Verdict.NEW;
+    long copies = known & COPIES_BITS;
+    present.put(key, value | Math.min(COPIES_BITS, copies + ONE_COPY));
+    previous.remove(key);
+    return copies > 0 ? Verdict.REPEAT : Verdict.NEW;
   }
 
-  synchronized void forget(Event event) {
+  /** Takes one copy back. The event is forgotten once none is left that may have been saved. */
+  synchronized void refused(Event event) {
     long key = identityHash(event).getLeastSignificantBits();
-    present.remove(key);
-    previous.remove(key);
+    Long2LongOpenHashMap period = present.containsKey(key) ? present : previous;
+    long copies = period.get(key) & COPIES_BITS;
+    if (copies <= ONE_COPY) {
+      period.remove(key);
+    } else if (copies < COPIES_BITS) {
+      period.addTo(key, -ONE_COPY);
+    }
   }
 
   private static HashValue128 identityHash(Event event) {

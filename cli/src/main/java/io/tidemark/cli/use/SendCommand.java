@@ -143,8 +143,8 @@ public final class SendCommand implements Callable<Integer> {
         .whenComplete(
             (receipt, failure) -> {
               // What was not saved may be mended and sent again.
-              if (verdict == RecentIds.Verdict.NEW && receipt instanceof Receipt.Refused) {
-                recent.forget(event);
+              if (receipt instanceof Receipt.Refused) {
+                recent.refused(event);
               }
             });
   }

@@ -23,4 +23,19 @@ class RecentIdsTest {
 
     assertThat(recent.admit(Event.authorization("a", "m", 6), 400)).isEqualTo(Verdict.NEW);
   }
+
+  @Test
+  void anEventIsForgottenOnlyWhenAllItsCopiesWereRefused() {
+    var recent = new RecentIds(100);
+    Event first = Event.authorization("a", "m", 5);
+    Event mended = Event.authorization("a", "m", 900);
+    recent.admit(first, 0);
+    recent.admit(first, 100);
+
+    recent.refused(first);
+    assertThat(recent.admit(mended, 101)).isEqualTo(Verdict.CONFLICT);
+
+    recent.refused(first);
+    assertThat(recent.admit(mended, 102)).isEqualTo(Verdict.NEW);
+  }
 }
