@@ -4,43 +4,47 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.time.Alarm;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 
 /**
- * A home with holds keeps telling its lane's other holders the earliest. They take the lane after a
- * very short silence, and then keep its frontier there until the home has been silent for much
- * longer, or its connection ends. A notice is one {@code from:int64}, which is never for no hold.
+ * A node with holds keeps telling the other holders of its lanes the earliest. One that leads
+ * another's lane keeps the frontier there, until that node has been silent for long, or its
+ * connection ends. So a lane stays back while any of its holders has the hold, whoever leads it. A
+ * notice is one {@code from:int64}, which is never for no hold.
  */
 public final class HoldNotices {
   private record Notice(long fromMicros, long expiresAtMicros) {}
 
   private final Host host;
-  private final Lane home;
+  private final FencedLanes lanes;
   private final LongSupplier earliestHold;
   private final Alarm alarm;
-  private final Map<Integer, Notice> byHome = new HashMap<>();
+  private final Map<Integer, Notice> bySender = new HashMap<>();
   private long sentAtMicros = Micros.BEGINNING;
 
-  HoldNotices(Host host, Lane home, LongSupplier earliestHold) {
+  HoldNotices(Host host, FencedLanes lanes, LongSupplier earliestHold) {
     this.host = host;
-    this.home = home;
+    this.lanes = lanes;
     this.earliestHold = earliestHold;
     alarm = new Alarm(host.loop(), this::send);
   }
 
   public void receive(int from, WireReader in) {
     long lastsMicros = host.layout().settings().paced(Timing.EXPIRY_MICROS);
-    byHome.put(from, new Notice(in.int64(), host.loop().nowMicros() + lastsMicros));
+    bySender.put(from, new Notice(in.int64(), host.loop().nowMicros() + lastsMicros));
   }
 
   /** That node's process has probably ended, so finals should not wait for it. */
   public void connectionLost(int peer) {
-    byHome.remove(peer);
+    bySender.remove(peer);
   }
 
   void changed() {
@@ -48,20 +52,33 @@ public final class HoldNotices {
   }
 
   /** The furthest that another node's lane may go. */
-  long limitMicros(int lane, long passedMicros) {
-    Notice notice = byHome.get(lane);
+  long limitMicros(Lane lane, long passedMicros) {
+    long from = fromMicros(lane.id());
+    for (int holder : lane.holders()) {
+      from = Math.min(from, fromMicros(holder));
+    }
+    return Math.max(from, passedMicros - host.layout().settings().horizonMicros());
+  }
+
+  private long fromMicros(int sender) {
+    Notice notice = bySender.get(sender);
     return notice == null || notice.expiresAtMicros() <= host.loop().nowMicros()
         ? Micros.NEVER
-        : Math.max(notice.fromMicros(), passedMicros - host.layout().settings().horizonMicros());
+        : notice.fromMicros();
   }
 
   private void send() {
     sentAtMicros = host.loop().nowMicros();
     long from = earliestHold.getAsLong();
-    for (int holder : home.holders()) {
-      if (holder != host.self()) {
-        host.network().send(holder, MessageTopic.HOLDS.message().int64(from));
+    Set<Integer> holders = new TreeSet<>();
+    for (Lane lane : lanes.all()) {
+      for (int holder : lane.holders()) {
+        holders.add(holder);
       }
+    }
+    holders.remove(host.self());
+    for (int holder : holders) {
+      host.network().send(holder, MessageTopic.HOLDS.message().int64(from));
     }
     if (from < Micros.NEVER) {
       alarm.ringBy(sentAtMicros + Timing.RETRY_MICROS);

@@ -62,9 +62,10 @@ public final class Holds {
   private long logLinesResetAtMicros = Long.MIN_VALUE;
   private Runnable onChange = () -> {};
 
-  /** Those from before the restart, until they have been held against the home lane. */
-  private List<SavedHolds.Entry> restored = List.of();
+  /** Those from before the restart that have not been set since, by name. */
+  private final Map<String, SavedHolds.Entry> restored = new TreeMap<>();
 
+  /** From a start with holds until this node leads a lane. */
   private boolean lapsingSuspended;
 
   Holds(String node, Loop loop, long horizonMicros) {
@@ -76,13 +77,13 @@ public final class Holds {
   /** Takes the holds that the last process left, before any other is placed. */
   void restore(List<SavedHolds.Entry> saved, Runnable onChange) {
     this.onChange = onChange;
-    restored = saved;
     lapsingSuspended = !saved.isEmpty();
     for (SavedHolds.Entry old :
         saved.stream().sorted(Comparator.comparing(SavedHolds.Entry::renewed)).toList()) {
       Hold hold =
           new Hold(old.fromMicros(), old.token(), old.setAtMicros(), old.renewed(), Micros.NEVER);
       holds.put(old.name(), hold);
+      restored.put(old.name(), old);
       count(hold, 1);
     }
   }
@@ -98,29 +99,26 @@ public final class Holds {
   }
 
   /**
-   * Drops the restored holds that the home lane has left behind while this node was away. Their
-   * producers have had to go elsewhere, so they would only stall finals.
+   * Drops the restored holds that all lanes have left behind. Their producers have gone on without
+   * this node, so they would only stall finals. One lane proves nothing: a hold may be there for
+   * another, and while any is behind it, finals wait anyway.
+   *
+   * @param allPassedMicros a time that every lane's frontier has passed
    */
-  void dropOvertaken(long homeFrontierMicros, long passedMicros) {
-    for (SavedHolds.Entry old : restored) {
+  void dropOvertaken(long allPassedMicros, long passedMicros) {
+    for (SavedHolds.Entry old : List.copyOf(restored.values())) {
       long furthest =
           Math.max(Math.max(old.fromMicros(), old.setAtMicros()), passedMicros - horizonMicros);
-      if (homeFrontierMicros - OVERTAKEN_BY_MICROS > furthest
-          && holds.containsKey(old.name())
-          && entry(old.name()).equals(old)) {
+      if (allPassedMicros - OVERTAKEN_BY_MICROS > furthest) {
         remove(old.name());
       }
-    }
-    if (!restored.isEmpty()) {
-      restored = List.of();
-      onChange.run();
     }
   }
 
   /** Never if there is none, or while the restored ones may be out of date. */
   long earliestMicros() {
     dropLapsed();
-    return holds.isEmpty() || !restored.isEmpty() ? Micros.NEVER : countByFrom.firstKey();
+    return holds.isEmpty() || lapsingSuspended ? Micros.NEVER : countByFrom.firstKey();
   }
 
   /** Returns null once the hold is in place. */
@@ -181,6 +179,7 @@ public final class Holds {
     if (lapsingSuspended) {
       lapsingSuspended = false;
       holds.replaceAll((name, hold) -> resumed(hold));
+      onChange.run();
     }
     dropLapsed();
     return holds.isEmpty()
@@ -213,6 +212,7 @@ public final class Holds {
   }
 
   private boolean remove(String name) {
+    restored.remove(name);
     Hold removed = holds.remove(name);
     if (removed != null) {
       count(removed, -1);

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,7 @@ public final class Ingest {
 
   private final IngestThrottle throttle;
   private boolean shuttingDown;
+  private LongSupplier allLanesPassed = () -> Micros.BEGINNING;
   private BooleanSupplier hasNoCluster = () -> false;
   private Supplier<Optional<String>> standstill = Optional::empty;
 
@@ -101,7 +103,7 @@ public final class Ingest {
     notices =
         new HoldNotices(
             host,
-            home,
+            lanes,
             () -> shuttingDown || isLeaving(host.self()) ? Micros.NEVER : holds.earliestMicros());
     var saved = new SavedHolds(host, holds::toSave);
     holds.restore(
@@ -122,12 +124,7 @@ public final class Ingest {
         lane -> {
           if (lane != home) {
             new LaneWriter(
-                host,
-                clock,
-                activity,
-                lane,
-                new EntryBuilder(0),
-                () -> wantedFrontierOf(lane.id()));
+                host, clock, activity, lane, new EntryBuilder(0), () -> wantedFrontierOf(lane));
           }
         });
   }
@@ -203,13 +200,21 @@ public final class Ingest {
    * Puts a change into the lane's next entry, at the earliest time that the frontier still allows.
    * It needs neither a good clock nor much room, so that a node with such troubles can be removed.
    *
+   * <p>Nodes leave only once all holds have reached the present. Until then theirs may be the only
+   * lanes that can take a held event, since a new node's begins when it joins.
+   *
    * @return empty if this node's lane takes nothing now
    */
   public Optional<Proposal> propose(MemberChange change) {
     if (laneBlocker() != null || home.promisedMicros() == Micros.BEGINNING) {
       return Optional.empty();
     }
-    Proposal proposal = new Proposal(home.promisedMicros(), host.random().nextLong(), change);
+    long unheldMicros = clock.passedMicros() - host.layout().settings().graceMicros();
+    long timeMicros =
+        change instanceof MemberChange.Leave
+            ? Math.max(home.promisedMicros(), unheldMicros)
+            : home.promisedMicros();
+    Proposal proposal = new Proposal(timeMicros, host.random().nextLong(), change);
     entryBuilder.add(proposal);
     writer.wake();
     return Optional.of(proposal);
@@ -264,6 +269,11 @@ public final class Ingest {
   /** Gives a better reason than the clock, which no peer checks while the node has no cluster. */
   public void refuseWhile(BooleanSupplier hasNoCluster) {
     this.hasNoCluster = hasNoCluster;
+  }
+
+  /** Gives a time that every lane's frontier has passed. Restored holds are judged by it. */
+  public void takeClusterFrontier(LongSupplier micros) {
+    allLanesPassed = micros;
   }
 
   /** Takes no more events or holds. Those that were taken still get their receipts. */
@@ -376,15 +386,12 @@ public final class Ingest {
         && (furthest == null || now.narrowed().earliest() > furthest.narrowed().earliest())) {
       furthest = now;
     }
-    if (passed != Micros.BEGINNING) {
-      holds.dropOvertaken(home.promisedMicros(), passed);
-    }
     return frontierAt(passed);
   }
 
-  private long wantedFrontierOf(int otherLane) {
+  private long wantedFrontierOf(Lane otherLane) {
     long passed = clock.passedMicros();
-    return isLeaving(otherLane)
+    return isLeaving(otherLane.id())
         ? Micros.NEVER
         : Math.min(frontierAt(passed), notices.limitMicros(otherLane, passed));
   }
@@ -394,6 +401,9 @@ public final class Ingest {
    * that lane back whoever leads it. A leaving node's don't, since nobody can move them.
    */
   private long frontierAt(long passedMicros) {
+    if (passedMicros != Micros.BEGINNING) {
+      holds.dropOvertaken(allLanesPassed.getAsLong(), passedMicros);
+    }
     long limit = isLeaving(host.self()) ? Micros.NEVER : holds.limitMicros(passedMicros);
     return Math.min(passedMicros - host.layout().settings().graceMicros(), limit);
   }

@@ -3,6 +3,8 @@ package io.tidemark.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
@@ -13,6 +15,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -23,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class HoldsThroughRestartsTest {
   private static final long SECOND = Micros.SECOND;
+  private static final Settings LONG_HORIZON = Settings.of(Map.of("horizon", "10m"));
 
   private World world;
   private SimulatedCluster nodes;
@@ -60,6 +64,55 @@ class HoldsThroughRestartsTest {
     restartTheHome();
 
     assertThat(send(from)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 8})
+  void aHoldOnAllOfALanesHoldersOutlivesTheirRollingRestart(int size) {
+    boot(size, LONG_HORIZON);
+    int[] holders = world.layout().holders(0);
+    hold(holders);
+    long from = hold(holders);
+
+    for (int i = holders.length - 1; i >= 0; i--) {
+      stop(holders[i]);
+      world.runFor(10 * SECOND);
+      world.machine(holders[i]).start();
+      awaitReady();
+      world.runFor(10 * SECOND);
+    }
+
+    assertThat(send(from)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void oneHolderWithTheHoldKeepsTheLaneBackWhoeverLeadsIt(int holder) {
+    boot(3, LONG_HORIZON);
+    long from = hold(0, holder);
+
+    restartTheHome();
+
+    assertThat(send(from)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  @Test
+  void aNodeDoesNotLeaveWhileOnlyItsLaneCanTakeHeldEvents() {
+    boot(6, LONG_HORIZON);
+    nodes.allowances().changeAskedFor();
+    long from = hold(0);
+    world.runFor(10 * SECOND);
+
+    nodes.call(0, node -> node.propose(new MemberChange.Leave(List.of(0)), outcome -> {}));
+    world.runFor(SECOND);
+    nodes.call(0, node -> node.hold("backlog", from + SECOND, "token"));
+    world.runFor(3 * SECOND);
+    assertThat(send(from + SECOND)).isInstanceOf(Receipt.Saved.class);
+
+    nodes.call(0, node -> node.hold("backlog", world.nowMicros(), "token"));
+    assertThat(world.runUntil(() -> world.layout().state(0) == MemberState.REMOVED, 60 * SECOND))
+        .isTrue();
+    assertThat(nodes.status(1).frontier()).isGreaterThan(world.nowMicros() - 2 * SECOND);
   }
 
   @Test
@@ -159,7 +212,11 @@ class HoldsThroughRestartsTest {
   }
 
   private void boot(int size) {
-    world = new World(size, Cluster.standard(size, Settings.DEFAULTS));
+    boot(size, Settings.DEFAULTS);
+  }
+
+  private void boot(int size, Settings settings) {
+    world = new World(size, Cluster.standard(size, settings));
     nodes = new SimulatedCluster(world);
     nodes.boot(Scenario.AMPLE);
     awaitReady();
@@ -180,6 +237,11 @@ class HoldsThroughRestartsTest {
     world.runFor(micros);
     world.machines().forEach(SimulatedMachine::start);
     awaitReady();
+  }
+
+  private void stop(int node) {
+    nodes.shutDown(world.machine(node));
+    assertThat(world.runUntil(() -> !world.machine(node).isUp(), 10 * SECOND)).isTrue();
   }
 
   private void restartTheHome() {
