@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One view's alerts as records, which another thread takes. It pauses while that one lags. */
 final class AlertReader implements AlertStream.Listener {
-  static final String POSITION = "position";
-
   private static final int RECORDS_AHEAD = 10_000;
 
   private final ViewOutline view;
@@ -54,11 +52,6 @@ final class AlertReader implements AlertStream.Listener {
     AlertReader alerts = new AlertReader(view, from, options, client.layout().settings());
     alerts.stream.complete(client.view(view).subscribe(from, alerts));
     return alerts;
-  }
-
-  /** A view that is made anew under the same name has an offset of its own. */
-  static Map<String, ?> sourcePartition(ViewOutline view) {
-    return Map.of("view", view.id() + " since " + view.sinceMicros());
   }
 
   ViewOutline view() {
@@ -106,10 +99,16 @@ final class AlertReader implements AlertStream.Listener {
 
   private void add(String to, String key, Struct value) {
     recordedMicros = reached.endMicros();
-    Map<String, ?> offset = Map.of(POSITION, reached.format());
+    Map<String, ?> offset = AlertOffsets.offset(view, reached);
     ready.add(
         new SourceRecord(
-            sourcePartition(view), offset, to, Schema.STRING_SCHEMA, key, value.schema(), value));
+            AlertOffsets.partition(view),
+            offset,
+            to,
+            Schema.STRING_SCHEMA,
+            key,
+            value.schema(),
+            value));
     if (ready.size() >= RECORDS_AHEAD) {
       stream.thenAccept(AlertStream::pause);
     }

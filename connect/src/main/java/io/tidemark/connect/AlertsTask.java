@@ -9,6 +9,7 @@ import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,7 @@ public final class AlertsTask extends SourceTask {
 
   private final ProgressWatch progressWatch =
       new ProgressWatch(CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS), LOG::error);
+  private final FirstOffset.Store firstOffset;
   private ConnectorOptions options;
   private @Nullable TidemarkClient client;
   private @Nullable AlertReader alerts;
@@ -34,6 +36,14 @@ public final class AlertsTask extends SourceTask {
   private boolean isNew;
 
   private long marginMicros = Micros.SECOND;
+
+  public AlertsTask() {
+    this(FirstOffset::store);
+  }
+
+  AlertsTask(FirstOffset.Store firstOffset) {
+    this.firstOffset = firstOffset;
+  }
 
   @Override
   public void start(Map<String, String> values) {
@@ -50,11 +60,24 @@ public final class AlertsTask extends SourceTask {
       return null;
     }
     List<SourceRecord> records = alerts.next();
-    isNew &= records.isEmpty();
+    if (isNew && !records.isEmpty()) {
+      isNew = false;
+      storeFirstOffset(alerts.view(), records.get(0));
+    }
     if (records.stream().anyMatch(this::isProgress)) {
       progressWatch.handedOver(options.progressTopic());
     }
     return records.isEmpty() ? null : records;
+  }
+
+  private void storeFirstOffset(ViewOutline view, SourceRecord first) throws InterruptedException {
+    if (requireNonNull(client).layout().settings().keepMicros() != 0) {
+      long endMicros = AlertOffsets.position(first.sourceOffset()).endMicros();
+      firstOffset.store(
+          context.offsetStorageReader(),
+          AlertOffsets.partition(view),
+          AlertOffsets.offset(view, AlertPosition.before(endMicros)));
+    }
   }
 
   private void tryToSubscribe() {
@@ -80,13 +103,12 @@ public final class AlertsTask extends SourceTask {
   }
 
   private AlertPosition startOf(ViewOutline view) {
-    Map<String, Object> offset =
-        context.offsetStorageReader().offset(AlertReader.sourcePartition(view));
     long from = options.getLong(ConnectorOptions.FROM);
-    isNew = offset == null && from == 0;
-    return offset == null
-        ? AlertPosition.before(from)
-        : AlertPosition.parse((String) requireNonNull(offset.get(AlertReader.POSITION)));
+    AlertPosition start = AlertPosition.before(Math.max(from, view.firstEndMicros()));
+    Optional<AlertPosition> stored = AlertOffsets.read(context.offsetStorageReader(), view, start);
+    // One that has given records is not new, even if the worker has yet to store their offsets.
+    isNew = stored.isEmpty() && from == 0 && (alerts == null || isNew);
+    return stored.orElse(start);
   }
 
   /** {@code keep} moves on while a window is computed again, so each try aims further ahead. */

@@ -3,21 +3,16 @@ package io.tidemark.connect;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.cli.members.MembersClient;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
-import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.time.Micros;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.lang.reflect.Proxy;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -123,72 +118,7 @@ class SourceStartTest {
     }
   }
 
-  @Test
-  void alertsStartWithWhatIsKeptNoticeAGapAndFollowAReplacedView(@TempDir Path dir)
-      throws Exception {
-    var spec = new LocalSpec(dir).nodes(1).settings(Map.of("horizon", "3s", "keep", "15s"));
-    try (LocalCluster cluster = LocalCluster.start(spec).awaitReady();
-        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
-      makeView(cluster, "first");
-      long since = client.view("any_event").outline().sinceMicros();
-      var read =
-          new Query.KeyResult(client.layout().partitionOf("m42"), "m42", since + 2 * Micros.SECOND);
-      while (!(client.ask(read, Duration.ZERO).get() instanceof Answer.Removed)) {
-        send(client);
-        Thread.sleep(200);
-      }
-      // A running owner would still have those alerts in its scratch file.
-      cluster.kill(0);
-      cluster.startNode(0);
-      cluster.awaitReady();
-
-      AlertsTask behind =
-          alertSource(cluster, Map.of("position", AlertPosition.before(since).format()));
-      AlertsTask fresh = alertSource(cluster, null);
-      try {
-        assertThatThrownBy(() -> awaitAlert(behind, client, "none"))
-            .hasMessageContaining("To skip the gap");
-        awaitAlert(fresh, client, "first");
-        makeView(cluster, "other");
-        awaitAlert(fresh, client, "other");
-      } finally {
-        behind.stop();
-        fresh.stop();
-      }
-    }
-  }
-
-  private static void makeView(LocalCluster cluster, String aggregate) {
-    String sql =
-        """
-        CREATE OR REPLACE VIEW any_event AS SELECT id, COUNT(*) AS `%s`
-        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
-        GROUP BY id, window_start, window_end HAVING COUNT(*) > 0
-        """
-            .formatted(aggregate);
-    new MembersClient(cluster.addresses(), null, null)
-        .runSql(
-            sql.getBytes(StandardCharsets.UTF_8), aggregate, new PrintWriter(new StringWriter()));
-  }
-
-  private static AlertsTask alertSource(LocalCluster cluster, Map<String, ?> offset) {
-    AlertsTask source = new AlertsTask();
-    source.initialize(stub(SourceTaskContext.class, stub(OffsetStorageReader.class, offset)));
-    source.start(
-        Map.of(
-            "topic", "finals", "tidemark.view", "any_event", "tidemark.nodes", cluster.address(0)));
-    return source;
-  }
-
-  private static void awaitAlert(AlertsTask source, TidemarkClient client, String aggregate)
-      throws InterruptedException {
-    do {
-      send(client);
-    } while (finalsIn(source.poll()).stream()
-        .allMatch(alert -> alert.valueSchema().field("values").schema().field(aggregate) == null));
-  }
-
-  private static List<SourceRecord> finalsIn(List<SourceRecord> polled) {
+  static List<SourceRecord> finalsIn(List<SourceRecord> polled) {
     return polled == null
         ? List.of()
         : polled.stream().filter(record -> record.topic().equals("finals")).toList();
@@ -230,18 +160,18 @@ class SourceStartTest {
     return source;
   }
 
-  private static void send(TidemarkClient client) {
+  static void send(TidemarkClient client) {
     client.send(Event.signal("s" + now(), "m42").withSent(now()));
   }
 
   /** Every method gives {@code value}. */
-  private static <T> T stub(Class<T> type, Object value) {
+  static <T> T stub(Class<T> type, Object value) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(), new Class<?>[] {type}, (self, method, arguments) -> value));
   }
 
-  private static long now() {
+  static long now() {
     return System.currentTimeMillis() * Micros.MILLI;
   }
 }

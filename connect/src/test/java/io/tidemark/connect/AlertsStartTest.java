@@ -1,0 +1,181 @@
+package io.tidemark.connect;
+
+import static io.tidemark.connect.SourceStartTest.finalsIn;
+import static io.tidemark.connect.SourceStartTest.now;
+import static io.tidemark.connect.SourceStartTest.send;
+import static io.tidemark.connect.SourceStartTest.stub;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.cli.members.MembersClient;
+import io.tidemark.client.ClientConfig;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.query.AlertPosition;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.ViewOutline;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
+import io.tidemark.time.Micros;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.connect.source.SourceTaskContext;
+import org.apache.kafka.connect.storage.OffsetStorageReader;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Tag("slow")
+@Timeout(180)
+class AlertsStartTest {
+  @Test
+  void alertsStartWithWhatIsKeptNoticeAGapAndFollowAReplacedView(@TempDir Path dir)
+      throws Exception {
+    var spec = new LocalSpec(dir).nodes(1).settings(Map.of("horizon", "3s", "keep", "15s"));
+    try (LocalCluster cluster = LocalCluster.start(spec).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      makeView(cluster, "first");
+      long since = client.view("any_event").outline().sinceMicros();
+      restartWithout(since + 2 * Micros.SECOND, cluster, client);
+
+      AlertsTask behind =
+          alertSource(cluster, Map.of("position", AlertPosition.before(since).format()));
+      AlertsTask fresh = alertSource(cluster, null);
+      try {
+        assertThatThrownBy(() -> awaitAlert(behind, client, "none"))
+            .hasMessageContaining("To skip the gap");
+        awaitAlert(fresh, client, "first");
+        makeView(cluster, "other");
+        awaitAlert(fresh, client, "other");
+      } finally {
+        behind.stop();
+        fresh.stop();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alertsNoticeAGapAfterACrashBeforeTheFirstFlush(boolean isReplaced, @TempDir Path dir)
+      throws Exception {
+    var spec = new LocalSpec(dir).nodes(1).settings(Map.of("horizon", "3s", "keep", "15s"));
+    try (LocalCluster cluster = LocalCluster.start(spec).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      makeView(cluster, "first");
+      Map<Object, Object> offsets = new HashMap<>();
+      AlertsTask crashed = alertSourceWith(cluster, offsets);
+      try {
+        awaitAlert(crashed, client, "first");
+      } finally {
+        crashed.stop();
+      }
+      if (isReplaced) {
+        makeView(cluster, "other");
+      }
+      long missed = client.layout().settings().windowOf(now() + 4 * Micros.SECOND);
+      restartWithout(missed, cluster, client);
+
+      AlertsTask restarted = alertSourceWith(cluster, offsets);
+      try {
+        assertThatThrownBy(() -> awaitAlert(restarted, client, isReplaced ? "other" : "first"))
+            .hasMessageContaining("To skip the gap");
+      } finally {
+        restarted.stop();
+      }
+    }
+  }
+
+  @Test
+  void alertsGoOnFromAnOffsetThatWasKeptUnderTheViewsIdentity() {
+    var view = new ViewOutline("V", 7, 1_000, 1_000, 1_000, List.of(), List.of());
+    AlertPosition reached = AlertPosition.before(9_000);
+    var stored =
+        (OffsetStorageReader)
+            Proxy.newProxyInstance(
+                OffsetStorageReader.class.getClassLoader(),
+                new Class<?>[] {OffsetStorageReader.class},
+                (self, method, arguments) ->
+                    arguments[0].equals(Map.of("view", "7 since 1000"))
+                        ? Map.of("position", "9000-")
+                        : null);
+
+    assertThat(AlertOffsets.read(stored, view, AlertPosition.before(0))).contains(reached);
+  }
+
+  /**
+   * A running owner would still have the alerts in its scratch file. One that starts may serve what
+   * it had only just removed, until it next applies {@code keep}.
+   */
+  private static void restartWithout(long window, LocalCluster cluster, TidemarkClient client)
+      throws Exception {
+    awaitRemoved(window, client);
+    cluster.kill(0);
+    cluster.startNode(0);
+    cluster.awaitReady();
+    awaitRemoved(window, client);
+  }
+
+  private static void awaitRemoved(long window, TidemarkClient client) throws Exception {
+    var read = new Query.KeyResult(client.layout().partitionOf("m42"), "m42", window);
+    while (!(client.ask(read, Duration.ZERO).get() instanceof Answer.Removed)) {
+      send(client);
+      Thread.sleep(200);
+    }
+  }
+
+  private static void makeView(LocalCluster cluster, String aggregate) {
+    String sql =
+        """
+        CREATE OR REPLACE VIEW any_event AS SELECT id, COUNT(*) AS `%s`
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
+        GROUP BY id, window_start, window_end HAVING COUNT(*) > 0
+        """
+            .formatted(aggregate);
+    new MembersClient(cluster.addresses(), null, null)
+        .runSql(
+            sql.getBytes(StandardCharsets.UTF_8), aggregate, new PrintWriter(new StringWriter()));
+  }
+
+  private static AlertsTask alertSource(LocalCluster cluster, Map<String, ?> offset) {
+    return alertSource(cluster, stub(OffsetStorageReader.class, offset), (reader, at, first) -> {});
+  }
+
+  /** Its worker keeps offsets there, by their partitions, and never flushes any. */
+  private static AlertsTask alertSourceWith(LocalCluster cluster, Map<Object, Object> offsets) {
+    var stored =
+        Proxy.newProxyInstance(
+            OffsetStorageReader.class.getClassLoader(),
+            new Class<?>[] {OffsetStorageReader.class},
+            (self, method, arguments) -> offsets.get(arguments[0]));
+    return alertSource(
+        cluster, (OffsetStorageReader) stored, (reader, at, first) -> offsets.put(at, first));
+  }
+
+  private static AlertsTask alertSource(
+      LocalCluster cluster, OffsetStorageReader stored, FirstOffset.Store first) {
+    AlertsTask source = new AlertsTask(first);
+    source.initialize(stub(SourceTaskContext.class, stored));
+    source.start(
+        Map.of(
+            "topic", "finals", "tidemark.view", "any_event", "tidemark.nodes", cluster.address(0)));
+    return source;
+  }
+
+  private static void awaitAlert(AlertsTask source, TidemarkClient client, String aggregate)
+      throws InterruptedException {
+    do {
+      send(client);
+    } while (finalsIn(source.poll()).stream()
+        .allMatch(alert -> alert.valueSchema().field("values").schema().field(aggregate) == null));
+  }
+}
