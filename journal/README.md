@@ -154,3 +154,4 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [reading-alerts.md](reading-alerts.md) | How do alerts reach Java, the page and Kafka? |
 | [checking-alerts.md](checking-alerts.md) | How does `bench` time alerts, and check them without holding every event? |
 | [kafka-under-faults.md](kafka-under-faults.md) | Does the Kafka sink count each record once, while workers and nodes fail? |
+| [holds-on-every-node.md](holds-on-every-node.md) | On which nodes does the Kafka sink keep its holds? |

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +37,9 @@ final class EndOffsetWatch {
   private record Question(long atMicros, CompletableFuture<Map<TopicPartition, End>> ends) {}
 
   private final KafkaOffsets offsets;
+  private final LostLeaders lostLeaders;
   private final StreamProgress<TopicPartition> progress;
+  private final Function<Set<TopicPartition>, CompletableFuture<Void>> requireHolds;
 
   /** Answered, oldest first. */
   private final Deque<Question> unreached = new ArrayDeque<>();
@@ -51,8 +54,14 @@ final class EndOffsetWatch {
   /** Earlier questions don't count. Never, from an interruption until the next answer. */
   private long countsFromMicros = Micros.NEVER;
 
-  EndOffsetWatch(KafkaOffsets offsets, StreamProgress<TopicPartition> progress) {
+  /** {@code requireHolds} fails unless each of the partitions that it is given has a hold. */
+  EndOffsetWatch(
+      KafkaOffsets offsets,
+      StreamProgress<TopicPartition> progress,
+      Function<Set<TopicPartition>, CompletableFuture<Void>> requireHolds) {
+    this.requireHolds = requireHolds;
     this.offsets = offsets;
+    this.lostLeaders = new LostLeaders(offsets::lacksReplica);
     this.progress = progress;
   }
 
@@ -95,7 +104,8 @@ final class EndOffsetWatch {
   private CompletableFuture<Map<TopicPartition, End>> ask(Set<TopicPartition> partitions) {
     return offsets
         .ends(partitions)
-        .thenCombine(offsets.latestLeaderEpochs(partitions), EndOffsetWatch::fromLatestLeaders);
+        .thenCombine(offsets.latestLeaderEpochs(partitions), EndOffsetWatch::fromLatestLeaders)
+        .thenCompose(ends -> requireHolds.apply(offsets.subscribed()).thenApply(held -> ends));
   }
 
   private static Map<TopicPartition, End> fromLatestLeaders(
@@ -119,7 +129,7 @@ final class EndOffsetWatch {
     } catch (CompletionException e) {
       if (!failing) {
         LOG.warn(
-            "The holds stay where they are, and finals wait, until Kafka says where every partition ends. {}",
+            "The holds stay where they are, and finals wait, until every partition has a hold and Kafka says where it ends. {}",
             String.valueOf(e.getCause()));
       }
       failing = true;
@@ -127,6 +137,7 @@ final class EndOffsetWatch {
       return;
     }
     failing = false;
+    progress.allowForResendsUntil(lostLeaders.resendsUntilMicros(epochs, nowMicros));
     if (!epochs.equals(leaderEpochs)) {
       // A new leader, which producers have yet to find, or a partition that was not watched.
       leaderEpochs = epochs;

@@ -56,9 +56,13 @@ final class GroupAssignment {
                     : assigned(admin, group).thenAccept(assigned -> confirm(all, assigned)));
   }
 
+  Set<TopicPartition> confirmed() {
+    return Objects.requireNonNullElse(confirmed, Set.of());
+  }
+
   private void confirm(Set<TopicPartition> all, Set<TopicPartition> assigned) {
     Set<TopicPartition> added = new HashSet<>(all);
-    added.removeAll(Objects.requireNonNullElse(confirmed, Set.of()));
+    added.removeAll(confirmed());
     if (!assigned.containsAll(added)) {
       added.removeAll(assigned);
       throw new KafkaException("No task reads " + added + " yet.");

@@ -21,9 +21,19 @@ interface KafkaOffsets {
    */
   CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions);
 
+  /** All partitions of the sink's topics, as of the last answer of {@link #ends}. Any thread. */
+  default Set<TopicPartition> subscribed() {
+    return Set.of();
+  }
+
   /** Asks each replica that could be elected. It fails unless all of them answer. */
   CompletableFuture<Map<TopicPartition, Integer>> latestLeaderEpochs(
       Set<TopicPartition> partitions);
+
+  /** Whether the consumer has heard that a replica is out of sync. It does not wait. */
+  default boolean lacksReplica(TopicPartition partition) {
+    return false;
+  }
 
   /** The first offset that no poll has passed yet, or -1 if that is not known. */
   long position(TopicPartition partition);

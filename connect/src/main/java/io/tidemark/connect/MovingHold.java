@@ -9,7 +9,6 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Event;
 import io.tidemark.time.Micros;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * One task's holds, which follow its records. Each partition has one of its own, which is left to
  * lapse unless its topic is deleted. Whichever task gets the partition next looks for that hold,
  * and goes on at the node that has it. So it covers the records of a rebalance or a short outage.
- * The other holders of that node's lane have the same holds, as {@link SpareHolds}.
+ * All other nodes have the same holds, as {@link SpareHolds}.
  *
  * <p>One more hold has the same name in all of a connector's tasks. It covers the partitions that
  * are yet to come, also where a task has none so far.
@@ -47,11 +47,16 @@ final class MovingHold {
   /** What one node has of these holds: how many, and the earliest. */
   private record Found(int count, long fromMicros) {}
 
+  private record Lift(int node, String name) {}
+
   private final TidemarkClient client;
   private final String connector;
   private final Set<String> names = new HashSet<>();
   private final SpareHolds spares = new SpareHolds();
-  private int node;
+  private final Set<Lift> unanswered = ConcurrentHashMap.newKeySet();
+  private CompletableFuture<Void> lifting = CompletableFuture.completedFuture(null);
+  private final HeldPartitions heldPartitions;
+  private volatile int node;
   private long fromMicros = Micros.NEVER;
   private long triedAtMicros = Micros.BEGINNING;
   private String trouble = "";
@@ -75,6 +80,7 @@ final class MovingHold {
   MovingHold(TidemarkClient client, String connector) {
     this.client = client;
     this.connector = connector;
+    this.heldPartitions = new HeldPartitions(client, this::nameOf);
     this.node = usualNode();
     names.add(sharedName());
     spares.add(client.layout().holders(node));
@@ -82,6 +88,7 @@ final class MovingHold {
 
   void assigned(TopicPartition partition) {
     names.add(nameOf(partition));
+    unanswered.removeIf(lift -> lift.name().equals(nameOf(partition)));
     spares.forgetAnswers();
     fromMicros = Micros.NEVER;
     searchingSinceMicros = Micros.NEVER;
@@ -91,17 +98,36 @@ final class MovingHold {
     names.remove(nameOf(partition));
   }
 
-  /** For revoked partitions that no task will get. A hold that this misses lapses by itself. */
+  /** For revoked partitions that no task will get. A node that misses this is told again. */
   void lift(Set<TopicPartition> deleted) {
-    List<CompletableFuture<?>> lifts = new ArrayList<>();
     for (TopicPartition partition : deleted) {
-      lifts.add(client.liftHold(node, nameOf(partition)));
-      spares.nodes().forEach(spare -> lifts.add(client.liftHold(spare, nameOf(partition))));
+      for (int each : client.layout().nodes(MemberState.ACTIVE)) {
+        unanswered.add(new Lift(each, nameOf(partition)));
+      }
     }
-    CompletableFuture.allOf(lifts.toArray(CompletableFuture<?>[]::new))
-        .orTimeout(1, TimeUnit.SECONDS)
-        .exceptionally(missed -> null)
-        .join();
+    if (!deleted.isEmpty()) {
+      sendLifts();
+      lifting.join();
+    }
+  }
+
+  private void sendLifts() {
+    unanswered.removeIf(lift -> client.layout().state(lift.node()) != MemberState.ACTIVE);
+    CompletableFuture<?>[] calls =
+        unanswered.stream()
+            .map(
+                lift ->
+                    client
+                        .liftHold(lift.node(), lift.name())
+                        .thenRun(() -> unanswered.remove(lift)))
+            .toArray(CompletableFuture<?>[]::new);
+    lifting =
+        CompletableFuture.allOf(calls).orTimeout(1, TimeUnit.SECONDS).exceptionally(missed -> null);
+  }
+
+  /** Fails unless each of those partitions has a hold, of whichever task. For any thread. */
+  CompletableFuture<Void> requireFor(Set<TopicPartition> all) {
+    return heldPartitions.require(all, node);
   }
 
   String nameOf(TopicPartition partition) {
@@ -186,6 +212,9 @@ final class MovingHold {
       return;
     }
     triedAtMicros = nowMicros;
+    if (!unanswered.isEmpty() && lifting.isDone()) {
+      sendLifts();
+    }
     if (client.layout().state(node) != MemberState.ACTIVE) {
       node = usualNode();
       spares.add(client.layout().holders(node));
@@ -206,11 +235,12 @@ final class MovingHold {
 
   private void moveSpares(long wantedMicros) {
     if (stands()) {
-      spares.add(client.layout().holders(node));
+      spares.add(client.layout().nodes(MemberState.ACTIVE));
     }
     spares.move(
         client.layout(),
         node,
+        names.size(),
         spare ->
             forAll(name -> client.holdAsFarAs(spare, name, wantedMicros))
                 .thenApply(MovingHold::reachedByAll));

@@ -1,16 +1,21 @@
 package io.tidemark.connect;
 
+import static io.tidemark.connect.EventsTask.partitionOf;
 import static io.tidemark.connect.WorkerFields.field;
 
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.ObjLongConsumer;
@@ -19,11 +24,15 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The dead letters that Kafka has not taken, since the worker would commit past one that failed.
  * Only for the task's thread, which is also the one that converts records. It never waits.
+ *
+ * <p>The worker writes the letter of a record that it can't convert at once. Like any other, that
+ * must not precede its {@link RefusalNotes note}, so it is deferred until {@link #writeDeferred}.
  */
 final class PendingLetters {
 
@@ -44,7 +53,11 @@ final class PendingLetters {
     }
   }
 
+  /** {@code record} has only its place and its timestamp. */
+  private record Deferred(SinkRecord record, Callable<Object> write) {}
+
   private final Deque<Letter> letters = new ArrayDeque<>();
+  private final List<Deferred> deferred = new ArrayList<>();
 
   void add(TopicPartition partition, long offset, Future<?> written) {
     letters.add(new Letter(partition, offset, written));
@@ -72,22 +85,83 @@ final class PendingLetters {
   }
 
   private InvocationHandler watching(Object reporter, ObjLongConsumer<TopicPartition> onLetter) {
+    boolean onlyLogs = reporter.getClass().getSimpleName().equals("LogReporter");
     return (proxy, method, arguments) -> {
-      Object result;
       try {
-        result = method.invoke(reporter, arguments);
+        if (!method.getName().equals("report")
+            || !(call(arguments[0], "original") instanceof ConsumerRecord<?, ?> record)) {
+          return method.invoke(reporter, arguments);
+        }
+        var partition = new TopicPartition(record.topic(), record.partition());
+        onLetter.accept(partition, record.offset());
+        if (onlyLogs || String.valueOf(call(arguments[0], "stage")).equals("TASK_PUT")) {
+          var written = (Future<?>) method.invoke(reporter, arguments);
+          add(partition, record.offset(), written);
+          return written;
+        }
+        Callable<Object> rewind = stageRestorer(arguments[0]);
+        Callable<Object> write =
+            () -> {
+              rewind.call();
+              return method.invoke(reporter, arguments);
+            };
+        deferred.add(new Deferred(placeOf(record), write));
+        return CompletableFuture.completedFuture(null);
       } catch (InvocationTargetException e) {
         throw e.getTargetException();
       }
-      if (result instanceof Future<?> written
-          && arguments[0].getClass().getMethod("original").invoke(arguments[0])
-              instanceof ConsumerRecord<?, ?> record) {
-        var partition = new TopicPartition(record.topic(), record.partition());
-        add(partition, record.offset(), written);
-        onLetter.accept(partition, record.offset());
-      }
-      return result;
     };
+  }
+
+  /** The worker goes on through its later stages, and a letter must name the one that failed. */
+  private static Callable<Object> stageRestorer(Object context)
+      throws ReflectiveOperationException {
+    Object stage = call(context, "stage");
+    Object failedIn = call(context, "executingClass");
+    Method set = context.getClass().getMethod("currentContext", stage.getClass(), Class.class);
+    return () -> set.invoke(context, stage, failedIn);
+  }
+
+  private static Object call(Object target, String getter) throws ReflectiveOperationException {
+    return target.getClass().getMethod(getter).invoke(target);
+  }
+
+  private static SinkRecord placeOf(ConsumerRecord<?, ?> record) {
+    Long timestamp = record.timestamp() < 0 ? null : record.timestamp();
+    return new SinkRecord(
+        record.topic(),
+        record.partition(),
+        null,
+        null,
+        null,
+        null,
+        record.offset(),
+        timestamp,
+        record.timestampType());
+  }
+
+  /** The records whose letters wait for their notes. */
+  List<SinkRecord> deferred() {
+    return deferred.stream().map(Deferred::record).toList();
+  }
+
+  /** Only once Kafka has their notes. */
+  void writeDeferred() {
+    for (Deferred letter : deferred) {
+      Future<?> written;
+      try {
+        written = (Future<?>) letter.write().call();
+      } catch (Exception e) {
+        written = CompletableFuture.failedFuture(e);
+      }
+      add(partitionOf(letter.record()), letter.record().originalKafkaOffset(), written);
+    }
+    deferred.clear();
+  }
+
+  /** No offset has passed their deferred letters, so their next task gets those records again. */
+  void revoked(Collection<TopicPartition> partitions) {
+    deferred.removeIf(letter -> partitions.contains(partitionOf(letter.record())));
   }
 
   /** A letter that has failed stays, since the worker commits once more as the task stops. */
@@ -109,12 +183,17 @@ final class PendingLetters {
     Map<TopicPartition, OffsetAndMetadata> limited = new HashMap<>(offsets);
     for (Letter letter : letters) {
       if (!letter.written().isDone() || letter.failure() != null) {
-        limited.computeIfPresent(
-            letter.partition(),
-            (partition, next) ->
-                next.offset() > letter.offset() ? new OffsetAndMetadata(letter.offset()) : next);
+        stopAt(letter.offset(), letter.partition(), limited);
       }
     }
+    deferred()
+        .forEach(record -> stopAt(record.originalKafkaOffset(), partitionOf(record), limited));
     return limited;
+  }
+
+  private static void stopAt(
+      long offset, TopicPartition partition, Map<TopicPartition, OffsetAndMetadata> offsets) {
+    offsets.computeIfPresent(
+        partition, (same, next) -> next.offset() > offset ? new OffsetAndMetadata(offset) : next);
   }
 }

@@ -165,15 +165,7 @@ final class RecordSender {
             .filter(
                 item -> item.receipt().join() instanceof Receipt.Refused why && !why.equals(NOTED))
             .map(Item::record);
-    Map<TopicPartition, RefusalNotes.Note> more =
-        Stream.concat(refused, malformed.stream().map(DeadLetter::record))
-            .collect(
-                Collectors.groupingBy(
-                    EventsTask::partitionOf,
-                    Collectors.collectingAndThen(Collectors.toList(), RefusalNotes.Note::of)));
-    if (!more.isEmpty()) {
-      notes.add(more);
-    }
+    notes.addRefused(Stream.concat(refused, malformed.stream().map(DeadLetter::record)).toList());
   }
 
   private void refuseMalformed(DeadLetter letter) {

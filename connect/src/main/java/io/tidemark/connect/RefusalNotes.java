@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -237,6 +238,18 @@ final class RefusalNotes {
 
   boolean covers(TopicPartition partition, SinkRecord record) {
     return notes.getOrDefault(partition, Note.NONE).covers(record);
+  }
+
+  /** Returns once Kafka has notes that cover those records. */
+  void addRefused(List<SinkRecord> refused) {
+    if (!refused.isEmpty()) {
+      add(
+          refused.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      EventsTask::partitionOf,
+                      Collectors.collectingAndThen(Collectors.toList(), Note::of))));
+    }
   }
 
   /** Returns once Kafka has these too. */

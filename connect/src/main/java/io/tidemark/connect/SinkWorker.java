@@ -12,6 +12,7 @@ record SinkWorker(WorkerSettings settings, KafkaOffsets offsets) {
   static SinkWorker of(SinkTaskContext context, AbstractConfig connector) {
     try {
       RecordBytes.requireShownBy(context.getClass().getClassLoader());
+      PollTimeout.keepSet(context);
       var worker = (AbstractConfig) field(field(context, "sinkTask"), "workerConfig");
       var settings = new WorkerSettings(worker, connector);
       var consumer = (Consumer<?, ?>) field(context, "consumer");

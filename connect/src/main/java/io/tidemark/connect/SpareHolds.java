@@ -5,19 +5,24 @@ import io.tidemark.cluster.MemberState;
 import io.tidemark.time.Micros;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /**
- * The copies of a task's holds on the nodes to which it does not send. They give it somewhere to go
- * when its node fails, and they keep that node's lane back while another holder leads it. They move
- * in the background. No member is ever given up, since a hold that is left behind stalls finals.
+ * The copies of a task's holds on the nodes to which it does not send. Every node gets them, since
+ * any may come to lead a lane or be the last that takes records, and a paused task places no more.
+ * They move in the background. No member is ever given up, since a hold that is left behind stalls
+ * finals.
  */
 final class SpareHolds {
+  /** Beyond this many holds in a round the nodes take turns, so that records still get through. */
+  private static final int MAX_MOVES_IN_ROUND = 4_096;
+
   /** One node's copies. Each move gives how far back they reach, or never if it failed. */
   private static final class Spare {
     CompletableFuture<Long> move;
@@ -47,7 +52,9 @@ final class SpareHolds {
     }
   }
 
-  private final Set<Integer> nodes = new TreeSet<>();
+  /** The one whose turn was longest ago comes first. */
+  private final Set<Integer> nodes = new LinkedHashSet<>();
+
   private final Map<Integer, Spare> spares = new HashMap<>();
 
   void add(int... more) {
@@ -61,21 +68,23 @@ final class SpareHolds {
     return nodes.contains(node);
   }
 
-  Set<Integer> nodes() {
-    return Set.copyOf(nodes);
-  }
-
   /** What the nodes have said no longer counts. */
   void forgetAnswers() {
     spares.clear();
   }
 
-  void move(Layout layout, int except, IntFunction<CompletableFuture<Long>> moveAt) {
+  /** {@code moveAt} moves {@code holds} holds on one node. */
+  void move(Layout layout, int except, int holds, IntFunction<CompletableFuture<Long>> moveAt) {
     nodes.removeIf(node -> layout.state(node).compareTo(MemberState.ACTIVE) > 0);
     spares.keySet().removeIf(node -> node == except || !nodes.contains(node));
-    for (int node : nodes) {
+    int moves = 0;
+    for (int node : List.copyOf(nodes)) {
       Spare spare = spares.get(node);
-      if (node != except && (spare == null || spare.move.isDone())) {
+      if (node != except
+          && (spare == null || (spare.move.isDone() && moves < MAX_MOVES_IN_ROUND))) {
+        moves += holds;
+        nodes.remove(node);
+        nodes.add(node);
         var move = moveAt.apply(node).exceptionally(failure -> Micros.NEVER);
         if (spare == null) {
           spares.put(node, new Spare(move));

@@ -8,9 +8,13 @@ final class WorkerFields {
   private WorkerFields() {}
 
   static Object field(Object owner, String name) throws ReflectiveOperationException {
+    return declared(owner, name).get(owner);
+  }
+
+  static Field declared(Object owner, String name) throws NoSuchFieldException {
     Field field = owner.getClass().getDeclaredField(name);
     field.setAccessible(true);
-    return field.get(owner);
+    return field;
   }
 
   static ConnectException unsupported(String hidden, Throwable cause) {

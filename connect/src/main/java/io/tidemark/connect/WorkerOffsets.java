@@ -5,6 +5,7 @@ import static io.tidemark.connect.WorkerFields.field;
 
 import io.tidemark.time.Micros;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,9 @@ import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -57,7 +60,10 @@ final class WorkerOffsets implements KafkaOffsets {
     this.epochs = new LeaderEpochs(calls);
     this.ends = new PartitionEnds(calls);
     this.assignment = new GroupAssignment(connector);
-    this.settings = settings;
+    this.settings = new HashMap<>(settings);
+    // Unlike a consumer, an admin client refuses one below request.timeout.ms. Each call has its
+    // own.
+    this.settings.remove(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
   }
 
   private Admin admin() {
@@ -88,9 +94,20 @@ final class WorkerOffsets implements KafkaOffsets {
   }
 
   @Override
+  public Set<TopicPartition> subscribed() {
+    return assignment.confirmed();
+  }
+
+  @Override
   public CompletableFuture<Map<TopicPartition, Integer>> latestLeaderEpochs(
       Set<TopicPartition> partitions) {
     return epochs.latest(admin(), partitions);
+  }
+
+  @Override
+  public boolean lacksReplica(TopicPartition partition) {
+    PartitionInfo info = metadata.fetch().partition(partition);
+    return info != null && info.inSyncReplicas().length < info.replicas().length;
   }
 
   /** Only for the thread that calls {@code put}, which is the consumer's. */

@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.connect.RefusalNotes.Note;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -52,11 +54,18 @@ class PendingLettersTest {
   private final WorkerErrantRecordReporter reporter =
       new WorkerErrantRecordReporter(operator, null, null, null);
   private final FakeOffsets kafka = new FakeOffsets();
+  private final List<Note> notesAtLetters = new ArrayList<>();
   private final EventsTask task = FakeWorker.sink(kafka);
 
   @BeforeEach
   void start() {
-    operator.reporters(List.of(logged -> completedFuture(null), written -> letter));
+    operator.reporters(
+        List.of(
+            logged -> completedFuture(null),
+            written -> {
+              notesAtLetters.add(Note.of(kafka.committed.get(EVENTS)));
+              return letter;
+            }));
     task.initialize(
         (SinkTaskContext)
             Proxy.newProxyInstance(
@@ -105,6 +114,19 @@ class PendingLettersTest {
     letter.complete(null);
 
     assertThat(offsetToCommit()).isEqualTo(10);
+  }
+
+  /** After a crash, a converter that has been put right would otherwise make it count. */
+  @Test
+  void theLetterOfARecordThatTheConverterRefusedFollowsItsNote() {
+    failToConvert();
+    operator.execute(seventh, () -> "headers", Stage.HEADER_CONVERTER, JsonConverter.class);
+    task.put(List.of());
+
+    assertThat(seventh.stage()).as("which the letter names").isEqualTo(Stage.VALUE_CONVERTER);
+    var converted = new SinkRecord("events", 0, null, null, null, Map.of("kind", "signal"), 7);
+    assertThat(notesAtLetters).singleElement().matches(note -> note.covers(converted));
+    assertThat(kafka.committed.get(EVENTS).offset()).isEqualTo(7);
   }
 
   private void failToConvert() {

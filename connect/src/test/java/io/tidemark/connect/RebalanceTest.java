@@ -83,6 +83,26 @@ class RebalanceTest extends TaskFixture {
     assertThat(committed.get(partition(0)).offset()).isEqualTo(1);
   }
 
+  /** The worker looks for them by the topic's name after transforms, so it may keep them. */
+  @Test
+  void retriedRecordsOfAPartitionThatWasTakenAwayAreLeftToItsNextTask() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of(), 0, 1);
+    SinkRecord retried = plain(0, now());
+    isThrownOut = true;
+    putUntilKafkaRefuses(sink, retried);
+    isThrownOut = false;
+    sink.close(List.of(partition(0)));
+    // Its next task has refused it.
+    OffsetAndMetadata noted = Note.of(List.of(retried)).at(0, 1);
+    committed.put(partition(0), noted);
+
+    put(sink, retried);
+
+    assertThat(isSaved(eventOf(retried, List.of()))).isFalse();
+    assertThat(committed.get(partition(0))).isEqualTo(noted);
+  }
+
   @Test
   void aPartitionThatTheWorkerNeverOpenedIsReadAgainWithItsNotes() throws Exception {
     startCluster(1);

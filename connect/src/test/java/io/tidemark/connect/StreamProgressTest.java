@@ -26,6 +26,8 @@ class StreamProgressTest {
   private final Map<TopicPartition, KafkaOffsets.End> deposedEnds = new HashMap<>();
   private final Set<TopicPartition> assigned = new HashSet<>(ends.keySet());
   private CompletableFuture<Void> brokers = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> holds = CompletableFuture.completedFuture(null);
+  private boolean lacksReplica;
   private long now = 90 * SECOND;
 
   private final EndOffsetWatch watch =
@@ -54,6 +56,11 @@ class StreamProgressTest {
             }
 
             @Override
+            public boolean lacksReplica(TopicPartition partition) {
+              return lacksReplica;
+            }
+
+            @Override
             public long position(TopicPartition partition) {
               return positions.get(partition);
             }
@@ -68,7 +75,8 @@ class StreamProgressTest {
               throw new UnsupportedOperationException();
             }
           },
-          progress);
+          progress,
+          all -> holds);
 
   StreamProgressTest() {
     assigned.forEach(progress::assigned);
@@ -206,6 +214,42 @@ class StreamProgressTest {
     assertThatProducersGetFourSecondsToDeliverFrom(0);
   }
 
+  @Test
+  void producersGetTheirRequestTimeoutForAsLongAsTheyMayStillSendToASilentLeader() {
+    pollUntil(100, this::passOnBoth);
+    brokers = new CompletableFuture<>();
+    pollUntil(110, time -> {});
+    epochs.put(B, 1);
+    lacksReplica = true;
+    brokers.complete(null);
+
+    pollUntil(131, this::passOnBoth);
+    assertThat(lowWater()).as("a producer that was sending").isLessThan(100 * SECOND);
+    pollUntil(431, this::passOnBoth);
+    assertThat(lowWater()).as("one that was idle").isBetween(390 * SECOND, 400 * SECOND);
+    pollUntil(450, this::passOnBoth);
+    assertThat(lowWater()).isEqualTo(now - 2 * SECOND - POLL);
+  }
+
+  @Test
+  void aTaskThatStartsWhileAReplicaIsMissingTakesItForALostLeader() {
+    lacksReplica = true;
+
+    pollUntil(120, this::passOnBoth);
+
+    assertThat(lowWater()).isBetween(80 * SECOND, 89 * SECOND);
+  }
+
+  @Test
+  void nothingMovesWhileSomePartitionHasNoHold() {
+    pollUntil(100, this::passOnBoth);
+
+    holds = CompletableFuture.failedFuture(new IllegalStateException("No task has a hold."));
+    pollUntil(110, this::passOnBoth);
+
+    assertThat(lowWater()).isLessThan(99 * SECOND);
+  }
+
   private void assertThatProducersGetFourSecondsToDeliverFrom(int second) {
     int back = (int) (now / SECOND);
     pollUntil(back + 4, this::passOnBoth);
@@ -234,7 +278,9 @@ class StreamProgressTest {
     deposedEnds.clear();
     read(B, 100 * SECOND);
     pollUntil(120, time -> {});
-    assertThat(lowWater()).isEqualTo(118 * SECOND - POLL);
+    assertThat(lowWater()).as("others may still wait for it").isEqualTo(83 * SECOND - POLL);
+    pollUntil(146, time -> {});
+    assertThat(lowWater()).isEqualTo(144 * SECOND - POLL);
   }
 
   @Test

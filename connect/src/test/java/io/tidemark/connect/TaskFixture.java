@@ -72,6 +72,9 @@ abstract class TaskFixture {
 
   boolean hasUnassignedPartition;
 
+  /** The partitions of all tasks, for a test that has one without a hold. */
+  volatile Set<TopicPartition> subscribed = Set.of();
+
   /** The broker that is asked says that these don't exist. */
   Set<TopicPartition> unknownToTheBroker = Set.of();
 
@@ -119,6 +122,11 @@ abstract class TaskFixture {
         @Override
         public long position(TopicPartition partition) {
           return position;
+        }
+
+        @Override
+        public Set<TopicPartition> subscribed() {
+          return subscribed;
         }
 
         @Override
