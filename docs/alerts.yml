@@ -57,7 +57,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The view {{ $labels.view }} is {{ $value | humanizeDuration }} behind on {{ $labels.instance }}, so its alerts may be late."
-          description: No alert is lost. If the lag grows, give the owners more cores or memory, or drop a view.
+          description: Its alerts come late, but the lag loses none. If the lag grows, give the owners more cores or memory, or drop a view.
 
       - alert: TidemarkNodeDown
         expr: up{job="tidemark"} == 0

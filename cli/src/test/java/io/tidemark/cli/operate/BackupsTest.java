@@ -151,7 +151,7 @@ class BackupsTest {
   @Test
   void nodesThatAreStartedOnTheOriginalsOfAdoptedFoldersWaitForTheLaterOnes() throws Exception {
     startAndSave(3);
-    run(stepsUnder(MOVE).replace("rm -r \"$D/data\"", "mv $D/data $D/original"));
+    run(stepsUnder(MOVE) + "mv $old/data $D/original");
     String paid = saveUntilFinal("paid", 1_200);
     run("./tidemark down --dir $D; mv $D/data $D/adopted; mv $D/original $D/data");
 
