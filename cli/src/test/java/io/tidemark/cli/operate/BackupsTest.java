@@ -86,7 +86,7 @@ class BackupsTest {
     assertThat(up.exit()).isEqualTo(1);
     assertThat(up.err()).contains("are copies", "adopt", "restore --accept-loss");
     assertThat(tidemark("status", "--dir", cluster.dir()).out())
-        .contains("is a copy", "tidemark restore --accept-loss --url " + cluster.address(0));
+        .contains("is an old copy", "tidemark restore --accept-loss --url " + cluster.address(0));
     assertThat(totalsStatus(0, lost)).isNotEqualTo("final");
     assertThat(tidemark("restore", "--url", cluster.address(0)).exit()).isEqualTo(2);
     succeed("restore", "--accept-loss", "--url", cluster.address(0));
