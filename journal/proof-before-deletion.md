@@ -48,3 +48,5 @@ Claims that a *manifest* lacks do not become gaps by themselves. With a wrong UR
 | The patrol, for each series and node in a round (computed) | none | About four listings and up to four pages |
 
 None of it lies on an event's way, and none was measured on a real bucket.
+
+The patrol first ran in every round. Rounds follow each other at once in a backlog, and seed 332 of `simulate --cold` then missed its 30 s for a lane of 3,217 entries in tiny pieces. It now runs at most twice in a period.

@@ -21,7 +21,7 @@ final class ColdInspection {
    * What the loop knew when the job began.
    *
    * @param isFirst whether no manifest is known, so that one may be missing unnoticed
-   * @param isRound whether the job is that of a period, and not one in between
+   * @param patrols whether the {@link ColdPatrol} takes its next step
    * @param signers the groups of which most must share the store. None if this node may not sign
    * @param mayHandOver whether the node's other series allow it to give up files
    * @param toProve for a former node, as {@link ColdHandover#prove}. It leaves nothing to the store
@@ -29,7 +29,7 @@ final class ColdInspection {
   record Order(
       ColdReview review,
       boolean isFirst,
-      boolean isRound,
+      boolean patrols,
       List<int[]> signers,
       boolean mayHandOver,
       Optional<Ranges> toProve,
@@ -69,7 +69,7 @@ final class ColdInspection {
     Manifest manifest = head.usable();
     ColdDamage damage = series.damage();
     ColdProof proof = new ColdProof(series.store(), manifest);
-    patrol.run(manifest, proof, order.isRound);
+    patrol.run(manifest, proof, order.patrols);
     review.takeBack(manifest, damage.lost());
     boolean isShared =
         !order.signers.isEmpty() && users.signAndFindMostOf(order.signers, order.nowMicros);

@@ -4,9 +4,9 @@ import io.tidemark.history.ColdProof.Finding;
 import io.tidemark.time.Micros;
 
 /**
- * Looks for what the cold store has lost of one series. Each round lists a few more of the pieces
- * that the node has left to it, and each review reads back what is under suspicion. Its calls
- * block, and belong to the worker of the reviews.
+ * Looks for what the cold store has lost of one series. Once or twice in a period it lists a few
+ * more of the pieces that the node has left to it, and each review reads back what is under
+ * suspicion. Its calls block, and belong to the worker of the reviews.
  */
 final class ColdPatrol {
   /** With a round every three minutes, 13 months take 12 days. */
@@ -23,11 +23,11 @@ final class ColdPatrol {
     this.maxBytes = maxBytes;
   }
 
-  /** What is lost is read again in each round, since it may have been put back or replaced. */
-  void run(Manifest manifest, ColdProof proof, boolean isRound) {
+  /** What is lost is read again at each step, since it may have been put back or replaced. */
+  void run(Manifest manifest, ColdProof proof, boolean patrols) {
     ColdDamage damage = series.damage();
     damage.keepOnly(manifest.ranges().within(catalog.coverage().range()));
-    if (isRound) {
+    if (patrols) {
       damage.suspect(damage.suspects().isEmpty() ? damage.lost() : Ranges.NONE);
       Ranges left = catalog.coverage().cold().within(Micros.BEGINNING, listedFrom);
       Finding found = proof.list(left, PIECES_A_ROUND);

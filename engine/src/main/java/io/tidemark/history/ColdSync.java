@@ -84,6 +84,10 @@ final class ColdSync {
 
   private Ranges proven = Ranges.NONE;
   private boolean hasMoreToReview;
+
+  /** Rounds follow each other at once while there is a backlog, and must not each wait for one. */
+  private long patrolAtMicros = Micros.BEGINNING;
+
   private long sequenceAtLastRound = -1;
   private long roundAtMicros;
   private long restUntilMicros = Micros.BEGINNING;
@@ -311,11 +315,13 @@ final class ColdSync {
     // cluster.
     boolean mayHandOver = catalog.id().kind() == SeriesKind.LANE || cold.uncheckedLanes().isEmpty();
     hasMoreToReview = false;
+    boolean patrols = isDue && context.nowMicros() >= patrolAtMicros;
+    patrolAtMicros = patrols ? context.nowMicros() + cold.periodMicros() / 2 : patrolAtMicros;
     var order =
         new ColdInspection.Order(
             review,
             manifest.filter(known -> known.sequence() > 0).isEmpty(),
-            isDue,
+            patrols,
             cold.isWritable()
                 ? List.of(rules.properNodes(catalog.id().number()), context.laneHolders().get())
                 : List.of(),
