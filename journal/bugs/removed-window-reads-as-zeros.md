@@ -4,7 +4,7 @@
 
 **Cause.** `HedgedRead` let any answer beat "removed", unless the query was for a subscription's finals. An owner that had been cut off since before the window gave provisional zeros.
 
-**Fix.** An answer that settles nothing loses to "removed". There are two exceptions, in `AnswerRanking.outranksRemoved`: a copy that a look-up has found exists, and an owner that is computing old alerts again is waited for.
+**Fix.** An answer that settles nothing loses to "removed". The one exception is a copy that a look-up has found.
 
 **Test.** `HedgedReadsTest.theZerosOfAnOwnerThatIsBehindDoNotHideThatAWindowIsRemoved`.
 

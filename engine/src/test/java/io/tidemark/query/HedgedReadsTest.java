@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -424,6 +425,30 @@ class HedgedReadsTest {
 
     fartherOwners().forEach(node -> inflict(Trouble.CUT_OFF, node));
     assertThat(read(query, waitSeconds * SECOND)).isInstanceOf(Answer.Unavailable.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LAGGING", "KILLED", "CATCHING_UP"})
+  void alertsAreRemovedOnceNoOwnerComesAnyNearerToThem(Trouble ofTheLast) {
+    start(1);
+    AlertPosition from = AlertPosition.before(EPOCH_MICROS);
+    long stopsAt = EPOCH_MICROS + 20 * SECOND;
+    Supplier<Answer> nothingYet =
+        () ->
+            new Answer.ViewResults(
+                Status.PROVISIONAL, List.of(), from, Math.min(world.nowMicros(), stopsAt));
+    owners.forEach(owner -> owner.scripted = nothingYet);
+    List<Answer> answers = new ArrayList<>();
+    reads.ask(new Query.Alerts(partition, 1, from), Micros.NEVER, answers::add);
+    world.runFor(5 * SECOND);
+    fartherOwners().forEach(node -> owners.get(node).hasRemovedAll = true);
+    world.runFor(15 * SECOND);
+    assertThat(answers).isEmpty();
+
+    inflict(ofTheLast, nearest);
+    world.runFor(15 * SECOND);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.Removed.class);
   }
 
   private Query unpairedQuery() {

@@ -61,15 +61,6 @@ public final class AnswerRanking {
         && settles(query, answer);
   }
 
-  /**
-   * Whether an answer that settles nothing is better than another owner's word that {@code keep}
-   * has removed the time. Usually it only shows that its owner is far behind. But a copy that was
-   * found exists, and alerts are awaited for as long as an owner computes them again.
-   */
-  static boolean outranksRemoved(Query query, Answer answer) {
-    return answer instanceof Answer.Found || query instanceof Query.Alerts;
-  }
-
   private static Stage settled(Answer answer) {
     if (answer instanceof Answer.OneResult one) {
       return one.result().settled();
