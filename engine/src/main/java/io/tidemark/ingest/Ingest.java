@@ -214,6 +214,11 @@ public final class Ingest {
         change instanceof MemberChange.Leave
             ? Math.max(home.promisedMicros(), unheldMicros)
             : home.promisedMicros();
+    if (change instanceof MemberChange.Define define) {
+      // It takes effect at most a horizon after this time, and must not before it was sent.
+      long horizonMicros = host.layout().settings().horizonMicros();
+      timeMicros = Math.max(timeMicros, define.clockMicros() - horizonMicros);
+    }
     Proposal proposal = new Proposal(timeMicros, host.random().nextLong(), change);
     entryBuilder.add(proposal);
     writer.wake();

@@ -69,8 +69,8 @@ public interface NodeService {
 
   /**
    * Calls back once no node would confirm an older schema than this one's, and its views have
-   * begun. That takes a few seconds at most: it does not wait for the end of a longer window. It
-   * gives false if it can not make sure of that, as when a cut has just stalled finals.
+   * begun. That takes a few seconds, or up to a window if those are longer. It gives false if it
+   * can not make sure of that, as when a cut has just stalled finals.
    */
   void awaitInForce(Consumer<Boolean> done);
 

@@ -136,6 +136,20 @@ class ViewEdgesTest {
     assertThat(ask(2, view, view.firstEndMicros())).isInstanceOf(Answer.ViewResults.class);
   }
 
+  @Test
+  void aNewRuleGradesNoWindowThatHadEndedWhenItWasSentThoughTheFrontierIsFarBehind() {
+    start(Map.of("horizon", "2s", "grace", "2s"));
+    define("total", 1, 100);
+    for (int limit = 1; limit <= 8; limit++) {
+      world.runFor(2 * SECOND - world.nowMicros() % SECOND + limit * 10 * MILLI);
+      long sentMicros = world.nowMicros();
+      define("total", 1, limit);
+
+      assertThat(world.layout().schema().views().get(0).newest().fromMicros())
+          .isGreaterThan(sentMicros);
+    }
+  }
+
   private void start(Map<String, String> settings) {
     cluster = new BareCluster(Settings.of(settings), 0, 1, 2);
     world = cluster.world;
