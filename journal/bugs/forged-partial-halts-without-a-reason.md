@@ -1,8 +1,11 @@
-# A forged partial halts a view's owner without saying why
+# A forged partial halted a view's owner without saying why
 
-**Open.** The fuzz target `view-messages` found it within its first inputs, with `AwMDAQwDAwE=` in Base64.
+**Found by** the fuzz target `view-messages`, within its first inputs. Only a peer that does not run this software sends such a message.
 
-**Cause.** An owner does not check that another's partial names only aggregates which its view has. `AlertScreen.raise` then fails by an `ArrayIndexOutOfBoundsException`, and the node halts.
-Halting is right, but it should name the cause. Only a peer that does not run this software sends such a message, which the third assumption excludes.
+**Cause.** An owner did not check that another's partial names only aggregates which its view has. `AlertScreen.raise` then failed by an `ArrayIndexOutOfBoundsException`.
 
-**What is left.** Check a piece's entries as it arrives, and add that input to `fuzz/findings`. Until then, `fuzz/run` fails in this target, and so says nothing of what lies behind that input.
+**Fix.** `Entry.checkAll` holds each entry's key and terms to the view, in the job that stores it. A node still halts on a forged one, but names the cause. Checking on arrival could have dropped the message instead, but would have read every entry on the node's loop.
+
+**Test.** `RegressionTest`, with `fuzz/findings/view-messages/unknown-aggregate`.
+
+**Cost.** A view's owner reads each entry once more. That was not measured.

@@ -339,14 +339,14 @@ public final class QueryTransport implements QuerySender {
         origin,
         token,
         query,
-        push -> answer(origin, ANSWER, push),
+        push -> answer(origin, query, ANSWER, push),
         reply -> askOwner(query, token, waitMicros, answer -> reply.accept(asPush(answer))));
   }
 
   private void serveFollow(Origin origin, String token, Follow follow) {
     Consumer<Push> send =
         push -> {
-          answer(origin, PUSH, push);
+          answer(origin, follow.query(), PUSH, push);
           if (isUrgent(origin.node(), follow, push)) {
             host.network().expedite(origin.node());
           }
@@ -439,10 +439,10 @@ public final class QueryTransport implements QuerySender {
     return local.ask(query, token, Math.max(0, Math.min(waitMicros, MAX_WAIT_MICROS)), reply);
   }
 
-  private void answer(Origin origin, int type, Push push) {
+  private void answer(Origin origin, Query query, int type, Push push) {
     int capacity = AnswerCodec.capacityFor(push.answer());
     if (capacity > TINY_ANSWER_BYTES && linkIsBusy(origin.node(), capacity)) {
-      answer(origin, type, Push.refusal(LINK_FROM_OWNER_IS_BUSY));
+      answer(origin, query, type, Push.refusal(LINK_FROM_OWNER_IS_BUSY));
       return;
     }
     WireWriter out = message(type, origin.id(), capacity);
@@ -452,7 +452,11 @@ public final class QueryTransport implements QuerySender {
       String why =
           "The answer has %d bytes; the limit is %d. Ask for fewer keys."
               .formatted(size, Network.MAX_MESSAGE_BYTES);
-      answer(origin, type, push.failed(new Answer.Invalid(why)));
+      Answer instead =
+          query instanceof Query.Window all
+              ? new Answer.Large(all.window())
+              : new Answer.Invalid(why);
+      answer(origin, query, type, push.failed(instead));
       return;
     }
     if (push.isLast()) {

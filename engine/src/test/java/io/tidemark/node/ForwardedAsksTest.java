@@ -13,6 +13,7 @@ import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
 import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
+import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
@@ -23,6 +24,7 @@ import io.tidemark.wire.WireWriter;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +44,7 @@ class ForwardedAsksTest {
   private final QueryTransport[] nodes = new QueryTransport[3];
   private final List<String> openTokens = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
+  private Optional<Answer> atOnce = Optional.empty();
   private long backlogBytes;
   private long sentBytes;
   private boolean losesAll;
@@ -55,6 +58,7 @@ class ForwardedAsksTest {
                   other -> false,
                   (query, token, wait, reply) -> {
                     openTokens.add(token);
+                    atOnce.ifPresent(reply);
                     return () -> openTokens.remove(token);
                   });
           nodes[host.self()] = queries;
@@ -173,6 +177,16 @@ class ForwardedAsksTest {
 
     assertThat(answers).singleElement().isInstanceOf(Answer.Invalid.class);
     assertThat(openTokens).hasSize(1);
+  }
+
+  @Test
+  void anOpenWindowThatFitsNoMessageIsLargeAndItsQueryIsNotInvalid() {
+    var block = new ResultBlock(0, 0, Stage.PROVISIONAL, true, new byte[Network.MAX_MESSAGE_BYTES]);
+    atOnce = Optional.of(new Answer.Blocks(1, List.of(block), Micros.SECOND));
+
+    ask(0, "reader", SMALL);
+
+    assertThat(answers).containsExactly(new Answer.Large(0));
   }
 
   private List<Query> malformedQueries() {

@@ -279,7 +279,8 @@ public final class HttpConnection extends ChannelDuplexHandler {
   }
 
   private boolean isRead() {
-    return request != null && request.method().equals(HttpMethod.GET);
+    return request != null
+        && (request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD));
   }
 
   /** Only a read may be refused once it is done. Receipts are paid for as their events are read. */
