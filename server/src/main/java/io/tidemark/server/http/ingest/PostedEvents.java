@@ -35,9 +35,20 @@ public final class PostedEvents {
   private static final int RUN_EVENTS = 16_384;
 
   /**
+   * A run also ends with the event that takes it past this. It becomes one entry of a lane, which
+   * nodes copy whole, and several times over.
+   */
+  private static final int RUN_BYTES = 960 << 10;
+
+  /**
    * What an element takes in memory, with its receipt. It may be as little as two bytes of body.
    */
   private static final int EVENT_BYTES = 256;
+
+  /**
+   * When a run's buffer has doubled once, it has room for {@link #RUN_BYTES} and one more event.
+   */
+  private static final int FIRST_RUN_BYTES = 500 << 10;
 
   private static final int READ_DEPTH = 100;
 
@@ -221,10 +232,14 @@ public final class PostedEvents {
   }
 
   private EventWriter run() {
-    if (runs.isEmpty() || runs.get(runs.size() - 1).count() == RUN_EVENTS) {
-      runs.add(new EventWriter(Math.min(length / 2, 32 * RUN_EVENTS)));
+    if (runs.isEmpty() || isFull(runs.get(runs.size() - 1))) {
+      runs.add(new EventWriter(Math.min(length / 2, FIRST_RUN_BYTES)));
     }
     return runs.get(runs.size() - 1);
+  }
+
+  private static boolean isFull(EventWriter run) {
+    return run.count() == RUN_EVENTS || run.size() >= RUN_BYTES;
   }
 
   private void charge(int bytes) {
@@ -261,11 +276,14 @@ public final class PostedEvents {
   public HttpReply reply(List<Receipts> ofRuns) {
     Receipt[] receipts = new Receipt[ids.count()];
     boolean allSaved = true;
-    for (int position = 0, submitted = 0; position < receipts.length; position++) {
+    for (int position = 0, run = 0, inRun = 0; position < receipts.length; position++) {
       Receipt receipt = malformed.isEmpty() ? null : malformed.get(position);
       if (receipt == null) {
-        receipt = ofRuns.get(submitted / RUN_EVENTS).get(submitted % RUN_EVENTS);
-        submitted++;
+        receipt = ofRuns.get(run).get(inRun++);
+        if (inRun == runs.get(run).count()) {
+          run++;
+          inRun = 0;
+        }
       }
       receipts[position] = receipt;
       allSaved &= receipt instanceof Receipt.Saved;
