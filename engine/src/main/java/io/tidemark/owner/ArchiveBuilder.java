@@ -6,7 +6,6 @@ import io.tidemark.history.Catalog;
 import io.tidemark.host.Host;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.state.OwnerMemory;
-import io.tidemark.owner.state.ReadMemory;
 import io.tidemark.owner.state.ShardContext;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +25,10 @@ public final class ArchiveBuilder {
    */
   public ArchiveBuilder(Host host, List<Catalog> archives) {
     var memory = new OwnerMemory(host.memory());
-    var readMemory = new ReadMemory(host.memory());
     group = new Group(host);
     group.makeShards(
         archives.stream()
-            .map(archive -> new ShardContext(host, archive, host.loop(), memory, readMemory))
+            .map(archive -> new ShardContext(host, archive, host.loop(), memory))
             .toList());
     for (ShardHandle handle : group.shards()) {
       handle.tell(shard -> shard.openForGap(handle.context.catalog.coverage().range()));

@@ -18,7 +18,6 @@ import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.archive.ScratchFile;
 import io.tidemark.owner.archive.StoredWindow;
 import io.tidemark.owner.state.OwnerMemory;
-import io.tidemark.owner.state.ReadMemory;
 import io.tidemark.owner.state.ShardContext;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Micros;
@@ -52,7 +51,6 @@ final class Archives implements SeriesRules {
   private final GapFiller gapFiller;
   private final Map<Integer, ShardContext> contexts = new HashMap<>();
   private final OwnerMemory memory;
-  private final ReadMemory readMemory;
 
   private Set<Integer> computed = Set.of();
   private int loopsTaken;
@@ -73,7 +71,6 @@ final class Archives implements SeriesRules {
     this.history = history;
     this.losses = losses;
     this.memory = new OwnerMemory(host.memory());
-    this.readMemory = new ReadMemory(host.memory());
     this.computingNodes = computingNodes;
     this.gapFiller = new GapFiller(host, clock, opener, history, this::newContext);
     history.register(SeriesKind.ARCHIVE, this);
@@ -91,11 +88,7 @@ final class Archives implements SeriesRules {
 
   private ShardContext newContext(int partition) {
     return new ShardContext(
-        host,
-        history.catalog(SeriesId.archive(partition)),
-        host.ownerLoop(loopsTaken++),
-        memory,
-        readMemory);
+        host, history.catalog(SeriesId.archive(partition)), host.ownerLoop(loopsTaken++), memory);
   }
 
   /** {@code shards} are those that give finals now. */

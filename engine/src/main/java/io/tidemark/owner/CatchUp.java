@@ -55,6 +55,7 @@ final class CatchUp implements ShardGroup.State {
 
   private final Host host;
   private final OtherOwners others;
+  private final ChunkShares shares;
   private final PartitionGroup group;
   private final Consumer<ShardHandle> openShard;
   private final long startedAtMicros;
@@ -63,9 +64,14 @@ final class CatchUp implements ShardGroup.State {
   private final Cancellable timer;
 
   /** The group is told in a later turn where its feeds must start, unless this is closed first. */
-  CatchUp(OtherOwners others, PartitionGroup group, Consumer<ShardHandle> openShard) {
+  CatchUp(
+      OtherOwners others,
+      ChunkShares shares,
+      PartitionGroup group,
+      Consumer<ShardHandle> openShard) {
     this.host = group.host;
     this.others = others;
+    this.shares = shares;
     this.group = group;
     this.openShard = openShard;
     this.startedAtMicros = host.loop().nowMicros();
@@ -89,6 +95,11 @@ final class CatchUp implements ShardGroup.State {
   }
 
   private void step() {
+    long finished = fetches.values().stream().filter(fetch -> !fetch.needsChunks()).count();
+    shares.set(
+        this,
+        group.shards().size() - (int) finished,
+        fetches.values().stream().anyMatch(SnapshotFetch::isGaining));
     List<SnapshotFetch> running = new ArrayList<>();
     for (ShardHandle shard : group.shards()) {
       step(shard).ifPresent(running::add);
@@ -120,7 +131,8 @@ final class CatchUp implements ShardGroup.State {
       fetches
           .computeIfAbsent(
               partition,
-              unused -> new SnapshotFetch(host, others, shard, shard.openedFrom().getAsLong()))
+              unused ->
+                  new SnapshotFetch(host, others, shares, shard, shard.openedFrom().getAsLong()))
           .step();
     }
     return fetch(partition);
@@ -156,5 +168,6 @@ final class CatchUp implements ShardGroup.State {
   @Override
   public void close() {
     timer.cancel();
+    shares.remove(this);
   }
 }

@@ -106,7 +106,9 @@ public final class Owner {
         IntStream.range(0, host.layout().partitions())
             .mapToObj(partition -> new Ownership(host, others, partition))
             .toList();
-    this.context = new PartitionGroup.Context(host, clock, opener, progress, others, losses);
+    this.context =
+        new PartitionGroup.Context(
+            host, clock, opener, progress, others, new ChunkShares(host.memory()), losses);
     startPlacedPartitions(true);
     followFrontier();
     host.loop().every(settings.paced(Timing.REFRESH_MICROS / 4), this::tick);

@@ -39,6 +39,7 @@ final class PartitionGroup extends ShardGroup {
       Feeds.Opener opener,
       ClusterProgress progress,
       OtherOwners others,
+      ChunkShares chunkShares,
       AcceptedLosses losses) {}
 
   private final Context context;
@@ -90,7 +91,7 @@ final class PartitionGroup extends ShardGroup {
       open(contexts, openShard);
     } else {
       makeShards(contexts);
-      enter(new CatchUp(context.others(), this, openShard));
+      enter(new CatchUp(context.others(), context.chunkShares(), this, openShard));
     }
   }
 

@@ -72,7 +72,13 @@ final class Salvage {
     frozenShardOf
         .apply(partition)
         .ifPresentOrElse(
-            shard -> shard.readSnapshot(line, cursor.completeBeforeMicros(), reading, done),
+            shard ->
+                shard.readSnapshot(
+                    line,
+                    cursor.completeBeforeMicros(),
+                    Snapshot.bytesToMake(maxBytes),
+                    reading,
+                    done),
             () -> readArchive(context, line, reading, done));
   }
 

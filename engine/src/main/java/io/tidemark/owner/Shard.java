@@ -14,6 +14,7 @@ import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.ScratchFile;
 import io.tidemark.owner.archive.SegmentSink;
 import io.tidemark.owner.state.Deduplicator;
@@ -75,8 +76,8 @@ final class Shard {
   private final ScratchFile scratch;
   private final OwnerMemory.Share memory;
   private final long incarnation;
-  private final BlockReader reader = new BlockReader();
-  private final EventColumns arrivals = new EventColumns();
+  private BlockReader reader = new BlockReader();
+  private EventColumns arrivals = new EventColumns();
 
   private Stage stage = Idle.OPENING;
   private long fedBeforeMicros;
@@ -180,7 +181,9 @@ final class Shard {
     while (taken < batches.size() && stage == open && hasRoom(open)) {
       arrivals.clear();
       long bytes = 0;
-      while (taken < batches.size() && arrivals.count() < Intake.USUAL_EVENTS) {
+      while (taken < batches.size()
+          && arrivals.count() < Intake.USUAL_EVENTS
+          && arrivals.roughSizeBytes() < EventPage.FULL_BYTES) {
         WireReader blocks = begunBatch != null ? begunBatch : batches.get(taken).blocks();
         if (blocks.remaining() > 0) {
           reader.read(blocks, arrivals);
@@ -192,7 +195,18 @@ final class Shard {
       context.host.counters().add(Counter.EVENT_BYTES_COMPUTED, bytes);
       handle.took(bytes);
     }
+    dropLargeBuffers(open.intake());
     return taken;
+  }
+
+  /** Any partition may have one large batch, and then none for ever. */
+  private void dropLargeBuffers(Intake intake) {
+    long bytes = arrivals.memoryBytes() + reader.memoryBytes() + intake.buffersBytes();
+    if (arrivals.count() > 0 && bytes > context.memory.keptBuffersBytes()) {
+      arrivals = new EventColumns();
+      reader = new BlockReader();
+      intake.dropBuffers();
+    }
   }
 
   private boolean hasRoom(Open open) {
@@ -290,15 +304,40 @@ final class Shard {
 
   /**
    * Reads a snapshot of the windows from {@code fromMicros} on, in a job. Gaps and damage make the
-   * outcome empty.
+   * outcome empty. The snapshot is made once the node has room for the job.
+   *
+   * @param bytes what the job takes, beside one page. They are held until the node's loop has run
+   *     what {@code done} gives it
    */
   <T> void readSnapshot(
+      ShardJobs.Line line,
+      long fromMicros,
+      long bytes,
+      Snapshot.Reading<T> reading,
+      Consumer<Optional<T>> done) {
+    if (!(stage instanceof Open)) {
+      return;
+    }
+    jobs.whenThereIsRoom(
+        line,
+        bytes,
+        over ->
+            readSnapshotNow(
+                line,
+                fromMicros,
+                reading,
+                done.andThen(outcome -> context.host.loop().execute(over))));
+  }
+
+  private <T> void readSnapshotNow(
       ShardJobs.Line line,
       long fromMicros,
       Snapshot.Reading<T> reading,
       Consumer<Optional<T>> done) {
     if (stage instanceof Open open) {
-      Snapshot snapshot = new Snapshot(open.state(), incarnation, fromMicros, fedBeforeMicros);
+      Snapshot snapshot =
+          new Snapshot(
+              open.state(), incarnation, fromMicros, fedBeforeMicros, context.memory.digestBytes());
       jobs.tryToRead(
           line,
           archive -> reading.from(snapshot, archive),

@@ -215,16 +215,27 @@ final class ShardHandle {
     }
   }
 
-  /** The shard must be open. {@code done} is not called if it is closed first. */
+  /**
+   * As {@link Shard#readSnapshot}. It must be open. {@code done} is not called if it closes first.
+   */
   <T> void readSnapshot(
       ShardJobs.Line line,
       long fromMicros,
+      long bytes,
       Snapshot.Reading<T> reading,
       Consumer<Optional<T>> done) {
     tell(
         shard ->
             shard.readSnapshot(
-                line, fromMicros, reading, value -> onNodeLoop(() -> done.accept(value))));
+                line, fromMicros, bytes, reading, value -> onNodeLoop(() -> done.accept(value))));
+  }
+
+  /** The same for a digest. */
+  void readDigest(
+      long fromMicros,
+      Snapshot.Reading<Snapshot.Digest> reading,
+      Consumer<Optional<Snapshot.Digest>> done) {
+    readSnapshot(ShardJobs.Line.SNAPSHOT, fromMicros, context.memory.digestBytes(), reading, done);
   }
 
   /** It overtakes the events that wait, since it is about none of those. */

@@ -9,7 +9,6 @@ import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
 import io.tidemark.owner.SnapshotMessages.DigestRequest;
-import io.tidemark.owner.state.ShardJobs;
 import io.tidemark.owner.state.Snapshot;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
@@ -70,6 +69,7 @@ final class SnapshotFetch {
   private final Host host;
   private final OtherOwners others;
   private final ShardHandle shard;
+  private final ChunkShares shares;
 
   private final Int2IntOpenHashMap sourceFailures = new Int2IntOpenHashMap();
   private final Int2IntOpenHashMap checkerFailures = new Int2IntOpenHashMap();
@@ -78,6 +78,11 @@ final class SnapshotFetch {
   private long checkedBeforeMicros;
   private int chunkBytes;
   private int slowChunks;
+
+  /**
+   * Whether the latest request asked for less than {@link #chunkBytes}, to leave room for others.
+   */
+  private boolean isHeldBack;
 
   /** How long the chunks that have come took in all. Requests that got no answer do not count. */
   private long copyingMicros;
@@ -100,11 +105,13 @@ final class SnapshotFetch {
   private boolean comparing;
 
   /** The shard must be open, and need the events from {@code fromMicros} on. */
-  SnapshotFetch(Host host, OtherOwners others, ShardHandle shard, long fromMicros) {
+  SnapshotFetch(
+      Host host, OtherOwners others, ChunkShares shares, ShardHandle shard, long fromMicros) {
 
     this.host = host;
     this.others = others;
     this.shard = shard;
+    this.shares = shares;
 
     this.cursor = SnapshotCursor.at(fromMicros);
     this.checkedBeforeMicros = fromMicros;
@@ -121,7 +128,18 @@ final class SnapshotFetch {
    * across an ocean, and feeds have many that are near.
    */
   boolean isOutrun() {
-    return slowChunks >= SLOW_CHUNKS;
+    return slowChunks >= SLOW_CHUNKS && !(isHeldBack && shares.willGrow());
+  }
+
+  /** Whether it has a chunk to wait for, now or as soon as the shard has taken the last. */
+  boolean needsChunks() {
+    return state != State.NO_SOURCE
+        && (levelAtMicros == Micros.BEGINNING || chunkAsked != null || wantsChunk());
+  }
+
+  /** Whether it is on its way to being level, and will then leave its share to others. */
+  boolean isGaining() {
+    return state == State.COPYING && levelAtMicros == Micros.BEGINNING && slowChunks == 0;
   }
 
   /** Where the shard's feeds must start. */
@@ -187,11 +205,13 @@ final class SnapshotFetch {
     }
     if (!sources.isEmpty() && !isOutrun()) {
       chunkAsked = asked(sources.contains(source) ? source : sources.get(0));
+      int askedBytes = (int) Math.min(chunkBytes, shares.eachBytes());
+      isHeldBack = askedBytes < chunkBytes;
       host.network()
           .send(
               chunkAsked.node,
               new ChunkRequest(
-                      chunkAsked.id, cursor, chunkBytes, timeoutMicros(chunkAsked, sourceFailures))
+                      chunkAsked.id, cursor, askedBytes, timeoutMicros(chunkAsked, sourceFailures))
                   .toMessage(shard.partition()));
     } else if (state == State.COPYING && checkedBeforeMicros == cursor.completeBeforeMicros()) {
       state = State.NO_SOURCE;
@@ -227,7 +247,7 @@ final class SnapshotFetch {
     boolean isSlow =
         state == State.COPYING
             && !chunk.isLast()
-            && (chunkBytes >= mostBytes / 2 || isAtSourcesLimit)
+            && (chunkBytes >= mostBytes / 2 || isAtSourcesLimit || isHeldBack)
             && gotBytes < MIN_SPEED / 2 * grownBytes;
     slowChunks = isSlow ? slowChunks + 1 : 0;
     chunkBytes = (int) Math.max(leastBytes, Math.min(mostBytes, wantedBytes));
@@ -284,8 +304,7 @@ final class SnapshotFetch {
     } else {
       checkerFailures.remove(checker);
       comparing = true;
-      shard.readSnapshot(
-          ShardJobs.Line.SNAPSHOT,
+      shard.readDigest(
           from,
           (own, archive) -> own.digestOfAll(archive, from, theirs.untilMicros(), reply.id()),
           own -> compare(checker, theirs, own));

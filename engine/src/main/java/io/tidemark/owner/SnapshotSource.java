@@ -52,6 +52,7 @@ final class SnapshotSource {
     shard.readSnapshot(
         ShardJobs.Line.SNAPSHOT,
         request.cursor().completeBeforeMicros(),
+        Snapshot.bytesToMake(maxBytes),
         (snapshot, archive) ->
             snapshot
                 .chunk(archive, request.cursor(), maxBytes)
@@ -73,10 +74,7 @@ final class SnapshotSource {
     fedGroupOf
         .apply(partition)
         .ifPresentOrElse(
-            group ->
-                group
-                    .flush(partition)
-                    .readSnapshot(ShardJobs.Line.SNAPSHOT, request.fromMicros(), reading, reply),
+            group -> group.flush(partition).readDigest(request.fromMicros(), reading, reply),
             () -> reply.accept(Optional.empty()));
   }
 }

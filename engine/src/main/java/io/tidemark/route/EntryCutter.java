@@ -21,9 +21,12 @@ import java.util.function.Consumer;
 final class EntryCutter {
   private static final int HEAD_BYTES = 64;
 
+  /** Each lane has a cutter, so columns that wide events have grown beyond this are not kept. */
+  private static final int KEPT_BYTES = 256 << 10;
+
   private final BlockReader reader = new BlockReader();
   private final SectionWriter writer = new SectionWriter();
-  private final EventColumns few = new EventColumns();
+  private EventColumns few = new EventColumns();
 
   /** The entries' proposals, and their events of the wanted partitions. */
   Slices cut(List<LaneEntry> entries, PartitionSet wanted) {
@@ -41,12 +44,15 @@ final class EntryCutter {
             : wanted.contains(section.partition())) {
           section.read(reader, range, few);
         }
-        if (few.count() >= BlockWriter.MAX_EVENTS) {
+        if (few.count() >= BlockWriter.MAX_EVENTS || few.roughSizeBytes() >= KEPT_BYTES) {
           flush(range, wanted, out);
         }
       }
     }
     flush(range, wanted, out);
+    if (few.memoryBytes() > KEPT_BYTES) {
+      few = new EventColumns();
+    }
     return out;
   }
 

@@ -172,6 +172,7 @@ class ManyOpenWindowsTest {
         .readSnapshot(
             ShardJobs.Line.SNAPSHOT,
             ms(0),
+            1 << 20,
             (snapshot, archive) -> snapshot.chunk(archive, SnapshotCursor.at(ms(0)), 1 << 20),
             chunks::add);
     fixture.world.runFor(Micros.SECOND);
@@ -184,8 +185,7 @@ class ManyOpenWindowsTest {
   private static Optional<?> digestOf(OwnerFixture fixture) {
     List<Optional<?>> digests = new ArrayList<>();
     shard(fixture)
-        .readSnapshot(
-            ShardJobs.Line.SNAPSHOT,
+        .readDigest(
             ms(0),
             (snapshot, archive) -> snapshot.digestOfAll(archive, ms(0), ms(3_000), 7),
             digests::add);

@@ -23,6 +23,11 @@ public final class BlockReader {
   private int authorizationsBefore;
   private int wantedRows;
 
+  /** What it keeps from one block to the next. */
+  public long memoryBytes() {
+    return listedKeys.memoryBytes();
+  }
+
   /** Adds the next block, which has one partition's events, to the columns. */
   public void read(WireReader in, EventColumns into) {
     read(in, ONLY, ONLY, into);

@@ -112,6 +112,26 @@ public final class EventColumns {
         + 4 * count;
   }
 
+  /** One row's part of {@link #roughSizeBytes()}. */
+  private int roughSizeBytes(int row) {
+    return keys.length(row) + ids.length(row) + devices.length(row) + fields.length(row) + 4;
+  }
+
+  /**
+   * Where {@code rows[from]} to {@code rows[to - 1]} have come to so many bytes, or else {@code
+   * to}. It takes at least one of them.
+   */
+  public int endAfterBytes(int[] rows, int from, int to, long bytes) {
+    if (roughSizeBytes() <= bytes) {
+      return to;
+    }
+    int end = from;
+    for (long left = Math.max(1, bytes); end < to && left > 0; end++) {
+      left -= roughSizeBytes(rows[end]);
+    }
+    return end;
+  }
+
   public long memoryBytes() {
     return 28L * sides.length
         + keys.memoryBytes()

@@ -22,6 +22,9 @@ import java.util.function.Consumer;
  * <p>A read is first tried as a short job, with little memory and a limit on its steps. One that
  * needs more holds nothing until it gets its token's {@link LongTurn}, and then starts again on a
  * worker of its own. Any job stops when its reader has gone.
+ *
+ * <p>A job can't stop while it waits for the cold store. So such jobs share neither memory nor
+ * turns with the others.
  */
 final class QueryJobs {
   /** A short job looks at no more events than this. */
@@ -41,8 +44,13 @@ final class QueryJobs {
   private final Consumer<PendingQuery> attempt;
   private final Consumer<DamagedException> onDamage;
 
-  /** What the short jobs hold in copies and answers. */
-  private long shortJobBytes;
+  /** What some short jobs hold in copies and answers. */
+  private static final class ShortJobs {
+    long bytes;
+  }
+
+  private final ShortJobs localJobs = new ShortJobs();
+  private final ShortJobs coldJobs = new ShortJobs();
 
   QueryJobs(
       ShardContext context,
@@ -79,11 +87,16 @@ final class QueryJobs {
     boolean fits =
         isInLongTurn(pending, LongTurn.Stage.BEGINNING)
             ? bytes <= requireNonNull(pending.turn).bytes
-            : shortJobBytes + bytes <= limits.shortJobsRoomBytes() && events <= SHORT_JOB_EVENTS;
+            : shortJobsLike(pending).bytes + bytes <= limits.shortJobsRoomBytes()
+                && events <= SHORT_JOB_EVENTS;
     if (!fits) {
       putOffAsLong(pending, new PendingQuery.LongRead(bytes, () -> attempt.accept(pending)));
     }
     return !fits;
+  }
+
+  private ShortJobs shortJobsLike(PendingQuery pending) {
+    return pending.readsCold ? coldJobs : localJobs;
   }
 
   private void putOffAsLong(PendingQuery pending, PendingQuery.LongRead read) {
@@ -111,10 +124,10 @@ final class QueryJobs {
           }
         };
     turn.claim =
-        context.readMemory.claim(
+        context.memory.claimForRead(
             pending.token,
+            pending.readsCold,
             turn.bytes + limits.longJoinBytes() + limits.longEvictedBytes(),
-            limits.longReadBytes(),
             () -> context.loop.execute(begin));
   }
 
@@ -182,8 +195,9 @@ final class QueryJobs {
       watchPages(turn, pages, steps);
       start(pending, ShardJobs.Line.LONG_QUERY, job, () -> endLongTurn(turn));
     } else {
-      shortJobBytes += ifLong.bytes();
-      start(pending, ShardJobs.Line.QUERY, job, () -> shortJobBytes -= ifLong.bytes());
+      ShortJobs shortJobs = shortJobsLike(pending);
+      shortJobs.bytes += ifLong.bytes();
+      start(pending, ShardJobs.Line.QUERY, job, () -> shortJobs.bytes -= ifLong.bytes());
     }
   }
 

@@ -18,7 +18,7 @@ final class QueryLimits {
 
   /** For all of the node's long reads. */
   long longReadBytes() {
-    return context.memory.workBytes() / 4;
+    return context.memory.longReadBytes();
   }
 
   /** About the most that an event's added fields take while it is being listed. */

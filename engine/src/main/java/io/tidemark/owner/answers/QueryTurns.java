@@ -29,8 +29,12 @@ final class QueryTurns {
 
   private static final long SLICE_MICROS = Micros.MILLI;
 
-  /** Reads of totals have queues of their own, so that no stream waits behind a flood of them. */
-  private record QueueKey(String token, ShardJobs.@Nullable Line line, boolean ofTotals) {}
+  /**
+   * Reads of totals have queues of their own, so that no stream waits behind a flood of them. So
+   * have reads of the cold store, which may hang.
+   */
+  private record QueueKey(
+      String token, ShardJobs.@Nullable Line line, boolean ofTotals, boolean readsCold) {}
 
   private final ShardContext context;
   private final QueryLimits limits;
@@ -86,7 +90,8 @@ final class QueryTurns {
 
   JobQueue queueOf(PendingQuery pending, ShardJobs.@Nullable Line line) {
     return queues.computeIfAbsent(
-        new QueueKey(pending.token, line, pending.query instanceof Query.RecentTotals),
+        new QueueKey(
+            pending.token, line, pending.query instanceof Query.RecentTotals, pending.readsCold),
         key -> new JobQueue());
   }
 

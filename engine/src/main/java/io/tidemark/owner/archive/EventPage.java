@@ -18,6 +18,9 @@ public final class EventPage {
   public static final int INDEX_BITS = 10;
   public static final int MAX_EVENTS = 1 << INDEX_BITS;
 
+  /** A page is read and written whole, so it also ends with the copy that takes it past this. */
+  public static final int FULL_BYTES = 480 << 10;
+
   public final EventColumns events = new EventColumns();
 
   private long[] identities = {};
@@ -44,6 +47,21 @@ public final class EventPage {
 
   public int count() {
     return events.count();
+  }
+
+  public boolean isFull() {
+    return count() == MAX_EVENTS || events.roughSizeBytes() >= FULL_BYTES;
+  }
+
+  /**
+   * Where {@code chosen[from]} to {@code chosen[to - 1]} of the source fill it, or else {@code to}.
+   */
+  public int endOfRoom(EventColumns source, int[] chosen, int from, int to) {
+    return source.endAfterBytes(
+        chosen,
+        from,
+        Math.min(to, from + MAX_EVENTS - count()),
+        FULL_BYTES - events.roughSizeBytes());
   }
 
   /** Appends {@code chosen[from]} to {@code chosen[to - 1]} of the source. */

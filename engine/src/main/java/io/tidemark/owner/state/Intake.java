@@ -30,6 +30,9 @@ public final class Intake {
 
   private static final int FEW_COPIES = 4;
 
+  /** In all arrays that go by row, here and in the table of ids. */
+  private static final int ROW_BYTES = 44;
+
   // What becomes of a copy.
   private static final byte COUNTS = 0;
 
@@ -114,19 +117,36 @@ public final class Intake {
     deduplicator.readPendingChecks();
   }
 
+  /** What the arrays take that are kept from one call to the next. */
+  public long buffersBytes() {
+    return (long) ROW_BYTES * identities.length + (long) Integer.BYTES * matches.elements().length;
+  }
+
+  public void dropBuffers() {
+    allocate(0);
+    matches.clear();
+    matches.trim();
+    matchEnds.clear();
+    matchEnds.trim();
+    state.ids.table().dropBuffers();
+  }
+
   private void reserve(int count) {
     if (identities.length < count) {
-      int capacity = count + count / 2;
-      identities = new long[capacity];
-      keyHashes = new int[capacity];
-      matchCounts = new int[capacity];
-      isInTable = new boolean[capacity];
-      isOlder = new boolean[capacity];
-      verdicts = new byte[capacity];
-      left = new int[capacity];
-      chosen = new int[capacity];
-      keyRows = new int[capacity];
+      allocate(count + count / 2);
     }
+  }
+
+  private void allocate(int capacity) {
+    identities = new long[capacity];
+    keyHashes = new int[capacity];
+    matchCounts = new int[capacity];
+    isInTable = new boolean[capacity];
+    isOlder = new boolean[capacity];
+    verdicts = new byte[capacity];
+    left = new int[capacity];
+    chosen = new int[capacity];
+    keyRows = new int[capacity];
   }
 
   private void hash(EventColumns events) {
@@ -296,7 +316,7 @@ public final class Intake {
     PageSlot slot = state.windows.filling(window);
     EventPage page = slot.page();
     int first = page.count();
-    int to = Math.min(count, from + EventPage.MAX_EVENTS - first);
+    int to = page.endOfRoom(events, chosen, from, count);
     page.append(events, chosen, from, to, hasher);
     if (window.totals != null) {
       page.setLastRows(keyRows, from, to);

@@ -118,7 +118,7 @@ final class OpenWindows {
   /** A page of the window that has room. */
   PageSlot filling(WindowState window) {
     PageSlot last = window.filling;
-    if (last != null && last.page().count() < EventPage.MAX_EVENTS) {
+    if (last != null && !last.page().isFull()) {
       return last;
     }
     // Only a window that has filled a page gets a large one at once.

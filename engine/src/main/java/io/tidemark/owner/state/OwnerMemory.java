@@ -2,6 +2,8 @@ package io.tidemark.owner.state;
 
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.MemoryBudget.Use;
+import io.tidemark.owner.archive.EventPage;
+import io.tidemark.time.Cancellable;
 import io.tidemark.window.WindowTotals;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,6 +20,9 @@ public final class OwnerMemory {
   private static final long MIN_SLICE_BYTES = 16 << 10;
 
   private final MemoryBudget budget;
+  private final ReadMemory longReads;
+  private final ReadMemory coldReads;
+  private final ReadMemory snapshots;
   private final AtomicInteger shards = new AtomicInteger();
 
   /** What the spills that are under way will free. */
@@ -25,6 +30,45 @@ public final class OwnerMemory {
 
   public OwnerMemory(MemoryBudget budget) {
     this.budget = budget;
+    longReads = new ReadMemory(budget);
+    coldReads = new ReadMemory(budget);
+    snapshots = new ReadMemory(budget);
+  }
+
+  /**
+   * Claims memory for a long read, as {@link ReadMemory#claim} does. Reads of the cold store keep
+   * theirs for as long as it hangs, so they have a pool of their own.
+   */
+  public Cancellable claimForRead(String token, boolean isCold, long bytes, Runnable granted) {
+    return isCold
+        ? coldReads.claim(token, bytes, longReadBytes() / 2, granted)
+        : longReads.claim(token, bytes, longReadBytes(), granted);
+  }
+
+  /** For all of the node's long reads of its own disk. */
+  public long longReadBytes() {
+    return workBytes() / 4;
+  }
+
+  /**
+   * As {@link #claimForRead}, for a job that reads a snapshot. Beside {@code bytes} it has one page
+   * at a time, as it was stored and as it is decoded.
+   */
+  public Cancellable claimForSnapshot(boolean isCold, long bytes, Runnable granted) {
+    long poolBytes = budget.reserveBytes(Use.WORK);
+    long pageBytes = Math.min(2L * EventPage.FULL_BYTES, poolBytes / 8);
+    return (isCold ? coldReads : snapshots).claim("", bytes + pageBytes, poolBytes, granted);
+  }
+
+  /** What the set of one digest may take. With less it takes more rounds. */
+  public long digestBytes() {
+    return Math.min(
+        Snapshot.MAX_SET_BYTES, Math.max(MIN_SLICE_BYTES, budget.reserveBytes(Use.WORK) / 8));
+  }
+
+  /** What a shard may keep of the buffers that its last events have grown. */
+  public long keptBuffersBytes() {
+    return evenShareOf(budget.reserveBytes(Use.WORK) / 2);
   }
 
   /**

@@ -10,17 +10,17 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The memory that the long reads of all a node's partitions share. Claims are granted in order, but
- * a token that would hold over three quarters of it lets others pass. A claim that is larger than
- * the whole pool is granted alone. Any thread may use it.
+ * Memory that one kind of job, in all of a node's partitions, claims before it begins. Claims are
+ * granted in order, but a token that would hold over three quarters of it lets others pass. A claim
+ * that is larger than the whole pool is granted alone. Any thread may use it.
  */
-public final class ReadMemory {
+final class ReadMemory {
   private final Set<Claim> waiting = new LinkedHashSet<>();
   private final Map<String, Long> takenByToken = new HashMap<>();
   private final MemoryBudget.Account account;
   private long takenBytes;
 
-  public ReadMemory(MemoryBudget budget) {
+  ReadMemory(MemoryBudget budget) {
     account = budget.open(MemoryBudget.Use.WORK);
   }
 
@@ -28,8 +28,7 @@ public final class ReadMemory {
    * {@code granted} is called on any thread, and must only pass the news on. Cancelling, which may
    * be done once, withdraws the claim or gives its memory back.
    */
-  public synchronized Cancellable claim(
-      String token, long bytes, long poolBytes, Runnable granted) {
+  synchronized Cancellable claim(String token, long bytes, long poolBytes, Runnable granted) {
     Claim claim = new Claim(token, bytes, poolBytes, granted);
     waiting.add(claim);
     grant();

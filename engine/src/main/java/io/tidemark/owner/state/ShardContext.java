@@ -27,16 +27,13 @@ public final class ShardContext {
   public final int partition;
   public final Catalog catalog;
   public final Loop loop;
-  public final ReadMemory readMemory;
 
   public final OwnerMemory memory;
   private final Map<ShardJobs.Line, Worker> workers = new EnumMap<>(ShardJobs.Line.class);
   private final Map<String, Worker> longReadWorkers = new HashMap<>();
 
-  public ShardContext(
-      Host host, Catalog catalog, Loop loop, OwnerMemory memory, ReadMemory readMemory) {
+  public ShardContext(Host host, Catalog catalog, Loop loop, OwnerMemory memory) {
 
-    this.readMemory = readMemory;
     this.memory = memory;
     this.host = host;
     this.settings = host.layout().settings();

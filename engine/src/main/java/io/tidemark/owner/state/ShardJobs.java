@@ -4,8 +4,11 @@ import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Worker;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.time.Cancellable;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +61,10 @@ public final class ShardJobs {
   private final Consumer<DamagedException> onDamage;
   private final TreeSet<Long> running = new TreeSet<>();
   private final ArrayDeque<Deferred> deferred = new ArrayDeque<>();
+
+  /** The claims on memory that have not ended. */
+  private final Set<Cancellable> claims = new LinkedHashSet<>();
+
   private long started;
   private boolean closed;
 
@@ -146,6 +153,30 @@ public final class ShardJobs {
     }
   }
 
+  /**
+   * Calls {@code begin} once the node has so much room for a snapshot's job, unless this is closed
+   * first. It is given what frees the room again, which any thread may run.
+   */
+  public void whenThereIsRoom(Line line, long bytes, Consumer<Runnable> begin) {
+    Cancellable[] claim = new Cancellable[1];
+    Runnable end =
+        () -> {
+          if (claims.remove(claim[0])) {
+            claim[0].cancel();
+          }
+        };
+    Runnable granted =
+        () -> {
+          if (!closed) {
+            begin.accept(() -> context.loop.execute(end));
+          }
+        };
+    claim[0] =
+        context.memory.claimForSnapshot(
+            line == Line.COLD, bytes, () -> context.loop.execute(granted));
+    claims.add(claim[0]);
+  }
+
   /** Runs the task once all jobs that have been started so far are over. */
   public void afterRunning(Runnable task) {
     if (running.isEmpty()) {
@@ -162,5 +193,7 @@ public final class ShardJobs {
   /** From now on no job reports back. */
   public void close() {
     closed = true;
+    claims.forEach(Cancellable::cancel);
+    claims.clear();
   }
 }

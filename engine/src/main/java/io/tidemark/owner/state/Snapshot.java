@@ -47,8 +47,13 @@ public final class Snapshot {
   /** A digest ends with the window in which it passes this many copies. */
   private static final int MAX_DIGESTED_COPIES = 1 << 20;
 
-  /** A set of so many hashes takes 16 MB. */
-  private static final int MAX_IN_SET = 1 << 20;
+  /** The most that a digest's set of hashes is ever given. */
+  static final long MAX_SET_BYTES = 16 << 20;
+
+  private static final int BYTES_IN_SET = 16;
+
+  /** A page is not cut into smaller blocks than this. */
+  private static final int MIN_BLOCK_BYTES = 4 << 10;
 
   /** A checksum of the distinct copies whose {@code earliest} is in a range that ends here. */
   public record Digest(long untilMicros, long checksum) {}
@@ -69,6 +74,7 @@ public final class Snapshot {
   private final long fedFromMicros;
   private final long incarnation;
   private final KeptPages recent;
+  private final int mostInSet;
 
   /**
    * @param incarnation a random number that stands for this partition state's order of copies
@@ -76,6 +82,13 @@ public final class Snapshot {
    * @param frontierMicros every earlier copy has been given to the partition state
    */
   public Snapshot(PartitionState state, long incarnation, long fromMicros, long frontierMicros) {
+    this(state, incarnation, fromMicros, frontierMicros, MAX_SET_BYTES);
+  }
+
+  /** The same, with so much for the set that a digest needs. */
+  public Snapshot(
+      PartitionState state, long incarnation, long fromMicros, long frontierMicros, long setBytes) {
+    this.mostInSet = (int) (setBytes / BYTES_IN_SET);
     this.influence = state.influence;
 
     this.frontierMicros = frontierMicros;
@@ -95,6 +108,11 @@ public final class Snapshot {
   public Optional<SnapshotChunk> chunk(Archive archive, SnapshotCursor cursor, int maxBytes)
       throws DamagedException {
     return chunk(archive, cursor, Range.ALL, archivedBeforeMicros, maxBytes);
+  }
+
+  /** A chunk's buffer doubles as it grows, and is copied twice on its way into a message. */
+  public static long bytesToMake(int chunkBytes) {
+    return 4L * chunkBytes;
   }
 
   /** Of a partition that no shard computes. */
@@ -181,7 +199,16 @@ public final class Snapshot {
             IntStream.range((int) Math.max(0, sent - passed), view.count())
                 .filter(i -> wanted.contains(page.earliest(i)))
                 .toArray();
-        writer.write(page.events, rows, 0, rows.length, events);
+        for (int from = 0, to; from < rows.length; from = to) {
+          if (events.size() >= maxBytes) {
+            copied.put(
+                window.startMicros, new SnapshotCursor.Copied(window.order, passed + rows[from]));
+            return false;
+          }
+          int roomBytes = Math.max(MIN_BLOCK_BYTES, maxBytes - events.size());
+          to = page.events.endAfterBytes(rows, from, rows.length, roomBytes);
+          writer.write(page.events, rows, from, to, events);
+        }
         copied.put(
             window.startMicros, new SnapshotCursor.Copied(window.order, passed + view.count()));
       }
@@ -230,7 +257,7 @@ public final class Snapshot {
       }
       next = Math.min(window.startMicros, untilMicros);
       if (next < untilMicros) {
-        checksum += checksum(archive, window.pages, fromMicros, untilMicros, hash, MAX_IN_SET);
+        checksum += checksum(archive, window.pages, fromMicros, untilMicros, hash, mostInSet);
         copies += window.pages.stream().mapToLong(PageView::count).sum();
         stored += next < archivedBeforeMicros ? 1 : 0;
       }

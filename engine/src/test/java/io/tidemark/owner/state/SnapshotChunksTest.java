@@ -45,6 +45,23 @@ class SnapshotChunksTest {
     assertThat(chunk.next().completeBeforeMicros()).isEqualTo(SECOND);
   }
 
+  @Test
+  void aPageThatIsLargerThanAChunkComesInParts() throws DamagedException {
+    List<Event> all =
+        events(900).stream().map(event -> event.withDevice("d".repeat(200) + event.id())).toList();
+    source.take(all);
+    List<Event> copied = new ArrayList<>();
+    SnapshotCursor cursor = SnapshotCursor.at(0);
+    SnapshotChunk chunk;
+    do {
+      chunk = source.chunk(cursor, 0, copied).orElseThrow();
+      assertThat(chunk.events().sizeBytes()).isLessThan(5 << 10);
+      cursor = chunk.next();
+    } while (!chunk.isLast());
+
+    assertThat(copied).containsExactlyInAnyOrderElementsOf(all);
+  }
+
   /** Other jobs read the same pages meanwhile, and the budget has been charged for them. */
   @Test
   void aChunkAddsNothingToThePagesThatItReads() throws DamagedException {
