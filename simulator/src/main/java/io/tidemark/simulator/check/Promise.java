@@ -39,6 +39,8 @@ public enum Promise {
   INCOMPLETE_ONLY_WHERE_LOST,
   /** An incomplete window has every event that a survivor had, or that was saved afterwards. */
   SURVIVING_EVENTS_KEPT,
+  /** No loss is recorded while the members see different cold stores. */
+  STORE_AGREED,
   /** A look-up never denies an event that was saved before it was made, even a removed one. */
   NO_FALSE_DENIALS,
   /** A subscriber misses no final and gets none twice. */

@@ -13,6 +13,7 @@ import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.simulator.client.Resender;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.SimulatedStore;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
@@ -92,6 +93,9 @@ final class Disasters {
   private final Set<Integer> lost = new TreeSet<>();
 
   private final Set<Integer> moved = new TreeSet<>();
+
+  /** The disks that the last disaster has emptied. */
+  private final Set<Integer> emptied = new TreeSet<>();
 
   /** What starts each node that is still down. */
   private final Map<Integer, Runnable> down = new TreeMap<>();
@@ -306,6 +310,8 @@ final class Disasters {
   private void harm(Map<Integer, Harm> harms) {
     LOG.info("Disaster: {}. The voters are {}", harms, lane.voters());
     backups.discardThoseWith(nodes.changes()::isGivenUp);
+    emptied.clear();
+    harms.keySet().stream().filter(node -> harms.get(node) == Harm.EMPTIED).forEach(emptied::add);
     Backups.Backup common = backups.any();
     boolean ofOneMoment = !draws.oneIn(3);
     harms.forEach(
@@ -431,10 +437,13 @@ final class Disasters {
   }
 
   private void acceptLossAmidFaults() {
+    Optional<Integer> unmounted = loseAMount();
     List<Inventory> survivors = new ArrayList<>(Inventory.takeAll(nodes, 300 * Micros.MILLI));
     // A backup may have what an earlier word has given up.
     survivors.removeIf(one -> hasGivenWord && lost.contains(one.node()));
     GoneCommand first = acceptLoss();
+    unmounted.ifPresent(this::mendMount);
+    survivors.removeIf(one -> unmounted.equals(Optional.of(one.node())));
     long calmAtMicros = world.nowMicros();
     for (int i = draws.pick(0, 0, 1, 2, 4); i > 0; i--) {
       world.runFor(draws.roughly(30 * Micros.MILLI, 2 * Micros.SECOND));
@@ -457,6 +466,40 @@ final class Disasters {
     last.awaitFinals();
     first.cancel();
     nodes.losses().accepted(survivors, List.of());
+  }
+
+  /** Before the first word, an emptied node may come up without the cold store's mount. */
+  private Optional<Integer> loseAMount() {
+    boolean isInUse =
+        world.store().objects().keySet().stream().anyMatch(name -> name.contains("/manifests/"));
+    Optional<Integer> node =
+        emptied.stream()
+            .filter(one -> isInUse && !hasGivenWord && members().contains(one))
+            .filter(one -> world.machine(one).isUp())
+            .findFirst()
+            .filter(one -> draws.oneIn(2));
+    node.ifPresent(one -> restartOn(one, new SimulatedStore(one)));
+    return node;
+  }
+
+  private void mendMount(int node) {
+    world.runFor(draws.roughly(Micros.SECOND, 12 * Micros.SECOND));
+    nodes.call(
+        node,
+        one ->
+            Promise.STORE_AGREED.require(
+                one.lossRecords().agreed().isEmpty(),
+                "a loss was recorded while node %d had no mount",
+                node));
+    restartOn(node, world.store());
+  }
+
+  private void restartOn(int node, SimulatedStore store) {
+    LOG.info(
+        "Node {} restarts with {}", node, store.equals(world.store()) ? "its mount" : "no mount");
+    Runnable start = power.stop(SimulatedMachine::kill, node);
+    world.machine(node).setStore(store);
+    start.run();
   }
 
   /** Waits until a change that was asked for has been carried out, or has been refused. */
