@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.history.Ranges;
 import io.tidemark.host.Disk;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import java.io.IOException;
@@ -22,6 +23,9 @@ class BackupAcrossLossTest extends LossStories {
       strings = {"lanes", "lanes|history", "history", "losses", "losses|history", "losses|lanes"})
   void finalsFromBeforeTheBackupStayFinal(String readFirst) throws IOException {
     Predicate<String> isEarly = path -> path.matches("(" + readFirst + ")/.*");
+    Predicate<String> isLast = isEarly.negate().and(path -> path.startsWith("history/"));
+    // A snapshot has only the chunks that a checkpoint has synced.
+    boot(3, 4 << 10, SizeLimit::usual);
     long window = save(0, "before", 7);
     world.runFor(20 * SECOND);
     world.machine(1).crash();
@@ -30,12 +34,11 @@ class BackupAcrossLossTest extends LossStories {
     SimulatedDisk early = world.machine(0).disk().snapshot(isEarly);
     loseAndAccept(1, 2);
     Ranges lost = incomplete().totals();
-    for (int second = 0; second < 13; second++) {
-      save(second % nodes.length, "after-" + second, 1);
-      world.runFor(SECOND);
-    }
-    SimulatedDisk backup = world.machine(0).disk().snapshot(isEarly.negate());
+    saveForAWhile("after");
+    SimulatedDisk backup = world.machine(0).disk().snapshot(isEarly.or(isLast).negate());
+    saveForAWhile("last");
     copy(early, backup);
+    copy(world.machine(0).disk().snapshot(isLast), backup);
 
     world.machines().forEach(SimulatedMachine::crash);
     world.machine(0).disk().restoreFiles(backup);
@@ -51,6 +54,13 @@ class BackupAcrossLossTest extends LossStories {
     assertThat(lost.without(incomplete().totals()).list()).as("no longer incomplete").isEmpty();
     assertThat(finalSum(window)).isEqualTo(7);
     assertThatNewEventsBecomeFinal(0);
+  }
+
+  private void saveForAWhile(String name) {
+    for (int second = 0; second < 13; second++) {
+      save(second % nodes.length, name + second, 1);
+      world.runFor(SECOND);
+    }
   }
 
   private static void copy(SimulatedDisk from, SimulatedDisk to) throws IOException {
