@@ -42,6 +42,11 @@ public final class ForgottenEnding {
                         .orElse(copy)));
   }
 
+  /** The last committed entry that can be of that configuration's generation. */
+  static long lastBeforeLeap(LaneLog log, LaneConfiguration known) {
+    return log.endOfTermsBelow(known.term() + LEAP);
+  }
+
   /** The last entry before it, or else the first after it that the copy has. */
   private static OptionalLong entryAtEnding(
       LaneLog log, StoredLane copy, Optional<LaneEnding> recorded) {
@@ -49,11 +54,10 @@ public final class ForgottenEnding {
     if (!copy.distrusted() || !known.exists()) {
       return OptionalLong.empty();
     }
-    long firstTerm =
+    long kept =
         known.generation() > recorded.map(LaneEnding::generation).orElse(0)
-            ? Terms.baseAt(known.sinceMicros())
-            : known.term() + LEAP;
-    long kept = log.lastEntryBelow(firstTerm, copy.committed());
+            ? log.endOfTermsBelow(Terms.baseAt(known.sinceMicros()))
+            : lastBeforeLeap(log, known);
     long next = copy.present().firstFrom(kept);
     if (next >= copy.committed()) {
       return OptionalLong.empty();

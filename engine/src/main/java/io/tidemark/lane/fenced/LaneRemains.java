@@ -149,14 +149,14 @@ public final class LaneRemains {
    * The latest cut that keeps no more than so many entries, and none in which copies may differ.
    */
   public Cut cut(long atMost) {
-    long limit = Math.min(atMost, mostCommitted());
+    long limit = mostCommitted();
     long fromMicros = Micros.NEVER;
     if (isRolledBack()) {
       limit = Math.min(limit, membership.rollback().keptEntries());
       fromMicros = membership.rollback().fromMicros();
     }
     long removed = copies.values().stream().mapToLong(StoredLane::removed).max().orElse(0);
-    long kept = Math.max(removed, present().within(0, limit).end());
+    long kept = Math.max(removed, present().within(0, Math.min(atMost, limit)).end());
     if (kept == 0) {
       return new Cut(0, OptionalInt.empty(), Micros.BEGINNING, true);
     }

@@ -267,12 +267,31 @@ final class RollbackCheck {
    * begins.
    */
   void stopForLackOf(CommitPoint entry) {
+    long beforeLeap = ForgottenEnding.lastBeforeLeap(log, lane.holders.configuration());
+    if (!isSinceLastLoss(entry) && beforeLeap < log.committed()) {
+      // This copy has entries from after that loss itself.
+      stopAfter(Math.max(1, beforeLeap));
+      return;
+    }
     long place = Math.min(log.committed(), entry.number());
     // An entry from after a loss that this copy has forgotten does not show where they parted.
     long term = isSinceLastLoss(entry) ? Math.min(lane.termAt(place), entry.term() + 1) : 0;
-    long kept = log.lastEntryBelow(term, place);
+    long kept = lastEntryBelow(term, place);
     // A lane's first entry has no events, and none at all would mean that its whole past is lost.
     stopAfter(lane.termAt(kept) == Lane.NO_TERM ? 1 : Math.max(1, kept));
+  }
+
+  private long lastEntryBelow(long term, long atMost) {
+    long low = 0;
+    for (long high = atMost; low < high; ) {
+      long middle = (low + high + 1) >>> 1;
+      if (lane.termAt(middle) < term) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
   }
 
   private void stopAfter(long kept) {
