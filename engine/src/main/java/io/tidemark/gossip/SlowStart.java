@@ -36,6 +36,9 @@ public final class SlowStart {
   /** Nodes that start together begin a step apart, or closer if the last would wait longer. */
   private static final int LAST_TURN_STEPS = 15;
 
+  /** So long after its first step, a node usually leads its lane and gives its finals. */
+  private static final int CATCH_UP_STEPS = 3;
+
   /** A node in a hub has seven lanes, and its stand-ins work until it has taken them all. */
   private static final int MAX_LANE_STEPS = 3;
 
@@ -124,7 +127,7 @@ public final class SlowStart {
     if (unfit && delayMicros < MAX_DELAY_STEPS * stepMicros) {
       delayMicros += Math.max(0, now - Math.max(onTimeSinceMicros, turnAtMicros() - stepMicros));
       onTimeSinceMicros = now;
-    } else if (now - onTimeSinceMicros >= stepMicros && now >= turnAtMicros()) {
+    } else if (now - onTimeSinceMicros >= stepMicros && now >= nextTurnAtMicros()) {
       takeStep(now);
     }
   }
@@ -139,6 +142,14 @@ public final class SlowStart {
           (nowMicros - begunAtMicros) / 1_000,
           cohort.cardinality());
     }
+  }
+
+  /**
+   * Catching up takes some nodes a step longer than others, which would bunch their later steps.
+   */
+  private long nextTurnAtMicros() {
+    boolean keepsItsPlace = stepsTaken > 0 && cohort.cardinality() > 1;
+    return turnAtMicros() + (keepsItsPlace ? CATCH_UP_STEPS * stepMicros : 0);
   }
 
   /** When this node may take its first step. */

@@ -19,6 +19,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -86,9 +87,7 @@ class OldDamagedJournalsTest {
   }
 
   private Disk.File watched(Disk.File file) {
-    System.gc();
-    mostInHeap =
-        Math.max(mostInHeap, entriesRead.stream().filter(one -> one.get() != null).count());
+    mostInHeap = Math.max(mostInHeap, reachableEntries());
     return proxy(
         Disk.File.class,
         (self, call, args) -> {
@@ -103,6 +102,21 @@ class OldDamagedJournalsTest {
             throw requireNonNull(e.getCause());
           }
         });
+  }
+
+  /**
+   * The JVM may skip a collection while another thread is in native code, as other tests' may be.
+   */
+  private long reachableEntries() {
+    for (int tries = 0; tries < 50 && entriesLeft() > ENTRIES; tries++) {
+      System.gc();
+      LockSupport.parkNanos(tries * 1_000_000L);
+    }
+    return entriesLeft();
+  }
+
+  private long entriesLeft() {
+    return entriesRead.stream().filter(one -> one.get() != null).count();
   }
 
   private static <T> T proxy(Class<T> type, InvocationHandler handler) {
