@@ -85,8 +85,10 @@ class BackupsTest {
 
     assertThat(up.exit()).isEqualTo(1);
     assertThat(up.err()).contains("are copies", "adopt", "restore --accept-loss");
+    // The words depend on whether the seal was renewed after the backup.
     assertThat(tidemark("status", "--dir", cluster.dir()).out())
-        .contains("is an old copy", "tidemark restore --accept-loss --url " + cluster.address(0));
+        .containsAnyOf("is an old copy", "is a copy or an original that is out of date")
+        .contains("tidemark restore --accept-loss --url " + cluster.address(0));
     assertThat(totalsStatus(0, lost)).isNotEqualTo("final");
     assertThat(tidemark("restore", "--url", cluster.address(0)).exit()).isEqualTo(2);
     succeed("restore", "--accept-loss", "--url", cluster.address(0));
