@@ -46,12 +46,17 @@ final class ColdIndex {
 
   /** For a position that the manifest has: its piece, or else the page above that can't be read. */
   ColdRef lowestAt(long position) {
-    ColdRef ref = refAt(manifest.refs(), position).orElseThrow();
-    for (List<ColdRef> below = readableChildren(ref); !below.isEmpty(); ) {
-      ref = refAt(below, position).orElseThrow();
-      below = readableChildren(ref);
+    return lowest(ref -> ref.range().until() > position).orElseThrow();
+  }
+
+  /** As {@link #firstPiece}, but it ends at a page that can't be read. */
+  Optional<ColdRef> lowest(Predicate<ColdRef> test) {
+    Optional<ColdRef> found = Optional.empty();
+    for (List<ColdRef> refs = manifest.refs(); !refs.isEmpty(); ) {
+      found = refs.stream().filter(test).findFirst();
+      refs = found.map(this::readableChildren).orElse(List.of());
     }
-    return ref;
+    return found;
   }
 
   private static Optional<ColdRef> refAt(List<ColdRef> refs, long position) {

@@ -36,11 +36,14 @@ final class ColdPatrol {
       listedFrom = left.firstFrom(Micros.BEGINNING) < from ? from : Micros.NEVER;
     }
     Finding found = proof.read(damage.suspects(), PIECES_A_ROUND, maxBytes);
-    // A later manifest may have had those objects deleted, with good reason.
-    boolean isNews = !found.lost().without(damage.lost()).isEmpty();
-    damage.settle(
-        isNews && series.refresh().stored().sequence() != manifest.sequence()
-            ? new Finding(found.sound(), Ranges.NONE)
-            : found);
+    Ranges news = found.lost().without(damage.lost());
+    if (!news.isEmpty() && series.refresh().stored().sequence() != manifest.sequence()) {
+      // A later manifest may have had those objects deleted, with good reason.
+      damage.settle(new Finding(found.sound(), Ranges.NONE));
+      return;
+    }
+    damage.settle(found);
+    // Harm seldom ends with one block, and an operator should have to accept a loss only once.
+    damage.suspect(proof.piecesAround(news).without(damage.lost()));
   }
 }

@@ -5,6 +5,7 @@ import io.tidemark.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Finds out what the cold store really has of one {@link Manifest}. A manifest is only a claim: its
@@ -15,7 +16,11 @@ import java.util.Optional;
  * {@link io.tidemark.host.ColdStoreException} if the store fails, since that proves nothing.
  */
 final class ColdProof {
-  /** What has been examined. The rest of what was asked about is unknown. */
+  /**
+   * What has been examined. The rest of what was asked about is unknown.
+   *
+   * @param lost whole blocks, even beyond what was asked about: no boundary within one can be read
+   */
   record Finding(Ranges sound, Ranges lost) {
     Ranges examined() {
       return sound.with(lost);
@@ -56,6 +61,16 @@ final class ColdProof {
     return read(wanted, Integer.MAX_VALUE, Long.MAX_VALUE).lost();
   }
 
+  /** The pieces that have or touch some positions. */
+  Ranges piecesAround(Ranges positions) {
+    return new Ranges(
+        positions.list().stream()
+            .flatMap(range -> Stream.of(range.from() - 1, range.until()))
+            .filter(manifest.ranges()::contains)
+            .map(position -> index.lowestAt(position).range())
+            .toList());
+  }
+
   /** The ranges of the pages that can't be read, of those above some positions. */
   List<Range> lostPagesAbove(Ranges positions) {
     List<Range> pages = new ArrayList<>();
@@ -87,7 +102,8 @@ final class ColdProof {
       left = left.without(ref.range());
     }
     Ranges examined = all.without(left);
-    return new Finding(examined.without(new Ranges(lost)), examined.within(new Ranges(lost)));
+    return new Finding(
+        examined.without(new Ranges(lost)), manifest.ranges().within(new Ranges(lost)));
   }
 
   /** The other blocks of a piece may be the only copy of theirs, so they still count. */

@@ -77,7 +77,7 @@ record ColdReview(
       leaveToStore(manifest, range);
     }
     giveUpRemovedStart(manifest);
-    return !lacking.equals(found.examined());
+    return !lacking.without(found.examined()).isEmpty();
   }
 
   /** After every disk was lost, only the store remembers how far {@code keep} had come. */
@@ -99,7 +99,8 @@ record ColdReview(
    * been accepted since, the store's is superseded from where the two part.
    */
   private Manifest ofThisChain(Manifest manifest) throws IOException {
-    Ranges shared = catalog.coverage().local().within(manifest.ranges());
+    Ranges shared =
+        catalog.coverage().local().within(manifest.ranges()).without(series.damage().lost());
     if (catalog.id().kind().positionsAreTimes()
         || shared.isEmpty()
         || agreesAt(manifest, shared.end())) {
@@ -125,6 +126,13 @@ record ColdReview(
       return reader
           .boundaryAt(position, position - 1)
           .equals(new ColdReader(series.store(), manifest).boundaryAt(position));
+    } catch (MalformedException e) {
+      // If the store has lost that place, the next review compares an earlier one.
+      Ranges place = Ranges.of(Range.at(position - 1));
+      series
+          .damage()
+          .settle(new ColdProof(series.store(), manifest).read(place, 1, Long.MAX_VALUE));
+      throw e;
     }
   }
 

@@ -112,7 +112,15 @@ final class ColdSeries implements RemoteSeries {
 
   @Override
   public Boundary seek(long position, SeekLimit limit) throws MissingHistoryException {
-    return read(position, reader -> reader.seek(limit));
+    try {
+      return read(position, reader -> reader.seek(limit));
+    } catch (MissingHistoryException e) {
+      // It has failed at the piece that has the limit, which need not have that position.
+      new ColdIndex(store, lastKnown())
+          .lowest(ref -> !limit.admits(ref.span().end()))
+          .ifPresent(ref -> damage.suspect(Ranges.of(ref.range()).without(damage.lost())));
+      throw e;
+    }
   }
 
   /**
@@ -135,10 +143,13 @@ final class ColdSeries implements RemoteSeries {
     }
   }
 
+  private Manifest lastKnown() {
+    return requireNonNull(known.get()).map(Head::usable).orElse(Manifest.none(id, epoch));
+  }
+
   /** What a reader should pass over after damage at a position. */
   private Range restOfPiece(long position) {
-    Manifest manifest =
-        requireNonNull(known.get()).map(Head::usable).orElse(Manifest.none(id, epoch));
+    Manifest manifest = lastKnown();
     Optional<ColdRef> ref;
     try {
       ref = new ColdIndex(store, manifest).pieceAt(position);

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -411,7 +412,7 @@ final class ColdSync {
   private void ask(Round round, Optional<Range> range) {
     Set<Integer> others = new TreeSet<>();
     if (range.isPresent()
-        || policy.expired().position() > round.base.usable().removed().position()) {
+        || catalog.coverage().removed().position() > round.base.usable().removed().position()) {
       nodesAtWork().filter(node -> node != host.self()).forEach(others::add);
     }
     if (others.isEmpty()) {
@@ -440,7 +441,7 @@ final class ColdSync {
     boolean isArchive = catalog.id().kind().positionsAreTimes();
     // Files go whole, so this node may still have an expired window that all others have removed.
     witnesses.giveUpBefore(
-        removedByOthers(heard, context.conditions().isGone().negate())
+        saidByOthers(heard, context.conditions().isGone().negate(), Statement::removed)
             .mapToLong(Boundary::position)
             .reduce(policy.keptFromMicros(), Math::min));
     Ranges agreed =
@@ -456,7 +457,7 @@ final class ColdSync {
     Set<Computed> witnessed = new HashSet<>(round.own.records());
     Predicate<HistoryRecord> isAgreed =
         record -> !isArchive || witnessed.contains(rules.computed(catalog.id().number(), record));
-    Boundary removed = removedEverywhere(heard);
+    Boundary removed = removedEverywhere(heard, round.base.usable());
     ColdUpload upload =
         new ColdUpload(
             series, cold.cluster().get(), host.tuning(), round.base, host.random().nextLong());
@@ -485,24 +486,39 @@ final class ColdSync {
   }
 
   /** As {@link ColdUpload#sweep}. A former node does not know how far the series has come. */
-  private Ranges lacking(Boundary expired) {
+  private Ranges lacking(Boundary removed) {
     Coverage coverage = catalog.coverage();
-    return Ranges.of(expired.position(), isFormer() ? Micros.NEVER : coverage.end().position())
+    return Ranges.of(removed.position(), isFormer() ? Micros.NEVER : coverage.end().position())
         .without(coverage.local().without(catalog.damaged().with(catalog.unreadable())))
         .without(rules.lost(catalog.id().number()));
   }
 
-  /** Each node has a {@code keep} of its own, and one that is too short must cost no history. */
-  private Boundary removedEverywhere(Map<Integer, Statement> heard) {
-    return removedByOthers(heard, node -> true).reduce(policy.expired(), Boundary::orEarlier);
+  /**
+   * Where the store is to start. Each node has a {@code keep} of its own, and one that is too short
+   * must cost no history. So what all have given up for other reasons counts only as far as the
+   * store has nothing of it.
+   */
+  private Boundary removedEverywhere(Map<Integer, Statement> heard, Manifest base) {
+    Boundary expired =
+        saidByOthers(heard, node -> true, Statement::expired)
+            .reduce(policy.expired(), Boundary::orEarlier);
+    Stream<Boundary> stored =
+        Stream.concat(base.refs().stream(), base.superseded().stream())
+            .map(ref -> ref.span().start());
+    return Stream.concat(saidByOthers(heard, node -> true, Statement::removed), stored)
+        .reduce(catalog.coverage().removed(), Boundary::orEarlier)
+        .orLater(expired);
   }
 
-  private Stream<Boundary> removedByOthers(Map<Integer, Statement> heard, IntPredicate counts) {
+  private Stream<Boundary> saidByOthers(
+      Map<Integer, Statement> heard, IntPredicate counts, Function<Statement, Boundary> edge) {
     return IntStream.of(rules.properNodes(catalog.id().number()))
         .filter(node -> node != host.self() && counts.test(node))
         .mapToObj(
             node ->
-                heard.containsKey(node) ? heard.get(node).removed() : catalog.id().kind().origin());
+                heard.containsKey(node)
+                    ? edge.apply(heard.get(node))
+                    : catalog.id().kind().origin());
   }
 
   private void afterUpload(Round round, ColdUpload upload, Head newest) {

@@ -447,7 +447,11 @@ public final class History {
     long maxBytes = 2L * host.tuning().get(SizeLimit.COLD_PIECE_BYTES);
     Boundary expired = series(id).map(one -> one.policy().expired()).orElse(id.kind().origin());
     Consumer<Testimony> reply =
-        has -> send(asker, new Message.Statement(inquiry.id(), expired, has).toBytes(id));
+        has ->
+            send(
+                asker,
+                new Message.Statement(inquiry.id(), catalog.coverage().removed(), expired, has)
+                    .toBytes(id));
     reader.attempt(
         () ->
             range.isEmpty()

@@ -54,7 +54,8 @@ sealed interface Message {
                   : Optional.empty());
       case INQUIRY ->
           new Inquiry(in.int64(), in.bool() ? Optional.of(Range.read(in)) : Optional.empty());
-      case STATEMENT -> new Statement(in.int64(), Boundary.read(in), Testimony.read(in));
+      case STATEMENT ->
+          new Statement(in.int64(), Boundary.read(in), Boundary.read(in), Testimony.read(in));
       case EXCERPT ->
           new Excerpt(
               in.int64(),
@@ -239,11 +240,15 @@ sealed interface Message {
     }
   }
 
-  /** How far a node's own {@code keep} has come, and what the node has of that range. */
-  record Statement(long id, Boundary removed, Testimony has) implements Message {
+  /**
+   * Where a node's copy starts, and what it has of that range.
+   *
+   * @param expired as {@link SeriesPolicy#expired}
+   */
+  record Statement(long id, Boundary removed, Boundary expired, Testimony has) implements Message {
     @Override
     public WireWriter writeTo(WireWriter out) {
-      return has.writeTo(removed.writeTo(Type.STATEMENT.writeTo(out).int64(id)));
+      return has.writeTo(expired.writeTo(removed.writeTo(Type.STATEMENT.writeTo(out).int64(id))));
     }
   }
 }

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -191,6 +192,41 @@ class ColdLossTest extends ColdFixture {
 
     assertThat(cluster.node(0).history.lacking(LANE)).isEqualTo(Ranges.of(0, 5));
     assertReadable(cluster.node(0).lane(), 5, 200);
+  }
+
+  /** No listing shows it, and the reader comes neither to a block's edge nor to every piece. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneReadFindsAllOfAStretchOfDamageAndUploadsGoOn(boolean seeks) throws IOException {
+    leaveOldEntries();
+    under(DATA).entrySet().stream()
+        .filter(object -> object.getKey().contains(ColdRef.PART))
+        .forEach(object -> Arrays.fill(object.getValue(), (byte) 0));
+    for (int number : cluster.proper) {
+      HistoryReader reader = cluster.restart(number).lane().coldReader();
+      ThrowingCallable read =
+          seeks ? () -> reader.lastBoundaryBefore(3 * SECOND) : () -> reader.block(73);
+      assertThatThrownBy(read).isInstanceOf(MissingHistoryException.class);
+    }
+    appendEverywhere(240);
+    cluster.runSeconds(40);
+
+    assertThat(holders()).map(node -> node.history.lacking(LANE)).containsOnly(Ranges.of(0, 140));
+    assertReadable(stored(LANE), 140, 240);
+  }
+
+  /** No node's keep has passed it, as after keep was raised. A dead upload has left an object. */
+  @Test
+  void aNewStoreBeginsWhereAllNodesDo() throws IOException {
+    store.objects().put(DATA + "0/1-0123456789abcdef.part0.0.0", new byte[1]);
+    appendEverywhere(200);
+    for (TestNode node : holders()) {
+      node.lane().removeBefore(boundary(60));
+    }
+    cluster.runSeconds(25);
+
+    assertThat(stored(LANE).coverage().removed()).isEqualTo(boundary(60));
+    assertReadable(stored(LANE), 60, 200);
   }
 
   @Test

@@ -298,7 +298,6 @@ class ColdSyncTest extends ColdFixture {
       appendWindows(archive, node, 0, 20, PAGE_BYTES);
       if (node != 0) {
         archive.removeBefore(Boundary.ofTime(5 * SECOND));
-        cluster.node(node).history.removeBefore(SeriesKind.ARCHIVE, 5 * SECOND);
       }
     }
     cluster.runSeconds(20);
