@@ -21,8 +21,12 @@ class MissedHoldsTest extends TaskFixture {
     TidemarkClient client = client();
     List<Integer> holders = IntStream.of(client.layout().holders(0)).boxed().toList();
     int paused = cluster.nodes().stream().filter(n -> !holders.contains(n)).findAny().orElseThrow();
-    String name = new MovingHold(client, "kafka/test").nameOf(partition(0));
-    client.holdAsFarAs(paused, name, 0).get();
+    var earlier = new MovingHold(client, "kafka/test");
+    String name = earlier.nameOf(partition(0));
+    for (int node : List.of(0, paused)) {
+      client.holdAsFarAs(node, name, 0).get();
+      client.holdAsFarAs(node, earlier.sharedName(), 0).get();
+    }
 
     cluster.pause(paused);
     EventsTask sink = sink(0, holdNear(0), 0);
@@ -30,10 +34,13 @@ class MissedHoldsTest extends TaskFixture {
     cluster.resume(paused);
     cluster.awaitReady();
 
-    long later = now() + SECOND;
-    while (find(client, paused, name).orElse(0) < later) {
-      Thread.sleep(100);
-      put(sink);
+    // Twice, since the lane may pass the first time before the node has it back.
+    for (int round = 0; round < 2; round++) {
+      long later = now() + SECOND;
+      while (find(client, paused, name).orElse(0) < later) {
+        Thread.sleep(100);
+        put(sink);
+      }
     }
   }
 
@@ -44,7 +51,8 @@ class MissedHoldsTest extends TaskFixture {
     beginABacklog(sink);
     TidemarkClient client = client();
     String name = new MovingHold(client, "kafka/test").nameOf(partition(0));
-    Thread.sleep(1_000);
+    // A hold that was saved when it had been set only once would soon lapse.
+    pollForAWhile(sink);
 
     // With most nodes down no frontier passes the hold, so the node keeps it as it starts.
     cluster.kill(1);
