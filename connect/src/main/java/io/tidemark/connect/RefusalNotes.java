@@ -185,6 +185,7 @@ final class RefusalNotes {
       }
       committedOffsets.put(partition, 0L);
       rewoundOffsets.put(partition, 0L);
+      notes.remove(partition);
     }
     topics.put(partition, current);
     return isReplaced;
@@ -199,7 +200,6 @@ final class RefusalNotes {
         Map<TopicPartition, OffsetAndMetadata> committed = offsets.committed(unknown);
         for (TopicPartition partition : unknown) {
           OffsetAndMetadata last = committed.get(partition);
-          notes.put(partition, Note.of(last));
           limits.compute(partition, (same, before) -> SendLimit.of(last));
           if (last != null) {
             TopicId named = TopicId.of(last);
@@ -209,12 +209,21 @@ final class RefusalNotes {
             }
             committedOffsets.put(partition, last.offset());
           }
+          notes.put(partition, noteIn(partition, last));
         }
       }
       return true;
     } catch (KafkaException notNow) {
       return false;
     }
+  }
+
+  /** One that names an earlier topic is void. Its filter may pass any of the new one's records. */
+  private Note noteIn(TopicPartition partition, @Nullable OffsetAndMetadata last) {
+    TopicId topic = topics.get(partition);
+    return last != null && topic != null && topic.replaces(TopicId.of(last))
+        ? Note.NONE
+        : Note.of(last);
   }
 
   /**
@@ -301,7 +310,7 @@ final class RefusalNotes {
           (partition, limit) -> {
             OffsetAndMetadata last = committed.get(partition);
             var plain = new OffsetAndMetadata(offsetToKeep(partition, last));
-            OffsetAndMetadata noted = Note.of(last).keptIn(plain, raised.size());
+            OffsetAndMetadata noted = noteIn(partition, last).keptIn(plain, raised.size());
             next.put(partition, limit.addedTo(withTopic(partition, noted)));
           });
       commit(next);

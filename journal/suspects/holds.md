@@ -1,0 +1,19 @@
+# Suspects among holds and the Kafka sink
+
+| Suspected | Verdict | Evidence |
+|---|---|---|
+| With `RegexRouter`, a task sends records of a partition that it has lost | fixed | [sink-sends-renamed-records-of-a-lost-partition](../bugs/sink-sends-renamed-records-of-a-lost-partition.md) |
+| A converter's dead letter has no note | fixed | [sink-converters-letter-has-no-note](../bugs/sink-converters-letter-has-no-note.md) |
+| An old note refuses good records of a topic that was made again | fixed | [sink-good-records-dead-lettered](../bugs/sink-good-records-dead-lettered.md) |
+| A node that misses the lift of a deleted topic's hold stalls finals | fixed | [hold-left-on-a-paused-node-stops-finals](../bugs/hold-left-on-a-paused-node-stops-finals.md) |
+| A stand-in that leads a lane ignores the holds of its other holders | fixed | [rolling-restart-drops-the-holds-of-a-paused-sink](../bugs/rolling-restart-drops-the-holds-of-a-paused-sink.md) |
+| On a worker without the private fields, a failed letter is passed, amounts go unchecked, or a letter also counts | already fixed | By reading: `SinkWorker.of` and `PendingLetters.watch` fail the task as it starts |
+| The source of finals stays RUNNING after an end that it does not know | dismissed | By reading. `HedgedRead` asks again after `Missing` and `Unavailable`. `Lost` ends only a reader that takes no incomplete windows, and `BeforeStart` answers only for an empty window, which is not read in pages |
+| A hold's move is refused while its node does not lead, yet it moves | dismissed | By reading. The producer has asked to let go of that time, and the lane's leader heeds the hold. One that stuck would stall finals |
+| A hold that is renewed at one time is refused once that is a horizon old, and still keeps finals back | dismissed | By reading. It lapses a horizon after it was last set, and keeps finals no further back than that, as the manual says |
+| A hold on one node ends with that node, and is saved only after it is confirmed | as documented | [The guarantees](../../docs/reference/guarantees.md#holds) say both. The sink's are on every node, so only a power cut of all, within about 200 ms of its very first hold, takes them. Not run |
+| A slow clock with a partition to itself delays finals | as documented | Its records are the same as those of a producer that is catching up. Moving on would lose that one's |
+| A changed transform makes a redelivered record count twice, and amounts are checked only in JSON | as documented | The task has neither the old transform nor the converter's format, so it can't work out the earlier event. No fix was tried |
+| The dead-letter topic's retention soon deletes the letter of a record that is stamped long ago | not tried | Kafka's own reporter copies the record's timestamp. The manual now names the topic's setting against it |
+| With `default.api.timeout.ms=10000`, a broker that is down in a rebalance fails the task | not tried | By Kafka's source it can: the worker calls `position` itself, before the task. No offset moves, and the holds stay for a restart |
+| A deleted topic comes back within seconds | not tried | A consumer creates its topics by default, and the sink refreshes its metadata each second |
