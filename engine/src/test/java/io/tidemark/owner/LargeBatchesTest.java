@@ -11,6 +11,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,34 @@ class LargeBatchesTest {
         .isEqualTo(300);
     fixture.settle(EventFixtures.ms(20_000));
     assertThat(fixture.result("m", EventFixtures.ms(0)).totals().count()).isEqualTo(300);
+  }
+
+  /** All partitions store their windows at once when a stall ends, each from its own slice. */
+  @Test
+  void aLargeWindowIsStoredInSlicesOfItsPartitionsShare() {
+    OwnerFixture fixture = withPartitions(32);
+    fixture.machine.setMemory(64 << 20, Long.MAX_VALUE);
+    send(fixture, "m", 300, Collections.nCopies(64, TEXT));
+    LongSummaryStatistics writes = new LongSummaryStatistics();
+
+    fixture.feed().deliver(EventFixtures.ms(20_000), EventFixtures.ms(20_000), 1);
+    fixture.world.runUntil(
+        () -> {
+          writes.accept(archivedBytes(fixture) - writes.getSum());
+          return false;
+        },
+        Micros.SECOND);
+
+    assertThat(writes.getSum()).isGreaterThan(4 << 20);
+    assertThat(writes.getMax()).isLessThan(1 << 20);
+  }
+
+  private static long archivedBytes(OwnerFixture fixture) {
+    var disk = fixture.machine.disk();
+    return disk.paths().stream()
+        .filter(path -> path.startsWith("history/"))
+        .mapToLong(disk::size)
+        .sum();
   }
 
   private static OwnerFixture withPartitions(int partitions) {

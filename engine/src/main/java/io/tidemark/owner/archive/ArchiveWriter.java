@@ -66,6 +66,7 @@ public final class ArchiveWriter {
   /** The same for the parts of its finals, which follow the pages. */
   private final List<WindowFinals.Part> attachedParts = new ArrayList<>();
 
+  private long mostSliceBytes = MAX_SLICE_BYTES;
   private long syncedBeforeMicros = Micros.BEGINNING;
   private long notedBeforeMicros = Micros.BEGINNING;
   private long unsyncedBytes;
@@ -82,6 +83,12 @@ public final class ArchiveWriter {
     this.segmentMicros =
         Math.max(
             MIN_SEGMENT_MICROS, Math.min(MAX_SEGMENT_MICROS, SEGMENT_WINDOWS * influence.window()));
+  }
+
+  /** From now on a slice ends at this size. None need be smaller than a usual write. */
+  public void limitSlices(long bytes) {
+    mostSliceBytes =
+        Math.max(SizeLimit.ARCHIVE_WRITE_BYTES.usual(), Math.min(MAX_SLICE_BYTES, bytes));
   }
 
   /**
@@ -160,7 +167,7 @@ public final class ArchiveWriter {
     long bytes = 0;
     for (int index = first; index < all; index++) {
       if (bytes >= tuning.get(SizeLimit.ARCHIVE_WRITE_BYTES)
-          && (slice.size() >= least || bytes >= MAX_SLICE_BYTES)) {
+          && (slice.size() >= least || bytes >= mostSliceBytes)) {
         break;
       }
       ByteBuffer content;

@@ -66,6 +66,11 @@ public final class OwnerMemory {
         Snapshot.MAX_SET_BYTES, Math.max(MIN_SLICE_BYTES, budget.reserveBytes(Use.WORK) / 8));
   }
 
+  /** What a shard may read of a window to store it. When a stall ends, all do so at once. */
+  public long writeSliceBytes() {
+    return evenShareOf(budget.ceilingBytes(Use.WORK) / 2);
+  }
+
   /** What a shard may keep of the buffers that its last events have grown. */
   public long keptBuffersBytes() {
     return evenShareOf(budget.reserveBytes(Use.WORK) / 2);

@@ -326,6 +326,7 @@ public final class WindowFinalizer {
     long from = marks.storedBeforeMicros();
     long exactFrom = marks.exactFromMicros();
     storing = true;
+    writer.limitSlices(context.memory.writeSliceBytes());
     jobs.read(
         ShardJobs.Line.WRITE,
         archive ->

@@ -1,0 +1,13 @@
+# Suspects: memory that grows with the number of partitions or the size of a request
+
+The runs were of real processes with heaps of 256 MB, one of each.
+
+| What was suspected | Verdict | Evidence |
+|---|---|---|
+| Digests take a set of 16 MB for each partition | Fixed | [restart-ends-healthy-owners-out-of-heap](../bugs/restart-ends-healthy-owners-out-of-heap.md) |
+| A page of wide events has 16 MB, and a snapshot never divides one | Fixed | The same file, and [large-requests-exhaust-heap](../bugs/large-requests-exhaust-heap.md) |
+| All partitions store 8 MB at once after a stall | Fixed | [archive-slices-of-all-partitions](../bugs/archive-slices-of-all-partitions.md) |
+| The pool of workers has no limit, so the end of a stall, or a start, runs a job of every partition at once | Held, but each job's page is in no budget | One node was held back while it took 0.9, 1.5 and 2.4 million events with 256-byte devices, in 256, 1,024 and 96 partitions. It was let go, killed and started, and lived. With 1,024 it once took over 2 s to give its status |
+| A start keeps the keys of four windows for each partition | Held | The same runs, with 20,000 short keys. Millions of long keys were not tried |
+| A binary frame of 8 MiB is one entry | Held | Three nodes were each sent twelve such frames of 64 full fields, three at a time. All were saved |
+| A check of a resend loads whole rows, but is charged 384 bytes | Not tried again | A tester's run with events of 2 KB held |
