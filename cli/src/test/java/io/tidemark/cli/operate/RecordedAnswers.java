@@ -62,6 +62,30 @@ final class RecordedAnswers {
     return JSON.readerFor(JsonNode.class).<JsonNode>readValues(text).readAll();
   }
 
+  /** Those of every window that the earlier release listed. */
+  List<String> finalTotals() {
+    return answers.stream()
+        .filter(old -> old.path("get").asText().matches("/v1/windows/\\d+\\?.*"))
+        .flatMap(old -> old.get("body").valueStream())
+        .filter(result -> result.at("/totals/status").asText().equals("final"))
+        .map(RecordedAnswers::totalsOf)
+        .toList();
+  }
+
+  static String totalsOf(JsonNode result) {
+    return Stream.of(
+            "key",
+            "window",
+            "totals/count",
+            "totals/sum",
+            "totals/sum_low",
+            "totals/sum_high",
+            "totals/signals")
+        .map(member -> result.requiredAt("/" + member).asText())
+        .toList()
+        .toString();
+  }
+
   void assertGivenBy(String node) throws Exception {
     for (JsonNode old : answers) {
       if (old.has("get")) {
@@ -90,6 +114,8 @@ final class RecordedAnswers {
   void assertLostTimesAreIncomplete(String node) throws Exception {
     List<MatchResult> times =
         LOST_TIME.matcher(facts.path("accept_loss_said").toString()).results().toList();
+    assertThat(times.isEmpty() && !facts.path("accept_loss_said").toString().contains("beginning"))
+        .isEqualTo(facts.get("lost").isEmpty());
     for (MatchResult time : times) {
       Instant inside =
           Instant.parse(time.group(1)).minusNanos(time.group().startsWith("until") ? 1 : 0);
@@ -122,7 +148,7 @@ final class RecordedAnswers {
         || reply.headers().allValues("Tidemark-Pairs-Status").contains("incomplete");
   }
 
-  private static void compareStream(String node, JsonNode old) throws Exception {
+  private void compareStream(String node, JsonNode old) throws Exception {
     var request = HttpRequest.newBuilder(URI.create(node + old.get("stream").asText()));
     if (!old.get("last_id").asText().isEmpty()) {
       request.header("Last-Event-ID", old.get("last_id").asText());
@@ -136,7 +162,7 @@ final class RecordedAnswers {
         String[] field = lines.next().split(": ?", 2);
         if (field.length == 2) {
           fields.put(field[0], field[1]);
-        } else if ("incomplete".equals(fields.get("event"))) {
+        } else if ("incomplete".equals(fields.get("event")) && hasLostATail(facts)) {
           fields.clear();
         } else if (fields.containsKey("data")) {
           break;

@@ -41,13 +41,14 @@ class RecordedClustersTest {
 
     JsonNode report = audit(facts, recorded.source(dir));
 
-    // Earlier releases left out the copies of lost entries that the archives still have.
-    List<JsonNode> others = exported("records");
-    facts.get("records").forEach(one -> assertThat(others.remove(one)).as("%s", one).isTrue());
-    assertThat(others)
-        .doesNotHaveDuplicates()
-        .allMatch(one -> RecordedAnswers.isNearLoss(facts, one.get("earliest").asLong()))
-        .noneMatch(one -> facts.get("records").valueStream().anyMatch(one::equals));
+    if (facts.get("lost").isEmpty() || RecordedAnswers.hasLostATail(facts)) {
+      assertThat(exported("records")).containsExactlyInAnyOrderElementsOf(facts.get("records"));
+    } else {
+      // That release's export lacked what only the archives have, but it served their finals.
+      assertThat(new RecordedAnswers(recorded).finalTotals())
+          .isNotEmpty()
+          .allSatisfy(served -> assertThat(totalsOf(exported("results"))).contains(served));
+    }
     if (facts.get("lost").isEmpty()) {
       assertThat(exported("results")).containsExactlyInAnyOrderElementsOf(facts.get("results"));
       for (String name : List.of("ok", "copies", "events", "results", "finals_compared")) {
@@ -128,6 +129,10 @@ class RecordedClustersTest {
     assertThat(report.get("incomplete").isEmpty())
         .as("%s", report)
         .isEqualTo(!RecordedAnswers.hasLostATail(facts));
+  }
+
+  private static List<String> totalsOf(List<JsonNode> results) {
+    return results.stream().map(RecordedAnswers::totalsOf).toList();
   }
 
   private JsonNode audit(JsonNode facts, String source) throws IOException {
