@@ -7,6 +7,8 @@
 **Fix.** The schema remembers replaced views, and owners give their alerts up to the window in which the successor begins ([why so](../replacing-a-view.md)).
 A subscription now ends only when its slowest partition does: before, the first partition's "dropped" ended it. An HTTP stream that is resumed from before the replacement gets the old view's rest first, and the audit knows of those windows.
 
-**Tests.** `ViewEdgesTest.everyPaymentAroundAReplacementAlertsInOneOfTheTwoViews` and the two after it, and `ViewCallsTest.aReaderThatWasAwayWhileItsViewWasReplacedGetsTheRestOfItAndThenTheNewOne`.
+The simulation's subscribers now follow a replaced view to its end, and an early "dropped" breaks a promise. Seed 119 at once found a flaw in this fix: an ask that had waited for 30 s did not count as a reader, and was told "dropped".
+
+**Tests.** `ViewEdgesTest.everyPaymentAroundAReplacementAlertsInOneOfTheTwoViews` and the three after it, and `ViewCallsTest.aReaderThatWasAwayWhileItsViewWasReplacedGetsTheRestOfItAndThenTheNewOne`.
 
 **Cost.** Owners compute both views until the old one has had no reader for 30 s.

@@ -92,7 +92,7 @@ public final class ViewOwner {
         new PartialSource(context, owner),
         new StepSource(context),
         shards,
-        new ViewAnswers(context, shards, owner.incomplete(), lostStatements, plans.computed()::get),
+        new ViewAnswers(context, shards, owner.incomplete(), lostStatements, plans::forReader),
         List.of(
             host.loop().every(settings.paced(Timing.HEARTBEAT_MICROS), shards::goOn),
             host.loop().every(settings.paced(Timing.RETRY_MICROS), this::arrange)));

@@ -73,6 +73,15 @@ final class ViewPlans {
             .orElse(null);
   }
 
+  /** The same for a reader that is still waiting, which keeps a replaced view computed. */
+  @Nullable ViewPlan forReader(long id) {
+    ViewPlan plan = find(id);
+    if (plan != null) {
+      noteReader(plan);
+    }
+    return plan;
+  }
+
   /** Returns whether the view was not computed until now. */
   boolean noteReader(ViewPlan plan) {
     if (plan.lastEndMicros != Micros.NEVER) {

@@ -85,6 +85,20 @@ class ViewEdgesTest {
   }
 
   @Test
+  void anAskThatWaitsLongKeepsAReplacedViewAlive() {
+    start(Map.of("horizon", "60s", "grace", "40s"));
+    ViewOutline old = define("total", 1, 100);
+    world.runFor(2 * SECOND);
+    long lastEnd = define("spent", 1, 100).sinceMicros();
+    Query query = new Query.Alerts(0, old.id(), AlertPosition.before(lastEnd));
+    List<Answer> answers = new ArrayList<>();
+    cluster.on(0, node -> node.querySender().ask(0, query, 60 * SECOND, answers::add));
+    world.runFor(45 * SECOND);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.ViewResults.class);
+  }
+
+  @Test
   void aLongOpenStepDoesNotKeepAReaderFromTheViewThatReplacesIt() {
     start(Map.of());
     Reader old = new Reader(define("total", 60, 100));

@@ -130,10 +130,8 @@ public final class ViewChecker {
     long now = world.nowMicros();
     String what = "%s from node %d at %d us".formatted(query, owner, now - World.EPOCH_MICROS);
     if (answer instanceof Answer.Invalid) {
-      boolean exists =
-          world.layout().schema().views().stream().anyMatch(view -> view.id() == query.view());
       Promise.RIGHT_ANSWERS.require(
-          !exists && answer.equals(ViewOwner.DROPPED), "%s: %s", what, answer);
+          !isOwed(query) && answer.equals(ViewOwner.DROPPED), "%s: %s", what, answer);
     } else if (answer instanceof Answer.Removed) {
       judgeRemoval(query, askedAtMicros, answer, what);
     } else if (answer instanceof Answer.ViewResults found) {
@@ -162,6 +160,17 @@ public final class ViewChecker {
                                 query.view(), one, found.completeBeforeMicros(), now, what)));
       }
     }
+  }
+
+  /** Whether its view exists, or has been replaced and has those alerts among its last. */
+  private boolean isOwed(Query.OfView query) {
+    Schema schema = world.layout().schema();
+    return schema.views().stream().anyMatch(view -> view.id() == query.view())
+        || (query instanceof Query.Alerts alerts
+            && schema
+                .replaced(query.view())
+                .filter(old -> alerts.from().endMicros() <= ViewOutline.lastEndMicros(schema, old))
+                .isPresent());
   }
 
   /**

@@ -20,6 +20,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.views.LiveView;
 import io.tidemark.views.LiveViews;
 import io.tidemark.views.sql.SqlChange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +46,10 @@ public final class ViewUsers {
   private final ViewGenerator generator;
 
   private final Map<Long, Open> open = new TreeMap<>();
+
+  /** Those of views that were replaced go on to their last alerts. */
+  private final List<AlertSubscriber> ending = new ArrayList<>();
+
   private Cancellable changing = Cancellable.NOTHING;
 
   public ViewUsers(SimulatedCluster nodes, EventGenerator events, RandomDraws draws) {
@@ -130,6 +135,7 @@ public final class ViewUsers {
 
   public void close() {
     open.values().forEach(one -> one.subscriber().close());
+    ending.forEach(AlertSubscriber::close);
   }
 
   private void change() {
@@ -203,7 +209,14 @@ public final class ViewUsers {
                   ? before.subscriber()
                   : new AlertSubscriber(nodes, view, 0, anyReads())));
     }
-    gone.values().forEach(one -> one.subscriber().close());
+    gone.forEach(
+        (id, one) -> {
+          if (schema.replaced(id).isPresent()) {
+            ending.add(one.subscriber());
+          } else {
+            one.subscriber().close();
+          }
+        });
     open.keySet().removeAll(gone.keySet());
   }
 
