@@ -132,6 +132,31 @@ class ReturningHoldersTest {
     assertThat(lost).map(node -> cluster.node(node).lossCount()).containsOnly(1);
   }
 
+  @Test
+  void norIfTheyAreMostMembersAndTheSurvivorsAreMoreThanMayFail() {
+    boot(0, 1, 2, 3, 4, 5, 0);
+    lost =
+        IntStream.concat(IntStream.of(world.layout().holders(0)), IntStream.of(survivors[0]))
+            .boxed()
+            .toList();
+    survivors = IntStream.of(survivors).skip(1).toArray();
+    assertAllRefused(receiptsWhereNoSurvivorIsHeard());
+  }
+
+  @Test
+  void nodesThatHadStandInsBeforeAPowerCutAreNotWaitedFor() {
+    boot(0, 1, 2, 3, 4, 5, 0, 1, 2);
+    for (int node : List.of(4, 5)) {
+      world.machine(node).crash();
+      world.runFor(20 * SECOND);
+    }
+    List<Integer> running = List.copyOf(cluster.running());
+    running.forEach(node -> world.machine(node).crash());
+    running.forEach(node -> world.machine(node).start());
+
+    cluster.await("finals", cluster::finalsFlow);
+  }
+
   /** To them, this is a power cut after which one node stays dead. */
   @Test
   void norIfTheyAreMostMembers() {

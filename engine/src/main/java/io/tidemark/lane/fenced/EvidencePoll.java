@@ -79,9 +79,10 @@ final class EvidencePoll {
   }
 
   /**
-   * Most members have answered, or all but as many regions as the cluster must survive, which are
-   * never half of them. Half of the members will do if the lane had replaced a silent one, since
-   * they were failing before this start.
+   * Most members have answered, and no more have fallen silent at this start than the cluster must
+   * survive. Or all have but for as many regions as it must survive, which are never half of them.
+   * Half of the members will do if the lane had replaced a silent one, since they were failing
+   * before this start.
    */
   boolean hasHeardMost() {
     Layout layout = host.layout();
@@ -90,10 +91,17 @@ final class EvidencePoll {
     boolean hasReplacedOne =
         IntStream.of(layout.holders(holders.lane))
             .anyMatch(node -> !answered.get(node) && !holders.configuration().hasVoter(node));
-    return heard > silent.length
-        || (heard == silent.length && hasReplacedOne)
+    long sudden = IntStream.of(silent).filter(this::holdsItsOwnLane).count();
+    return (heard > silent.length && sudden <= layout.placement().survive().nodes())
+        || (heard >= silent.length && hasReplacedOne)
         || (regionsOf(silent) <= layout.placement().survive().regions()
             && 2 * regionsOf(silent) < regionsOf(layout.members()));
+  }
+
+  /** If not, it had failed before this start, and a stand-in has taken its place. */
+  private boolean holdsItsOwnLane(int node) {
+    LaneConfiguration known = shared.directory().get(node).configuration();
+    return !known.exists() || known.hasVoter(node);
   }
 
   private long regionsOf(int[] nodes) {
