@@ -5,11 +5,14 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.host.MessageTopic;
+import io.tidemark.node.DiskLoss;
 import io.tidemark.node.NodeService;
 import io.tidemark.simulator.check.FaultAllowances;
 import io.tidemark.simulator.fault.GoneCommand;
 import io.tidemark.simulator.fault.HeldMessages;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -44,6 +47,23 @@ class InterruptedLossTest {
     story.world.network().heal();
     story.world.runFor(SECOND);
     return window;
+  }
+
+  @Test
+  void aWordThatTheNodesHaveCarriedOutAloneCanBeRepeated() {
+    var story = new LossStory(3, "1s");
+    loseAnEntryThatTheSurvivorWasFed(story);
+    story.acceptLoss(LOST);
+    story.awaitWhole();
+    List<DiskLoss> answers = new ArrayList<>();
+    var word = DiskLoss.Declaration.ACCEPT_LOSS;
+
+    story.nodes.call(
+        SURVIVOR, node -> node.considerGone(Set.copyOf(LOST), word, false, answers::add));
+
+    assertThat(story.world.runUntil(() -> !answers.isEmpty(), 5 * SECOND)).isTrue();
+    KnownBug.expectFailure(
+        "accept-loss-exits-1", () -> assertThat(answers.get(0).allows(word)).isTrue());
   }
 
   @ParameterizedTest
