@@ -162,8 +162,16 @@ final class LocalTroubles {
               nodes,
               problem + evidence.some(nodes),
               evidence.quote(first, kind),
-              Risk.NONE,
+              riskOf(kind, nodes),
               steps.apply(first)));
     }
+  }
+
+  /** The cold store may have had the only copy of what a node lacks. */
+  private Risk riskOf(Kind kind, List<Integer> nodes) {
+    return kind == Kind.COLD_STORE
+            && evidence.answering(one -> !one.copies().whole()).stream().anyMatch(nodes::contains)
+        ? Risk.UNKNOWN
+        : Risk.NONE;
   }
 }

@@ -21,6 +21,11 @@ public final class ColdCopy {
     this(series.store(), newestOf(series), Ranges.NONE);
   }
 
+  /** The same for a reader that is no node. */
+  public static ColdCopy of(ColdStore store, ColdStore.Description cluster, SeriesId id) {
+    return new ColdCopy(new ColdSeries(store, id, cluster.epochOf(id)));
+  }
+
   private static Manifest newestOf(ColdSeries series) {
     ColdSeries.Head head = series.newest();
     if (head.source() == ColdSeries.Source.REBUILT) {

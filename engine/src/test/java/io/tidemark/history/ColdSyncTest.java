@@ -70,22 +70,31 @@ class ColdSyncTest extends ColdFixture {
     store = cluster.world.store();
     cluster.proper = cluster.current = new int[] {0, 1, 2, 3, 4};
     long before = 0;
+    long signaturesBefore = 0;
     long firstRound = 0;
     for (int second = 1; second <= 320; second++) {
       before = second == 30 ? requestsBesideObjects() : before;
+      signaturesBefore = second == 30 ? requestsForSignatures() : signaturesBefore;
       firstRound = second == 30 ? rounds() : firstRound;
       appendEverywhere(second);
       cluster.runSeconds(1);
     }
 
     assertThat(rounds() - firstRound).isBetween(19L, 25L);
-    assertThat((requestsBesideObjects() - before) / (double) (rounds() - firstRound) - 5 * 3)
+    assertThat((requestsBesideObjects() - before) / (double) (rounds() - firstRound))
         .isBetween(13.0, 17.0);
+    assertThat((requestsForSignatures() - signaturesBefore) / (double) (rounds() - firstRound))
+        .isBetween(14.0, 16.0);
+  }
+
+  private long requestsForSignatures() {
+    return store.requestsUnder("00000007/nodes/");
   }
 
   /** Objects and pages are tiny here. Each is written and read back. */
   private long requestsBesideObjects() {
     return store.requests()
+        - requestsForSignatures()
         - 2 * store.objects().keySet().stream().filter(name -> name.contains("/data/")).count();
   }
 
@@ -224,7 +233,11 @@ class ColdSyncTest extends ColdFixture {
     for (TestNode node : holders()) {
       assertThat(node.lane().coverage().cold().size()).isBetween(1L, 139L);
       assertReadable(node.lane(), 0, 200);
-      assertThat(status(node).problems()).first().asString().contains("has lost objects");
+      assertThat(status(node).problems())
+          .filteredOn(problem -> !problem.equals("The simulated store is full."))
+          .singleElement()
+          .asString()
+          .contains("has lost objects");
     }
     store.suffer(Trouble.NONE);
     store.objects().put(lost.getKey(), lost.getValue());

@@ -3,6 +3,7 @@ package io.tidemark.simulator;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.diagnosis.Incident;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
@@ -12,6 +13,7 @@ import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedStore;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +64,19 @@ class HarmedColdStoreTest extends LossStories {
       assertThat(finalSum(window, owner)).isEqualTo(7);
       assertThat(nodes[owner].status().cold().orElseThrow().problems()).isEmpty();
     }
+  }
+
+  @Test
+  void statusDoesNotCallAStoreHarmlessThatLacksTheOnlyCopy() {
+    bootWithAStore(3);
+    saveAndWait("lost");
+    world.store().objects().keySet().removeIf(name -> name.contains("/manifests/"));
+    world.runFor(20 * SECOND);
+
+    assertThat(BareCluster.diagnose(world, 0, nodes[0], Set.of(0, 1, 2)).incidents())
+        .filteredOn(incident -> incident.code().equals("cold-store"))
+        .map(Incident::risk)
+        .containsExactly(Incident.Risk.UNKNOWN);
   }
 
   /** They are most of their partition's nodes, and share a store that all have once signed. */

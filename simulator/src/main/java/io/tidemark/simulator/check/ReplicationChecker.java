@@ -4,7 +4,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Event;
 import io.tidemark.history.Catalog;
-import io.tidemark.history.Catalogs;
+import io.tidemark.history.ColdCopy;
 import io.tidemark.history.ColdStore;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
@@ -329,18 +329,20 @@ public final class ReplicationChecker {
     }
   }
 
-  /** It reads a copy of the store, which has none of its troubles. */
+  /**
+   * It reads a copy of the store, which has none of its troubles. A garbled manifest does not
+   * count.
+   */
   private Ranges inColdStore(int lane) {
     SimulatedStore copy = world.store().asWritten();
+    SimulatedStore garbled = new SimulatedStore(0);
+    garbled.objects().putAll(world.store().objects());
     for (int identity : ColdStore.identitiesIn(copy)) {
       ColdStore store = new ColdStore(copy, new Counters(), 0).enter(identity);
       Optional<ClusterDescription> cluster = store.description(ClusterDescription::read);
       if (cluster.isPresent()) {
-        try {
-          return Catalogs.in(store, cluster.get()).open(SeriesId.lane(lane)).coverage().present();
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
+        ColdStore asItIs = new ColdStore(garbled, new Counters(), 0).enter(identity);
+        return ColdCopy.of(asItIs, cluster.get(), SeriesId.lane(lane)).coverage().present();
       }
     }
     return Ranges.NONE;

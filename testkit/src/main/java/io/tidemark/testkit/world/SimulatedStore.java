@@ -47,6 +47,7 @@ public final class SimulatedStore implements ObjectStore {
   private final Map<String, byte[]> ungarbled = new TreeMap<>();
 
   private long owedMicros;
+  private final Map<String, Long> requestsByName = new TreeMap<>();
   private long requests;
 
   public SimulatedStore(long seed) {
@@ -86,6 +87,14 @@ public final class SimulatedStore implements ObjectStore {
     return requests;
   }
 
+  /** Those for the names, or the listings, that begin with a prefix. */
+  public long requestsUnder(String prefix) {
+    return requestsByName.entrySet().stream()
+        .filter(one -> one.getKey().startsWith(prefix))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
   /** How long the calls since the last question have taken. Their job ends so much later. */
   long takeOwedMicros() {
     long owed = Math.min(owedMicros, MAX_OWED_MICROS);
@@ -96,6 +105,7 @@ public final class SimulatedStore implements ObjectStore {
   @Override
   public boolean create(String name, byte[] content, int length) {
     return call(
+        name,
         () -> {
           if (trouble == Trouble.FULL) {
             throw new ColdStoreException("The simulated store is full.");
@@ -113,7 +123,7 @@ public final class SimulatedStore implements ObjectStore {
   @Override
   public Optional<byte[]> read(String name, long offset, int maxBytes) {
     return call(
-        () -> Optional.ofNullable(objects.get(name)).map(all -> part(all, offset, maxBytes)));
+        name, () -> Optional.ofNullable(objects.get(name)).map(all -> part(all, offset, maxBytes)));
   }
 
   private byte[] part(byte[] all, long offset, int maxBytes) {
@@ -130,6 +140,7 @@ public final class SimulatedStore implements ObjectStore {
   @Override
   public List<String> list(String prefix, int limit) {
     return call(
+        prefix,
         () ->
             objects.tailMap(prefix).keySet().stream()
                 .takeWhile(name -> name.startsWith(prefix))
@@ -145,10 +156,11 @@ public final class SimulatedStore implements ObjectStore {
 
   @Override
   public void delete(String name) {
-    call(() -> Optional.ofNullable(objects.remove(name)));
+    call(name, () -> Optional.ofNullable(objects.remove(name)));
   }
 
-  private <T> T call(Supplier<T> effect) {
+  private <T> T call(String name, Supplier<T> effect) {
+    requestsByName.merge(name, 1L, Long::sum);
     requests++;
     boolean isSlow = trouble == Trouble.SLOW || strikes(Trouble.DOWN);
     owedMicros += random.nextLong(isSlow ? 2 * Micros.SECOND : 10 * Micros.MILLI);
