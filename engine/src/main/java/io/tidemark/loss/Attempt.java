@@ -61,6 +61,9 @@ final class Attempt {
   private final Set<Integer> asked = new HashSet<>();
   private Step step = Step.FREEZING;
 
+  /** Whether this restore's claim has gone unrefused. */
+  private boolean isGranted;
+
   /** Why it does not go on with the cold store yet, in words for an operator. */
   private Optional<String> doubt = Optional.empty();
 
@@ -186,7 +189,7 @@ final class Attempt {
       host.loop().schedule(Timing.RETRY_MICROS, this::planOnceAllAreFrozen);
     } else {
       step = Step.READING_STORE;
-      compareStores(() -> readStore(passedMicros));
+      compareStores(() -> claimStoreIfRestore(() -> readStore(passedMicros)));
     }
   }
 
@@ -290,9 +293,12 @@ final class Attempt {
     }
   }
 
-  /** Every node asks, since a fresh copy of a store can't be told from the store itself. */
+  /**
+   * Every node asks, since a fresh copy of a store can't be told from the store itself. It comes
+   * before they learn of later members from the store, whose addresses may be the live cluster's.
+   */
   private void claimStoreIfRestore(Runnable granted) {
-    if (!isRestore() || node.history().coldStore().isEmpty()) {
+    if (isGranted || !isRestore() || node.history().coldStore().isEmpty()) {
       granted.run();
       return;
     }
@@ -306,6 +312,7 @@ final class Attempt {
           if (refusals.containsValue(true)) {
             step = Step.REFUSED;
           } else {
+            isGranted = true;
             granted.run();
           }
         });
@@ -318,7 +325,7 @@ final class Attempt {
     askAll(
         Calls.Kind.LEARN,
         out -> out.list(changes, (to, one) -> one.writeTo(to)),
-        () -> claimStoreIfRestore(() -> gatherEndings(plan)));
+        () -> gatherEndings(plan));
   }
 
   private void gatherEndings(LossPlan plan) {

@@ -1,7 +1,6 @@
 package io.tidemark.loss;
 
 import io.tidemark.history.ColdClaims;
-import io.tidemark.host.ColdStoreException;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Loop;
 import java.util.function.Consumer;
@@ -13,13 +12,14 @@ final class ColdClaimant {
   /** Each {@link ColdGuard} has three chances. */
   private static final long LOOKS = 3 * ColdGuard.PERIOD_MICROS / PAUSE_MICROS + 1;
 
-  private record Look(boolean isPlaced, boolean isRefused) {}
-
   private final Loop loop;
   private final ColdReads reads;
   private final ColdClaims claims;
   private final long claim;
   private final Consumer<Boolean> done;
+
+  /** Its jobs run one after another. */
+  private volatile long looksLeft = LOOKS;
 
   /** {@code done} is told whether the claim was refused. */
   ColdClaimant(Loop loop, ColdReads reads, ColdClaims claims, long claim, Consumer<Boolean> done) {
@@ -31,29 +31,25 @@ final class ColdClaimant {
   }
 
   void start() {
-    look(false, LOOKS);
-  }
-
-  private void look(boolean wasPlaced, long left) {
     reads.read(
-        () -> new Look(wasPlaced || tryToPlace(), claims.isRefused(claim)),
-        look -> {
-          long stillLeft = (look.isPlaced == wasPlaced ? left : LOOKS) - 1;
-          if (look.isRefused || stillLeft == 0) {
-            done.accept(look.isRefused);
+        this::look,
+        isRefused -> {
+          if (isRefused || looksLeft == 0) {
+            done.accept(isRefused);
           } else {
-            loop.schedule(PAUSE_MICROS, () -> look(look.isPlaced, stillLeft));
+            loop.schedule(PAUSE_MICROS, this::start);
           }
         });
   }
 
-  /** Nodes that can only read the store do it no harm, and a full store must not stop finals. */
-  private boolean tryToPlace() {
-    try {
-      claims.place(claim);
-      return true;
-    } catch (ColdStoreException e) {
-      return false;
-    }
+  /** It writes each time, since a guard can't refuse either while the store takes no writes. */
+  private boolean look() {
+    long left = looksLeft;
+    // The wait begins anew if a call fails.
+    looksLeft = LOOKS;
+    claims.place(claim);
+    boolean isRefused = claims.isRefused(claim);
+    looksLeft = left - 1;
+    return isRefused;
   }
 }

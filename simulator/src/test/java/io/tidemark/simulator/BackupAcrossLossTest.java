@@ -8,6 +8,7 @@ import io.tidemark.host.Disk;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.time.Cancellable;
 import java.io.IOException;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -40,6 +41,45 @@ class BackupAcrossLossTest extends LossStories {
     copy(early, backup);
     copy(world.machine(0).disk().snapshot(isLast), backup);
 
+    restoreFrom(backup);
+
+    assertThat(incomplete().pairs().firstFrom(0)).isGreaterThan(window + 5 * SECOND);
+    assertThat(lost.isEmpty()).isFalse();
+    assertThat(lost.without(incomplete().totals()).list()).as("no longer incomplete").isEmpty();
+    assertThat(finalSum(window)).isEqualTo(7);
+    assertThatNewEventsBecomeFinal(0);
+  }
+
+  /** Elections raise the terms too, in a first generation and in a later one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failoversDuringABackupAreNotTakenForALoss(boolean hasHadALoss) throws IOException {
+    boot(3, 4 << 10, SizeLimit::usual);
+    if (hasHadALoss) {
+      loseAndAccept(1, 2);
+      awaitEndOfLoss();
+    }
+    Predicate<String> isEarly = path -> path.matches("(lanes|members)/.*");
+    world.runFor(5 * SECOND);
+    SimulatedDisk early = world.machine(0).disk().snapshot(isEarly);
+    for (int flap = 0; flap < 12; flap++) {
+      Cancellable cut = world.network().isolate(1);
+      world.runFor(3 * SECOND);
+      cut.cancel();
+      world.runFor(5 * SECOND);
+    }
+    long window = save(0, "after the failovers", 7);
+    world.runFor(SECOND);
+    saveForAWhile("last");
+    SimulatedDisk backup = world.machine(0).disk().snapshot(isEarly.negate());
+    copy(early, backup);
+
+    restoreFrom(backup);
+
+    assertThat(finalSum(window)).isEqualTo(7);
+  }
+
+  private void restoreFrom(SimulatedDisk backup) {
     world.machines().forEach(SimulatedMachine::crash);
     world.machine(0).disk().restoreFiles(backup);
     world.machine(0).start();
@@ -48,12 +88,6 @@ class BackupAcrossLossTest extends LossStories {
     world.runFor(8 * SECOND);
     runTheCommand(Set.of(), 9);
     awaitWhole();
-
-    assertThat(incomplete().pairs().firstFrom(0)).isGreaterThan(window + 5 * SECOND);
-    assertThat(lost.isEmpty()).isFalse();
-    assertThat(lost.without(incomplete().totals()).list()).as("no longer incomplete").isEmpty();
-    assertThat(finalSum(window)).isEqualTo(7);
-    assertThatNewEventsBecomeFinal(0);
   }
 
   private void saveForAWhile(String name) {

@@ -135,6 +135,20 @@ class StoreInLossTest extends LossStories {
     assertThatUploadsGoOn();
   }
 
+  @Test
+  void aRestoreThatCanNotAskWaits() {
+    uploadAll();
+    World live = world;
+    startEmptyNodesOnTheSameStore();
+    live.store().suffer(SimulatedStore.Trouble.FULL);
+
+    assertThat(tellWhileRunning(live, 9).blocker().orElseThrow()).contains("is full");
+    assertThat(records().list()).isEmpty();
+    live.store().suffer(SimulatedStore.Trouble.NONE);
+
+    assertThat(tellWhileRunning(live, 9).refusal().orElseThrow()).contains("still runs");
+  }
+
   /** To the restore, that is the same as a cluster whose disks are lost. */
   @Test
   void norDoesItHarmAClusterThatIsOnlyStopped() {

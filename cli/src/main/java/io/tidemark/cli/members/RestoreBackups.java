@@ -1,6 +1,7 @@
 package io.tidemark.cli.members;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
@@ -9,9 +10,13 @@ import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.StoppedFolder;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Carries out {@code restore}: an accepted loss in which no member is given up. */
 public final class RestoreBackups {
@@ -70,19 +75,28 @@ public final class RestoreBackups {
    */
   private static void declareBackups(LocalCluster local, Settings settings) {
     Path config = local.dir().resolve(ClusterFile.NAME);
-    List<StoppedFolder> folders =
-        local.nodes().stream()
-            .flatMap(
-                node -> StoppedFolder.of(local.file(), config, local.cluster().name(node)).stream())
-            .toList();
-    boolean hasStore = settings.cold().url().isPresent();
-    long complete = folders.stream().filter(folder -> folder.looksComplete(hasStore)).count();
-    // A lane outlasts the loss of any one disk, unless it has no other.
-    if (local.nodes().size() - complete < Math.min(2, local.nodes().size())) {
-      throw new SetupException(
-          "The data folders are current, or all but one, so there is nothing to restore. Nothing was changed. Start the cluster with `tidemark up`, and run this again if its status asks for that. But if the disks were reverted to block snapshots, first run `touch lanes/seal-*` in each data folder, and then this command.");
+    Map<String, StoppedFolder> folders = new TreeMap<>();
+    for (int node : local.nodes()) {
+      String name = local.cluster().name(node);
+      StoppedFolder.of(local.file(), config, name).ifPresent(found -> folders.put(name, found));
     }
-    folders.forEach(StoppedFolder::declareBackup);
+    boolean hasStore = settings.cold().url().isPresent();
+    Map<String, StoppedFolder> complete = new TreeMap<>(folders);
+    complete.values().removeIf(folder -> !folder.looksComplete(hasStore));
+    Layout layout =
+        complete.values().stream()
+            .flatMap(folder -> folder.layout().stream())
+            .max(Comparator.comparingInt(Layout::version))
+            .orElseGet(() -> new Layout(local.file().cluster()));
+    IntPredicate isComplete = node -> complete.containsKey(layout.cluster().name(node));
+    if (IntStream.of(layout.members())
+        .mapToObj(layout::holders)
+        .allMatch(
+            holders -> 2 * IntStream.of(holders).filter(isComplete).count() > holders.length)) {
+      throw new SetupException(
+          "Most holders of every lane have current data folders, so there is nothing to restore. Nothing was changed. Start the cluster with `tidemark up`, and run this again if its status asks for that. But if the disks were reverted to block snapshots, first run `touch lanes/seal-*` in each data folder, and then this command.");
+    }
+    folders.values().forEach(StoppedFolder::declareBackup);
   }
 
   /** Returns once finals flow. Fails by {@link SetupException} if nothing waits for that word. */

@@ -75,6 +75,18 @@ class BackupsTest {
   }
 
   @Test
+  void twoBackupsAmongFiveHoldersNeedNoRestore() throws Exception {
+    var spec = new LocalSpec(top.resolve("cluster")).nodes(5).perProcess(5);
+    cluster = LocalCluster.start(spec.settings(Map.of("survive", "two-nodes"))).awaitReady();
+    saveUntilFinal("before", 7);
+    run(
+        "./tidemark down --dir $D; touch $D/data/london-0/lanes/seal-* $D/data/us-west-0/lanes/seal-*");
+
+    assertThat(tidemark("restore", "--accept-loss", "--dir", cluster.dir()).err())
+        .contains("nothing to restore");
+  }
+
+  @Test
   void aNodeThatIsStartedOnItsBackupWaitsAndNamesTheCommand() throws Exception {
     String before = startAndSave(1);
     run(stepsUnder("Of a running cluster"));

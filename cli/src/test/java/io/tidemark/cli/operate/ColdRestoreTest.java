@@ -11,7 +11,12 @@ import io.tidemark.server.cold.S3Server;
 import io.tidemark.server.local.Folders;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -135,6 +140,9 @@ class ColdRestoreTest {
           calls.call("POST", first + "/v1/members/gone", "{\"nodes\": [], \"accept_loss\": true}");
           return calls.get(first + "/v1/members").path("nodes").size() == 4;
         });
+    boolean isDialled = isDialled(cluster.file().node(3).peer().port());
+    KnownBug.expectFailure(
+        "rehearsal-freezes-the-live-cluster", () -> assertThat(isDialled).isFalse());
 
     restored.kill(1);
     restored.startNode(1);
@@ -185,6 +193,17 @@ class ColdRestoreTest {
     assertThat(rehearsal.err()).contains("still runs with this cold store");
     saveAFinal(cluster.address(0), "after");
     assertThatTheAuditPasses(cluster, url, 2);
+  }
+
+  /** In a rehearsal, a live member would listen there. */
+  private static boolean isDialled(int port) throws IOException {
+    try (var listener = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      listener.setSoTimeout(60_000);
+      listener.accept().close();
+      return true;
+    } catch (SocketTimeoutException never) {
+      return false;
+    }
   }
 
   private LocalCluster start(int nodes, String url) {

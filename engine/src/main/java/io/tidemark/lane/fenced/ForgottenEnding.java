@@ -1,9 +1,10 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.host.Timing;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.store.LaneLog;
+import io.tidemark.lane.store.TermEnd;
+import io.tidemark.time.Micros;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -12,56 +13,90 @@ import java.util.function.Consumer;
  * which windows that loss left incomplete. So the lane counts as having gone back to it.
  */
 public final class ForgottenEnding {
-  /** A new generation's terms leap by a round for each heartbeat since the last one began. */
-  private static final long LEAP = Terms.baseAt(10 * Timing.HEARTBEAT_MICROS);
+  /** A step from one term to the next, after the entry {@code kept}. */
+  record Leap(long kept, long fromTerm, long toTerm) {
+    long size() {
+      return toTerm - fromTerm;
+    }
+
+    /**
+     * Elections may take many rounds too, but they never keep up with the time. A generation's
+     * first term stands for a time that no earlier entry's frontier had reached.
+     */
+    boolean beginsGeneration(long keptFrontierMicros) {
+      return toTerm >= Terms.baseAt(Math.max(LONG_AGO_MICROS, keptFrontierMicros));
+    }
+  }
+
+  /** The rounds of a lane's first generation stand for earlier times than this. */
+  private static final long LONG_AGO_MICROS = 365 * 86_400 * Micros.SECOND;
 
   private ForgottenEnding() {}
 
   /** Calls back with that copy, and the finding if there is one. Only a record may act on it. */
   public static void mark(
       LaneLog log, StoredLane copy, Optional<LaneEnding> recorded, Consumer<StoredLane> done) {
-    OptionalLong number = entryAtEnding(log, copy, recorded);
-    if (number.isEmpty()) {
+    LaneConfiguration known = copy.membership().configuration();
+    boolean isKnown = known.generation() > recorded.map(LaneEnding::generation).orElse(0);
+    Optional<Leap> leap =
+        greatestLeap(log, isKnown ? Terms.baseAt(known.sinceMicros()) : known.term(), isKnown);
+    long kept = leap.map(Leap::kept).orElse(copy.committed());
+    long next = copy.present().firstFrom(kept);
+    if (!copy.distrusted() || !known.exists() || next >= copy.committed()) {
       done.accept(copy);
       return;
     }
+    // The last entry before it, or else the first after it that the copy has.
+    boolean hasKept = next == kept && copy.present().contains(kept - 1);
     log.reader()
         .pointAt(
-            number.getAsLong(),
-            found ->
-                done.accept(
-                    found
-                        .map(
-                            point ->
-                                copy.with(
-                                    LaneRollback.after(
-                                        copy.generation(),
-                                        point.number(),
-                                        point.boundary().frontierMicros(),
-                                        LaneDoubt.NONE)))
-                        .orElse(copy)));
+            hasKept ? kept : next + 1,
+            found -> {
+              Optional<Long> frontier = found.map(point -> point.boundary().frontierMicros());
+              boolean hasEnded =
+                  frontier.isPresent()
+                      && (isKnown
+                          || leap.orElseThrow()
+                              .beginsGeneration(
+                                  hasKept ? frontier.get() : gapFromMicros(copy, next)));
+              done.accept(
+                  hasEnded
+                      ? copy.with(
+                          LaneRollback.after(
+                              copy.generation(),
+                              found.orElseThrow().number(),
+                              frontier.orElseThrow(),
+                              LaneDoubt.NONE))
+                      : copy);
+            });
   }
 
-  /** The last committed entry that can be of that configuration's generation. */
-  static long lastBeforeLeap(LaneLog log, LaneConfiguration known) {
-    return log.endOfTermsBelow(known.term() + LEAP);
+  private static long gapFromMicros(StoredLane copy, long upTo) {
+    return copy.missing().stream()
+        .filter(gap -> gap.upTo() == upTo)
+        .mapToLong(MissingEntries::fromMicros)
+        .findFirst()
+        .orElse(Micros.NEVER);
   }
 
-  /** The last entry before it, or else the first after it that the copy has. */
-  private static OptionalLong entryAtEnding(
-      LaneLog log, StoredLane copy, Optional<LaneEnding> recorded) {
-    LaneConfiguration known = copy.membership().configuration();
-    if (!copy.distrusted() || !known.exists()) {
-      return OptionalLong.empty();
+  /** Where a log has left that configuration's generation, if some node says that it has. */
+  static Optional<Leap> leapBeyond(LaneLog log, LaneConfiguration known) {
+    return greatestLeap(log, known.term(), false)
+        .filter(leap -> leap.beginsGeneration(known.sinceMicros()));
+  }
+
+  /** Among the steps to terms above that one. {@code onlyFirst} takes the step that passes it. */
+  private static Optional<Leap> greatestLeap(LaneLog log, long term, boolean onlyFirst) {
+    Optional<Leap> greatest = Optional.empty();
+    TermEnd before = new TermEnd(0, 0);
+    for (TermEnd end : log.termEnds()) {
+      var leap = new Leap(before.number(), before.term(), end.term());
+      if (end.term() > term
+          && greatest.filter(one -> onlyFirst || one.size() >= leap.size()).isEmpty()) {
+        greatest = Optional.of(leap);
+      }
+      before = end;
     }
-    long kept =
-        known.generation() > recorded.map(LaneEnding::generation).orElse(0)
-            ? log.endOfTermsBelow(Terms.baseAt(known.sinceMicros()))
-            : lastBeforeLeap(log, known);
-    long next = copy.present().firstFrom(kept);
-    if (next >= copy.committed()) {
-      return OptionalLong.empty();
-    }
-    return OptionalLong.of(next == kept && copy.present().contains(kept - 1) ? kept : next + 1);
+    return greatest;
   }
 }

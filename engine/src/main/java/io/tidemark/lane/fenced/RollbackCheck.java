@@ -267,10 +267,13 @@ final class RollbackCheck {
    * begins.
    */
   void stopForLackOf(CommitPoint entry) {
-    long beforeLeap = ForgottenEnding.lastBeforeLeap(log, lane.holders.configuration());
-    if (!isSinceLastLoss(entry) && beforeLeap < log.committed()) {
+    var leap = ForgottenEnding.leapBeyond(log, lane.holders.configuration());
+    if (!isSinceLastLoss(entry)
+        && leap.filter(
+                one -> one.toTerm() <= entry.term() && log.termAt(log.committed()) >= entry.term())
+            .isPresent()) {
       // This copy has entries from after that loss itself.
-      stopAfter(Math.max(1, beforeLeap));
+      stopAfter(Math.max(1, leap.get().kept()));
       return;
     }
     long place = Math.min(log.committed(), entry.number());

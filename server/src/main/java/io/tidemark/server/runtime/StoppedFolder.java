@@ -1,9 +1,11 @@
 package io.tidemark.server.runtime;
 
+import io.tidemark.cluster.Layout;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.store.FolderCheck;
 import io.tidemark.lane.store.SavedCluster;
+import io.tidemark.membership.SavedChanges;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,6 +64,11 @@ public final class StoppedFolder {
                     || SavedCluster.read(disk)
                         .flatMap(saved -> saved.cluster().settings().cold().url())
                         .isEmpty()));
+  }
+
+  /** With the changes that its node had saved, if it had saved any. */
+  public Optional<Layout> layout() {
+    return whileLocked(() -> SavedChanges.read(disk).map(SavedChanges::layout));
   }
 
   /** As {@link FolderCheck#declareBackup}. */
