@@ -8,7 +8,7 @@ And [a rehearsal with the live URL](bugs/rehearsal-shuts-out-the-live-cluster.md
 | Option | |
 |---|---|
 | Each report has the store's state, and all must be equal | Frozen nodes go on uploading, for hours if `cold` was only just set. They might never agree |
-| The coordinator writes an object that all must see | A full store would stop finals, and a rehearsal that may only read could not be made |
+| The coordinator writes an object that all must see | A full store would stop finals after every loss |
 | The coordinator must see at least what any node sees | That keeps the record right. But a node with the live store would write a rehearsal's record there |
 | **The coordinator lists before and after the others, and their listings must lie between** | Chosen. It only reads, and uploads don't disturb it |
 
@@ -26,4 +26,4 @@ A listing has the newest manifest's number for up to 32 series, and the nodes th
 Only a restore asks, in which no participant has a current copy of a lane. Other losses go on beside nodes that were given up and still run, as they must.
 
 **Two wrong guesses.** The refused nodes were first meant to ask again until the cluster was gone. A forgotten rehearsal would then have taken over at the next planned stop.
-And the claim came before the coordinator had passed on the members that only the store knew of. During those 7 s, a command that named such a member failed.
+And nodes that could not write their claim [went on without it](bugs/rehearsal-takes-store-if-its-claim-fails.md), so that a full store would do.

@@ -6,7 +6,7 @@
 
 **Cause.** It marked every stopped folder as a backup, since a block snapshot does not look like one. That made the wait which it then found.
 
-**Fix.** It judges the folders first, as a start would. If at most one is not current, it exits with 1, and names the `touch` that marks a snapshot. A folder that last ran with a cold store, and now has none, does not count as current.
+**Fix.** It judges the folders first, as a start would. If most holders of every lane are current, it exits with 1, and names the `touch` that marks a snapshot. A folder that last ran with a cold store, and now has none, does not count as current.
 We first meant to start the nodes unmarked, and ask them. But reverted snapshots would then have given finals without their events.
 
 **Test.** `BackupsTest.aRestoreOfStoppedFoldersThatLookCurrentIsRefusedUntilTheyAreTouched`.

@@ -142,7 +142,7 @@ public final class LossAgreement {
 
   /** Why this node can't read what a record needs from the cold store, in words for an operator. */
   public Optional<String> coldProblem() {
-    return attempt.flatMap(Attempt::coldProblem).or(participant::coldProblem);
+    return participant.coldProblem().or(() -> attempt.flatMap(Attempt::coldProblem));
   }
 
   /** Why that run of the command will make no record, in words for an operator. */

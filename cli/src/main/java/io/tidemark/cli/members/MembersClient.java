@@ -259,7 +259,10 @@ public final class MembersClient {
             .map(CompletableFuture::join)
             .filter(response -> response != null && response.statusCode() < 500)
             .toList();
-    boolean noneKnows = answers.stream().allMatch(answer -> answer.statusCode() == 404);
+    // The one that knows may be restarting into the record.
+    boolean noneKnows =
+        answers.size() == calls.size()
+            && answers.stream().allMatch(answer -> answer.statusCode() == 404);
     return answers.stream()
         .filter(answer -> noneKnows || answer.statusCode() != 404)
         .map(MembersClient::bodyOf)

@@ -1,0 +1,13 @@
+# A rehearsal took a running cluster's store if it could not write its claim
+
+**Found by.** An independent tester of the fixes to restores, on real processes.
+
+**How it showed.** The store refused writes for 25 s. The rehearsal exited with 0, and once writes worked it shut the running cluster out.
+
+**Cause.** We took nodes that can't write for harmless, so that a full store would not stop a restore. They are harmless only until they can.
+
+**Fix.** The restore waits, and says why. Each look writes the claim again, and a failure begins the 7 s anew, since the running cluster could not have written its refusal either.
+
+**Test.** `StoreInLossTest.aRestoreThatCanNotAskWaits`.
+
+**Cost.** A restore from backups or empty disks needs a store that takes writes. Other losses still only read it.
