@@ -6,6 +6,6 @@
 
 **Cause.** Only writes were timed. The restarted follower needed entries that had left the leader's memory, and the leader waited for that read for ever.
 
-**Fix.** The follower [skips them](hung-stand-in-delays-finals.md). A node whose lanes' reads wait for 20 s counts as one whose disk hangs.
+**Fix.** The follower [skips them](hung-stand-in-delays-finals.md). A node whose lanes' reads wait for 20 s is not `whole`. At first it stepped aside altogether, which [stopped all finals](hung-read-and-a-restart-stop-all-finals.md).
 
-**Test.** `DiskTroubleTest.aNodeWhoseReadsHangStepsAside`.
+**Test.** `DiskTroubleTest.aNodeWhoseReadsHangIsNotWholeAndStillLetsAnotherRestart`.

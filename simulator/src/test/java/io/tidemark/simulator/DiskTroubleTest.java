@@ -259,17 +259,24 @@ class DiskTroubleTest {
   }
 
   @Test
-  void aNodeWhoseReadsHangStepsAside() {
+  void aNodeWhoseReadsHangIsNotWholeAndStillLetsAnotherRestart() {
     boot(Map.of());
     Runnable respond = disk(0).stall("journal-upkeep");
     world.runFor(25 * Micros.SECOND);
 
-    assertThat(nodes[0].status().ready()).isFalse();
-    assertThat(nodes[0].lanes().all()).noneMatch(Lane::leads);
+    assertThat(nodes[0].status().whole()).isFalse();
     assertThat(nodes[1].status().frontier()).isGreaterThan(world.nowMicros() - Micros.SECOND);
+
+    world.machine(1).kill();
+    world.runFor(3 * Micros.SECOND);
+    world.machine(1).start();
+    world.runFor(15 * Micros.SECOND);
+    assertThat(nodes[2].status().frontier()).isGreaterThan(world.nowMicros() - Micros.SECOND);
+    assertThat(nodes[1].status().notReady()).isEmpty();
 
     respond.run();
     awaitReady();
+    assertThat(world.runUntil(() -> nodes[0].status().whole(), 10 * Micros.SECOND)).isTrue();
   }
 
   /** Elections in quick succession stretch a leader's time limits to eight times their length. */

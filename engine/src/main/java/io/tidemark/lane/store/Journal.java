@@ -32,6 +32,7 @@ import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -247,7 +248,13 @@ public final class Journal {
   /** The entries that this node should have and does not, in words. */
   public List<String> missingHistory() {
     IntStream.of(host.layout().lanesHeldBy(host.self())).forEach(this::log);
-    return lanesInLayout().stream().flatMap(lane -> rules.missing(lane).stream()).toList();
+    Stream<String> unread =
+        readStalls.isStalled()
+            ? Stream.of("Its disk takes writes, but has stopped finishing reads.")
+            : Stream.empty();
+    return Stream.concat(
+            unread, lanesInLayout().stream().flatMap(lane -> rules.missing(lane).stream()))
+        .toList();
   }
 
   /** Why a start might now find less in the journal than this node has acknowledged, in words. */
@@ -374,11 +381,10 @@ public final class Journal {
   }
 
   /**
-   * Whether the disk has finished no write for several seconds, because it hangs or has no room, or
-   * no read for longer.
+   * Whether the disk has finished no write for several seconds, because it hangs or has no room.
    */
   public boolean isStalled() {
-    return writeStalls.isStalled() || readStalls.isStalled();
+    return writeStalls.isStalled();
   }
 
   /**

@@ -44,7 +44,7 @@ final class StallDetector {
     if (!stalled && waitedMicros > limit) {
       stalled = true;
       LOG.warn(
-          "The disk has not finished a {} for {} s. This node leaves its lanes to their other holders until it does.",
+          "The disk has not finished a {} for {} s. Other nodes do what needs one until it does.",
           job,
           waitedMicros / Micros.SECOND);
     }
