@@ -203,6 +203,15 @@ class ColdAuditTest {
   }
 
   @Test
+  void aStoreWithNothingButTheDescriptionDoesNotPass() {
+    assertThatThrownBy(
+            () ->
+                auditAfter(
+                    objects -> objects.keySet().removeIf(name -> !name.contains("/cluster/"))))
+        .hasMessageContaining("Nothing could be checked");
+  }
+
+  @Test
   void theCommandTellsMisuseFromDamage() {
     assertThat(execute("--cold", "file:" + store, "--part", "1/2")).isZero();
     assertThat(execute("--cold", "file:" + store, "--part", "2/2")).isEqualTo(2);
