@@ -239,16 +239,22 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [404-while-a-lane-is-in-doubt](bugs/404-while-a-lane-is-in-doubt.md): A look-up denied a saved event while its lane was in doubt
 - [abandoned-bodies](bugs/abandoned-bodies.md): Bodies whose client had gone stayed queued
 - [accept-loss-after-outage-expires-history](bugs/accept-loss-after-outage-expires-history.md): After an outage longer than `keep`, an accepted loss made all earlier windows 410
+- [accept-loss-exits-1](bugs/accept-loss-exits-1.md): A repeated `--accept-loss` exits with 1 if the nodes have finished without it
 - [accept-loss-hides-the-remedy-for-damage](bugs/accept-loss-hides-the-remedy-for-damage.md): `--accept-loss` waited for damaged journals, and did not say what to do
 - [accept-loss-never-returns](bugs/accept-loss-never-returns.md): `--gone --accept-loss` never returned if all three holders came back empty
 - [accept-loss-splits-members](bugs/accept-loss-splits-members.md): After an accepted loss, nodes kept different lists of members
 - [accept-loss-waits-for-removed-node](bugs/accept-loss-waits-for-removed-node.md): `--gone --accept-loss` waited for a node that had been removed long before
 - [accepted-loss-overlooks-the-cold-store](bugs/accepted-loss-overlooks-the-cold-store.md): After an accepted loss, owners computed windows again that the cold store had whole
+- [accepted-loss-skips-store-of-other-nodes](bugs/accepted-loss-skips-store-of-other-nodes.md): An accepted loss dropped stored events if the first node did not see the store
 - [add-writes-unloadable-file](bugs/add-writes-unloadable-file.md): `members add` wrote a cluster file from which no node started
 - [alert-comes-twice](bugs/alert-comes-twice.md): One node gave an alert twice if two keys had the same hash
+- [alerts-source-hides-gap](bugs/alerts-source-hides-gap.md): The Kafka source of alerts skipped alerts that `keep` had removed
+- [archive-slices-of-all-partitions](bugs/archive-slices-of-all-partitions.md): Every partition could read 8 MB at once to store a window
 - [ask-names-wrong-partition](bugs/ask-names-wrong-partition.md): An ask for a key that named the wrong partition got final zeros
 - [audit-aborts-when-a-folder-is-deleted](bugs/audit-aborts-when-a-folder-is-deleted.md): A data folder that was deleted during an audit ended it
+- [audit-believes-a-stopped-folders-cold-claims](bugs/audit-believes-a-stopped-folders-cold-claims.md): The audit believed what a stopped node's folder says of the cold store
 - [audit-blames-either-side-of-a-tie](bugs/audit-blames-either-side-of-a-tie.md): The audit could blame the sound one of two copies
+- [audit-calls-an-outage-damage](bugs/audit-calls-an-outage-damage.md): `audit --url` called sound history damaged while the cold store was down
 - [audit-exports-share-a-file](bugs/audit-exports-share-a-file.md): The audit wrote both exports to one file, and exited with 0
 - [audit-fails-after-freed-archive](bugs/audit-fails-after-freed-archive.md): The audit failed for good after rot in a freed archive
 - [audit-fails-after-power-cut](bugs/audit-fails-after-power-cut.md): The audit called finals that a power cut had torn damage
@@ -261,20 +267,14 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-of-a-running-cluster-never-ends](bugs/audit-of-a-running-cluster-never-ends.md): `audit --url` could report false damage, or never end, after an accepted loss
 - [audit-of-flood-exhausts-heap](bugs/audit-of-flood-exhausts-heap.md): The audit of a flooded window ran out of memory
 - [audit-passes-after-lane-is-lost](bugs/audit-passes-after-lane-is-lost.md): The audit called the logs whole after a lane had lost all of its entries
+- [audit-passes-an-emptied-store](bugs/audit-passes-an-emptied-store.md): `audit --cold` passed a store that had lost all its history
 - [audit-skips-finals-found-later](bugs/audit-skips-finals-found-later.md): The audit did not compare finals that it found at its second look
 - [audit-walks-idle-time](bugs/audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
+- [backup-across-a-loss-spoils-all-history](bugs/backup-across-a-loss-spoils-all-history.md): A backup that spanned an accepted loss restored wrongly
+- [backup-across-failovers-gives-up-stored-history](bugs/backup-across-failovers-gives-up-stored-history.md): Failovers during a backup passed for a forgotten loss
 - [backup-of-earlier-cluster-is-accepted](bugs/backup-of-earlier-cluster-is-accepted.md): A backup of an earlier cluster with the same `id` was accepted
-- [checker-refuses-final-beside-incomplete](bugs/checker-refuses-final-beside-incomplete.md): The simulator refused a right final alert beside another partition's incomplete ones
-- [checkpoint-omits-field-names](bugs/checkpoint-omits-field-names.md): A forger could swap `payer` and `payee`, and the checkpoint still held
-- [checkpoint-passes-without-a-closed-lane](bugs/checkpoint-passes-without-a-closed-lane.md): A checkpoint passed a history that lacked all of a removed member's events
-- [closing-client-halts-a-restart](bugs/closing-client-halts-a-restart.md): A client that hung up during an accepted loss halted its node
-- [cold-reads-wait-for-each-other](bugs/cold-reads-wait-for-each-other.md): Reads of cold windows waited up to 24 s for each other
-- [costly-views-stop-nodes](bugs/costly-views-stop-nodes.md): Costly views exhausted the heap of every node, and could keep half of a disk for good
-- [cut-off-node-never-gossips-again](bugs/cut-off-node-never-gossips-again.md): A node that was cut off during a restore stayed away for good
-- [damage-takes-a-lane-behind-its-record](bugs/damage-takes-a-lane-behind-its-record.md): No record ended a lane that damage had taken back behind an earlier record
-- [demo-ends-without-audit-on-signal](bugs/demo-ends-without-audit-on-signal.md): After Ctrl-C, the demo crashed before its audit
 - [backup-of-format-8-passes-for-current](bugs/backup-of-format-8-passes-for-current.md): A backup of 926ea8bf that was restored with `cp -r` gave final zeros
-- [emptied-cluster-gives-final-zeros](bugs/emptied-cluster-gives-final-zeros.md): Nodes that all started on empty folders gave final zeros
+- [bad-clock-backdates-sql](bugs/bad-clock-backdates-sql.md): A new `HAVING` graded windows that had ended before it was sent
 - [binary-ask-withdrawn-too-soon](bugs/binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
 - [blank-learner-hides-a-loss](bugs/blank-learner-hides-a-loss.md): A blank learner made the named loss too short
 - [busiest-empty-without-a-window](bugs/busiest-empty-without-a-window.md): The busiest keys were an empty list while a partition had no final window
@@ -283,28 +283,51 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [ca-reads-one-certificate](bugs/ca-reads-one-certificate.md): `--ca` trusted only the first certificate of a bundle
 - [ca-refuses-file-with-key](bugs/ca-refuses-file-with-key.md): `--ca` refused a file with a certificate and a private key
 - [catch-up-exhausts-heap](bugs/catch-up-exhausts-heap.md): The catch-up after a stall ran a node out of memory
+- [check-alerts-passes-missing-alerts](bugs/check-alerts-passes-missing-alerts.md): `audit --check-alerts` passed a file that lacked alerts of a view that was later replaced
 - [check-demands-withheld-windows](bugs/check-demands-withheld-windows.md): The promise check demanded finals that an accepted loss must withhold
 - [check-outlives-preview-window](bugs/check-outlives-preview-window.md): A check that ended after a preview had given up its window halted the node
+- [check-overlooks-a-join-dated-ahead](bugs/check-overlooks-a-join-dated-ahead.md): The simulation's check asked a node that had not been started
+- [checker-forbids-losing-the-end-of-a-move](bugs/checker-forbids-losing-the-end-of-a-move.md): The simulator demanded a change that every disk had lost
+- [checker-refuses-final-beside-incomplete](bugs/checker-refuses-final-beside-incomplete.md): The simulator refused a right final alert beside another partition's incomplete ones
+- [checkpoint-omits-field-names](bugs/checkpoint-omits-field-names.md): A forger could swap `payer` and `payee`, and the checkpoint still held
+- [checkpoint-passes-without-a-closed-lane](bugs/checkpoint-passes-without-a-closed-lane.md): A checkpoint passed a history that lacked all of a removed member's events
 - [chrony-polling-ends](bugs/chrony-polling-ends.md): A passing lack of descriptors made a node refuse events for good
 - [client-accepts-another-cluster](bugs/client-accepts-another-cluster.md): The Java client took another cluster's node for its own
+- [client-ignores-a-restored-cluster-with-fewer-nodes](bugs/client-ignores-a-restored-cluster-with-fewer-nodes.md): After a restore to fewer nodes, a running client never learnt anything again
 - [client-keeps-dead-connections](bugs/client-keeps-dead-connections.md): The Java client's reads never gave up a connection that had silently died
 - [client-refuses-file-with-key](bugs/client-refuses-file-with-key.md): The Java client refused a file with a certificate and a private key
 - [client-seldom-tries-its-seeds](bugs/client-seldom-tries-its-seeds.md): A client was slow to find a cluster whose addresses had all changed
 - [clock-in-a-comparator-halts-nodes](bugs/clock-in-a-comparator-halts-nodes.md): A sort that read the clock halted nodes of a large cluster
 - [clock-step-back-idles-a-lane](bugs/clock-step-back-idles-a-lane.md): A clock that stepped back a little left a lane without events standing for 100 ms
+- [closing-client-halts-a-restart](bugs/closing-client-halts-a-restart.md): A client that hung up during an accepted loss halted its node
+- [cold-block-reaches-into-local-windows](bugs/cold-block-reaches-into-local-windows.md): A list of events failed where cold history met local history
+- [cold-reads-wait-for-each-other](bugs/cold-reads-wait-for-each-other.md): Reads of cold windows waited up to 24 s for each other
+- [cold-store-only-copy](bugs/cold-store-only-copy.md): Pieces were not read back before their files went, and nothing mended the store
 - [commented-out-authority-trusted-on-jdk-25](bugs/commented-out-authority-trusted-on-jdk-25.md): On JDK 25, an authority that was commented out was still trusted
+- [configure-back-is-ignored](bugs/configure-back-is-ignored.md): `configure` with the old values did nothing, and the change that it should take back took effect
+- [configure-deletes-last-files](bugs/configure-deletes-last-files.md): `configure` deleted the last files of windows that the store had lost
+- [costly-views-stop-nodes](bugs/costly-views-stop-nodes.md): Costly views exhausted the heap of every node, and could keep half of a disk for good
 - [credit-of-a-sink-without-partitions](bugs/credit-of-a-sink-without-partitions.md): A node without partitions gave more credit than its budget had
+- [cut-off-node-never-gossips-again](bugs/cut-off-node-never-gossips-again.md): A node that was cut off during a restore stayed away for good
 - [cut-off-survivor-gives-final-zeros](bugs/cut-off-survivor-gives-final-zeros.md): After an accepted loss, all that a cut-off survivor had missed was read as final zeros
 - [damage-in-the-last-write](bugs/damage-in-the-last-write.md): Damage to the journal's last write passed for a tear
+- [damage-takes-a-lane-behind-its-record](bugs/damage-takes-a-lane-behind-its-record.md): No record ended a lane that damage had taken back behind an earlier record
+- [damaged-lane-object-stops-uploads](bugs/damaged-lane-object-stops-uploads.md): A read of a damaged lane object stopped that lane's uploads
+- [damaged-manifest-write-stops-uploads](bugs/damaged-manifest-write-stops-uploads.md): One garbled manifest stopped its series for good
 - [damaged-start-loses-votes](bugs/damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
+- [dead-peer-connection-never-redialled](bugs/dead-peer-connection-never-redialled.md): A connection that delivered nothing was never replaced
+- [demo-ends-without-audit-on-signal](bugs/demo-ends-without-audit-on-signal.md): After Ctrl-C, the demo crashed before its audit
 - [digest-holds-all-repeats](bugs/digest-holds-all-repeats.md): A snapshot's digest held all repeats of a window at once
 - [digests-read-the-cold-store](bugs/digests-read-the-cold-store.md): Owners read all cold history again and again, to compare it with itself
 - [direct-buffer-for-each-write](bugs/direct-buffer-for-each-write.md): A slow disk cost a megabyte of direct memory for each waiting write, for good
+- [disk-filled-by-another-program-blocks-a-restart](bugs/disk-filled-by-another-program-blocks-a-restart.md): A disk that another program has filled keeps a restarted node out
 - [duplicate-notices-lack-founding-number](bugs/duplicate-notices-lack-founding-number.md): A replacement that met its old process took a made-up founding number
 - [duration-not-read-back](bugs/duration-not-read-back.md): Some durations were accepted, and could not be read back
-- [emptied-home-stays-unready](bugs/emptied-home-stays-unready.md): An emptied node can stay unready after many overlapping faults
+- [emptied-cluster-gives-final-zeros](bugs/emptied-cluster-gives-final-zeros.md): Nodes that all started on empty folders gave final zeros
+- [emptied-home-stays-unready](bugs/emptied-home-stays-unready.md): A home behind a broken link never got its lane back
 - [emptied-lane-is-founded-again](bugs/emptied-lane-is-founded-again.md): A lane whose emptied holders started first began again
 - [emptied-node-denies-a-view](bugs/emptied-node-denies-a-view.md): A node with an empty disk said that a live view did not exist
+- [emptied-node-trusts-lost-object](bugs/emptied-node-trusts-lost-object.md): An emptied node was `whole` without files that only its peers had
 - [emptied-nodes-ignore-removed-list](bugs/emptied-nodes-ignore-removed-list.md): Emptied nodes founded the cluster anew, though their file listed a removed node
 - [emptied-participant-is-seated-by-old-record](bugs/emptied-participant-is-seated-by-old-record.md): Nodes that were emptied after a loss took their seats from its record, and gave final zeros
 - [emptied-while-running](bugs/emptied-while-running.md): A node whose folder was emptied gave receipts for a journal that no longer existed
@@ -312,10 +335,15 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [engine-restart-keeps-memory](bugs/engine-restart-keeps-memory.md): The restart of an engine kept the old one on the heap, and the leases of its open calls
 - [event-list-not-marked-provisional](bugs/event-list-not-marked-provisional.md): A window's list of events did not say whether it was final, and a final one could list a repeat
 - [evicted-frames-stay-queued](bugs/evicted-frames-stay-queued.md): The frames of a connection that had to give way stayed in memory
+- [expired-window-looks-like-a-cold-backlog](bugs/expired-window-looks-like-a-cold-backlog.md): An expired window looked like a backlog of the cold store
 - [export-empty-after-a-removed-lane](bugs/export-empty-after-a-removed-lane.md): `export` wrote nothing once `keep` had removed all of a former member's lane
+- [export-gives-short-sums-for-finals](bugs/export-gives-short-sums-for-finals.md): After a lane was lost, exports gave short sums for windows that were still final
 - [failed-access-stops-node](bugs/failed-access-stops-node.md): One passing error from `access(2)` stopped a node
 - [failure-cost-counts-scrubbing](bugs/failure-cost-counts-scrubbing.md): `FailureCostTest` measured the phase of the scrubbers
+- [far-peer-is-never-dialled](bugs/far-peer-is-never-dialled.md): A peer that was much farther than declared could never be dialled
+- [fast-clock-note-refuses-true-adopt](bugs/fast-clock-note-refuses-true-adopt.md): A clock that was once ahead left a note that refused a true `adopt`
 - [feed-stuck-at-two-lost-entries](bugs/feed-stuck-at-two-lost-entries.md): After two losses in a row, some owners never gave finals again
+- [files-deleted-on-a-stale-listing](bugs/files-deleted-on-a-stale-listing.md): All nodes deleted the files of an object that the store had lost
 - [files-left-to-a-store-that-lacks-them](bugs/files-left-to-a-store-that-lacks-them.md): Nodes left their files to a cold store that could not keep them
 - [files-readable-by-others](bugs/files-readable-by-others.md): Two files in a data folder could be read by other users
 - [final-list-beside-unarchived-window](bugs/final-list-beside-unarchived-window.md): After a loss, a stored window listed fewer pairs than it counted, and called the list final
@@ -330,7 +358,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [forced-closed-lane-looks-rolled-back](bugs/forced-closed-lane-looks-rolled-back.md): A removed node's lane was stopped as having gone back, just after it had been forced
 - [forced-lane-stops-at-restart](bugs/forced-lane-stops-at-restart.md): After an accepted loss, an old `*.damaged` file stopped every lane at the next restart
 - [forged-header-stops-lane](bugs/forged-header-stops-lane.md): An event's bytes could pass for a record of a damaged journal
-- [forged-partial-halts-without-a-reason](bugs/forged-partial-halts-without-a-reason.md): A forged partial halts a view's owner by a stray exception. Open
+- [forged-partial-halts-without-a-reason](bugs/forged-partial-halts-without-a-reason.md): A forged partial halted a view's owner without saying why
 - [forgotten-address-comes-back](bugs/forgotten-address-comes-back.md): A forgotten address came back, and the cluster never started
 - [forgotten-marks-of-two-starts](bugs/forgotten-marks-of-two-starts.md): Marks from before and after a restart could make an owner count a resend twice
 - [format-changed-again-but-not-raised](bugs/format-changed-again-but-not-raised.md): The formats changed again, and again their versions did not
@@ -339,11 +367,15 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [forwarded-asks-cost-owner-its-lane](bugs/forwarded-asks-cost-owner-its-lane.md): One token's forwarded asks kept an owner from taking events
 - [forwarded-asks-fill-link](bugs/forwarded-asks-fill-link.md): Forwarded asks could fill a link between nodes
 - [frames-of-a-follow-pass-each-other](bugs/frames-of-a-follow-pass-each-other.md): A cancel passed its follow, and a small push a large one
+- [frozen-broker-turns-records-into-dead-letters](bugs/frozen-broker-turns-records-into-dead-letters.md): When a broker froze, the Kafka sink's holds moved on before producers had resent
 - [full-btrfs-stops-node](bugs/full-btrfs-stops-node.md): A full btrfs stopped a node whose ids had spilled
 - [gap-split-between-files](bugs/gap-split-between-files.md): A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files
 - [get-calls-open-window-final](bugs/get-calls-open-window-final.md): `get` called an open window final if it had no event yet
 - [given-up-disk-stops-lane](bugs/given-up-disk-stops-lane.md): A disk that was given up and then put back stopped its lanes again
+- [given-up-export-is-empty](bugs/given-up-export-is-empty.md): `audit --given-up` exported nothing from the disk of a removed node, and passed
+- [given-up-export-lists-events-that-count](bugs/given-up-export-lists-events-that-count.md): `audit --given-up` also exported events that count, and each several times
 - [given-up-folders-save-events](bugs/given-up-folders-save-events.md): Nodes that had asked to be emptied went on to save events
+- [gone-advised-in-partition](bugs/gone-advised-in-partition.md): Nodes that are only cut off can be given up, and go on confirming events
 - [gone-names-year-38504](bugs/gone-names-year-38504.md): `--gone` named a time in the year 38504
 - [gone-never-starts-new-cluster](bugs/gone-never-starts-new-cluster.md): With a founder that never started, `--gone` waited for ever, and `--accept-loss` named nothing
 - [gone-omits-a-lane-that-moved](bugs/gone-omits-a-lane-that-moved.md): `--gone` did not at first name a lane that had lost all its holders
@@ -354,17 +386,26 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [gone-takes-silence-for-safety](bugs/gone-takes-silence-for-safety.md): `--gone --dry-run` named no event at risk if no node had answered
 - [gossip-forgets-rollback](bugs/gossip-forgets-rollback.md): Gossip forgot the entry that proved a rollback
 - [half-restored-folder-founds-a-cluster](bugs/half-restored-folder-founds-a-cluster.md): A node that started on half of its backup founded a new cluster unasked
+- [having-takes-alias-for-grouping-column](bugs/having-takes-alias-for-grouping-column.md): `HAVING` took a grouping column's name for an aggregate of the same name
+- [head-is-no-read](bugs/head-is-no-read.md): `HEAD` did a read's work outside the rules for reads
 - [healthy-node-halts-after-a-loss](bugs/healthy-node-halts-after-a-loss.md): After an accepted loss, a healthy node halted as if it had been replaced
 - [high-copy-rate-overflows](bugs/high-copy-rate-overflows.md): A very high `copy_mb_per_s` stopped a node that copied
 - [history-copied-by-a-long-detour](bugs/history-copied-by-a-long-detour.md): A node copied its history by a long detour, though a nearer node had it
+- [hold-left-on-a-paused-node-stops-finals](bugs/hold-left-on-a-paused-node-stops-finals.md): A hold that the Kafka sink left on a paused node stopped all finals
 - [hold-look-ups-give-503](bugs/hold-look-ups-give-503.md): Under a long hold with little memory, every look-up of an absent event gave 503
 - [holders-all-send-the-backlog](bugs/holders-all-send-the-backlog.md): After a long cut, all of a lane's holders sent a relay the same backlog
 - [hot-owners-fall-one-by-one](bugs/hot-owners-fall-one-by-one.md): The owners of a full partition fell one by one, and the last stood still
 - [hot-window-exhausts-heap](bugs/hot-window-exhausts-heap.md): One hot merchant's window ran all its owners out of memory, at every start
 - [http-swallows-engine-failure](bugs/http-swallows-engine-failure.md): A failure of the engine in an HTTP call left the node running
+- [http10-large-window-cut-short](bugs/http10-large-window-cut-short.md): Over HTTP/1.0, a large final window lost its last keys and looked whole
 - [http10-partial-window](bugs/http10-partial-window.md): Over HTTP/1.0, a window's listing could end early and look whole
-- [hung-stand-in-delays-finals](bugs/hung-stand-in-delays-finals.md): A stand-in whose disk hangs just after it takes a lane can delay finals
+- [huge-open-window-is-invalid](bugs/huge-open-window-is-invalid.md): Listing a huge open window was called a bad request
+- [hung-read-and-a-restart-stop-all-finals](bugs/hung-read-and-a-restart-stop-all-finals.md): One hung read and another node's restart stopped all finals and receipts
+- [hung-read-keeps-healthy-node-unready](bugs/hung-read-keeps-healthy-node-unready.md): Reads that hung on one node kept another unready
+- [hung-stand-in-delays-finals](bugs/hung-stand-in-delays-finals.md): A leader whose disk hung delayed finals, or kept its lane
+- [hung-store-blocks-fresh-lists](bugs/hung-store-blocks-fresh-lists.md): While the cold store hung, two reads of old pairs made lists of new windows fail
 - [id-prefixes-collide](bugs/id-prefixes-collide.md): Two files with different `--id-prefix` could share ids
+- [idle-partitions-keep-buffers-until-heap-ends](bugs/idle-partitions-keep-buffers-until-heap-ends.md): Each partition kept the buffers of its largest batch
 - [import-calls-cut-windows-final](bugs/import-calls-cut-windows-final.md): An import called windows final whose events the export lacked
 - [init-makes-absolute-data-relative](bugs/init-makes-absolute-data-relative.md): `init` made an absolute data folder relative
 - [java-client-drops-signals-amount](bugs/java-client-drops-signals-amount.md): The Java client dropped a signal's amount without a word
@@ -373,8 +414,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [java-lookup-denies-old-event](bugs/java-lookup-denies-old-event.md): Java's `findEvent` without `sent` seemed to say that an event was never saved
 - [joined-files-swap-columns](bugs/joined-files-swap-columns.md): A pipe of two CSV files saved rows with their columns swapped
 - [joiner-loses-most-holders](bugs/joiner-loses-most-holders.md): A node stays joining if most holders of its new lane are removed
-- [joiners-lane-has-two-lives](bugs/joiners-lane-has-two-lives.md): A joining node began its lane again beside a member that knew the first
 - [joiners-blind-failure-detector](bugs/joiners-blind-failure-detector.md): Nodes that were added but not started switched the failure detector off
+- [joiners-lane-has-two-lives](bugs/joiners-lane-has-two-lives.md): A joining node began its lane again beside a member that knew the first
 - [joiners-never-join-after-accepted-loss](bugs/joiners-never-join-after-accepted-loss.md): After `--accept-loss`, added nodes never became active
 - [journal-grows-without-inodes](bugs/journal-grows-without-inodes.md): The journal's segment grew while no file could be created
 - [journal-rot-in-turn-loses-event](bugs/journal-rot-in-turn-loses-event.md): Old rot in two journals lost the newest saved event
@@ -391,11 +432,12 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [large-finals-end-subscriptions](bugs/large-finals-end-subscriptions.md): A window with very many keys ended every stream that came to it
 - [large-finals-never-copied](bugs/large-finals-never-copied.md): A window with over 64 MB of finals could not be copied
 - [large-new-cluster-crashes-at-start](bugs/large-new-cluster-crashes-at-start.md): Nodes of a large new cluster crashed as it first started
+- [large-requests-exhaust-heap](bugs/large-requests-exhaust-heap.md): Legal requests of wide events ran nodes out of heap
 - [largest-limit-refuses-all](bugs/largest-limit-refuses-all.md): The largest limit on connections refused every connection
 - [last-copy-waits-for-a-dead-source](bugs/last-copy-waits-for-a-dead-source.md): The last copy of recent entries waited for a source that had failed
 - [last-finals-change-after-loss](bugs/last-finals-change-after-loss.md): After an accepted loss, some finals may be given again without the lost events
-- [late-disk-deletes-its-tail](bugs/late-disk-deletes-its-tail.md): A disk that came back after its loss was accepted deleted the last copies of saved events
 - [late-deletion-loses-history](bugs/late-deletion-loses-history.md): A deletion that waited for the disk lost history that its node needed again
+- [late-disk-deletes-its-tail](bugs/late-disk-deletes-its-tail.md): A disk that came back after its loss was accepted deleted the last copies of saved events
 - [late-subscribers-never-catch-up](bugs/late-subscribers-never-catch-up.md): A thousand subscribers that had fallen behind did not catch up
 - [later-pages-of-pairs-get-no-wait](bugs/later-pages-of-pairs-get-no-wait.md): Our own clients could not list sparse pairs
 - [launcher-takes-warning-for-flags](bugs/launcher-takes-warning-for-flags.md): The launcher took a JVM's warning for a node's flags
@@ -405,30 +447,37 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [list-overlooks-hung-disk](bugs/list-overlooks-hung-disk.md): `members list` counted a node whose disk hangs
 - [list-overlooks-leaving-lane](bugs/list-overlooks-leaving-lane.md): `members list` overlooked a stall in a leaving node's lane
 - [list-says-false-things](bugs/list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
-- [logs-not-whole-after-faults](bugs/logs-not-whole-after-faults.md): A node had not shown its logs whole 30 s after all faults had ended
 - [local-chronyd-is-trusted](bugs/local-chronyd-is-trusted.md): A chronyd without a source is trusted
+- [local-read-stops-waiting-at-60s](bugs/local-read-stops-waiting-at-60s.md): With `local=true`, a read silently stopped waiting after 60 s
+- [logs-not-whole-after-faults](bugs/logs-not-whole-after-faults.md): A node had not shown its logs whole 30 s after all faults had ended
 - [lone-node-forgets-accepted-loss](bugs/lone-node-forgets-accepted-loss.md): A cluster of one node forgot its accepted losses if their file was damaged
 - [long-audit-fails-under-keep](bugs/long-audit-fails-under-keep.md): A long audit failed on a running cluster with `keep`
 - [long-away-after-keeps-node-out](bugs/long-away-after-keeps-node-out.md): With a long `away_after`, a restarted node never took events again
 - [long-horizon-halts-partition](bugs/long-horizon-halts-partition.md): A partition halted when two horizons needed over 2,097,152 pages
+- [long-key-look-up-halts-owners](bugs/long-key-look-up-halts-owners.md): A look-up with too long a key halted every owner that was asked
 - [long-keys-refused-without-totals](bugs/long-keys-refused-without-totals.md): Long keys could not be followed in a window that had lost its totals
 - [long-reach-exhausts-heap](bugs/long-reach-exhausts-heap.md): A `within` or `max_uncertainty` of thousands of windows kept them on the heap
 - [long-walk-back-never-ends](bugs/long-walk-back-never-ends.md): The look-up of an id that was repeated for hours gave 503 every time
 - [long-within-looks-like-overload](bugs/long-within-looks-like-overload.md): A long `within` looked like overload
+- [longer-keep-leaves-a-hole-in-the-store](bugs/longer-keep-leaves-a-hole-in-the-store.md): A new store took what an earlier `keep` had removed for missing
 - [look-up-503-beside-lost-windows](bugs/look-up-503-beside-lost-windows.md): Look-ups of intact events beside lost windows gave 503 for good
 - [look-up-denies-in-lost-windows](bugs/look-up-denies-in-lost-windows.md): A look-up gave a final 404 for a time whose events were lost
 - [look-up-ignores-pace](bugs/look-up-ignores-pace.md): At a slow pace, a healthy cluster could not deny an event
 - [look-up-lost-while-copying](bugs/look-up-lost-while-copying.md): A look-up called an event lost while its owner was still copying its window
 - [look-up-of-event-left-in-lanes](bugs/look-up-of-event-left-in-lanes.md): The look-up of a saved event that an owner has left in the lanes gives 503
+- [look-up-reads-beyond-the-archive-after-a-loss](bugs/look-up-reads-beyond-the-archive-after-a-loss.md): A look-up among lost times took the end of the archive for damage
 - [lookup-404-after-late-repeat](bugs/lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
 - [lookup-gives-another-event](bugs/lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
-- [look-up-reads-beyond-the-archive-after-a-loss](bugs/look-up-reads-beyond-the-archive-after-a-loss.md): A look-up among lost times took the end of the archive for damage
 - [loss-withholds-windows-before-it](bugs/loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names
+- [lost-description-goes-unnoticed](bugs/lost-description-goes-unnoticed.md): A store that had lost its description counted as healthy
 - [lost-disk-brings-back-members](bugs/lost-disk-brings-back-members.md): A disk that was given up brought back a change to the members
 - [lost-event-read-as-zero-in-open-window](bugs/lost-event-read-as-zero-in-open-window.md): After an accepted loss, a key whose event was lost was a final zero if its window was still open
 - [lost-field-gets-another-name](bugs/lost-field-gets-another-name.md): After an accepted loss, a card's number was saved and shown as a country
 - [lost-lane-read-as-final-zeros](bugs/lost-lane-read-as-final-zeros.md): After an accepted loss, lost history was read as final zeros
 - [lost-signal-pairs-on-one-owner](bugs/lost-signal-pairs-on-one-owner.md): After `--accept-loss`, a lost signal paired with later events on some owners only
+- [lost-store-cannot-be-given-up](bugs/lost-store-cannot-be-given-up.md): A lost cold store could not be given up
+- [lost-store-cannot-be-given-up-in-a-loss](bugs/lost-store-cannot-be-given-up-in-a-loss.md): A loss counted stored history that the store had lost
+- [lost-store-puts-no-event-at-risk](bugs/lost-store-puts-no-event-at-risk.md): Status said that no event was at risk when the store had lost the only copy
 - [many-key-asks](bugs/many-key-asks.md): One ask that named very many keys held a node's loop for 50 to 120 ms
 - [many-open-windows-exhaust-heap](bugs/many-open-windows-exhaust-heap.md): Very many open windows ran an owner out of memory
 - [many-partitions-freeze-all](bugs/many-partitions-freeze-all.md): With many partitions, adding a node froze every node
@@ -441,17 +490,23 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [nested-element-fails-batch](bugs/nested-element-fails-batch.md): One deeply nested element failed its whole batch
 - [nested-file-hides-history](bugs/nested-file-hides-history.md): A file that lay inside another's range hid the positions before it
 - [new-streams-keep-a-queue-full](bugs/new-streams-keep-a-queue-full.md): After an overload, new streams kept a relay's network queue full
+- [newest-view-result-is-stale-final](bugs/newest-view-result-is-stale-final.md): A cut-off node gave an old window as a view's newest final
+- [node-on-old-store-deletes-its-files](bugs/node-on-old-store-deletes-its-files.md): A node on a moved store's old URL deleted its files
 - [nodes-trust-commented-out-authority](bugs/nodes-trust-commented-out-authority.md): Nodes trusted an authority that was commented out
 - [note-condemns-a-newer-folder](bugs/note-condemns-a-newer-folder.md): A machine's note took a newer folder for an old copy, and `adopt` was refused
+- [old-damaged-journals-exhaust-heap-at-start](bugs/old-damaged-journals-exhaust-heap-at-start.md): Old damaged journals exhausted the heap at a start
 - [old-news-looks-new](bugs/old-news-looks-new.md): Old news of a dead node looked new
 - [old-terms-are-forgotten](bugs/old-terms-are-forgotten.md): A holder that had missed over 256 leaders dropped entries that it may have acknowledged
 - [one-batch-ends-node-with-small-heap](bugs/one-batch-ends-node-with-small-heap.md): One allowed batch ended a node with a small heap
 - [one-clock-outvotes-all](bugs/one-clock-outvotes-all.md): One running node's wrong clock outvoted the right clocks of all that started
+- [one-full-disk-and-a-restart-stop-finals](bugs/one-full-disk-and-a-restart-stop-finals.md): One full disk and a restart stopped all finals
 - [one-id-many-copies-exhausts-heap](bugs/one-id-many-copies-exhausts-heap.md): Many small copies of one id ran an owner out of memory
+- [one-large-request-costs-the-lane](bugs/one-large-request-costs-the-lane.md): One large request got `unknown` from an idle cluster
 - [one-loss-takes-two-runs](bugs/one-loss-takes-two-runs.md): One loss could take two runs of the command
 - [one-node-refuses-its-backup](bugs/one-node-refuses-its-backup.md): A cluster of one refused a backup that was taken while it ran
 - [one-owner-refuses-a-bearable-rise](bugs/one-owner-refuses-a-bearable-rise.md): One owner's pause made all nodes refuse a bearable rise
 - [one-page-of-pairs-blocks-reads](bugs/one-page-of-pairs-blocks-reads.md): One page of pairs kept every other reader of the partition waiting for minutes
+- [one-short-keep-empties-the-store](bugs/one-short-keep-empties-the-store.md): One node's short `keep` emptied the cold store
 - [only-witness-of-rollback-is-away](bugs/only-witness-of-rollback-is-away.md): A lane that went back gives finals while the only node that knows is away
 - [other-format-is-mended](bugs/other-format-is-mended.md): A folder of another format was searched for bad sectors, and changed
 - [output-errors-go-unnoticed](bugs/output-errors-go-unnoticed.md): The commands never noticed that their output was lost
@@ -472,52 +527,78 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [preview-gives-up-window-as-zeros](bugs/preview-gives-up-window-as-zeros.md): A window was read as zeros at the moment when a preview gave it up
 - [preview-of-long-window-exhausts-heap](bugs/preview-of-long-window-exhausts-heap.md): With a long window, a short standstill ran the owners out of memory
 - [preview-waits-for-damaged-page](bugs/preview-waits-for-damaged-page.md): A preview waited for ever for a damaged page of a window that it had given up
+- [provisional-is-never-taken-back](bugs/provisional-is-never-taken-back.md): A provisional stream left a payment counted in two windows for good
 - [provisional-list-lacks-keys](bugs/provisional-list-lacks-keys.md): Provisional lists silently lacked keys when a window's totals did not fit
+- [provisional-view-lacks-event-before-complete-before](bugs/provisional-view-lacks-event-before-complete-before.md): A provisional result of a view lacked events from before its `complete_before`
 - [provisional-view-outside-its-bounds](bugs/provisional-view-outside-its-bounds.md): A view's provisional value lay outside its bounds, and could be graded `certain`
 - [python-example-dies-on-problem](bugs/python-example-dies-on-problem.md): The Python example died when its node was stopped gracefully
 - [python-example-replaces-sent](bugs/python-example-replaces-sent.md): The Python example replaced an event's `sent`, and kept the new one to itself
+- [read-of-a-future-view-window-halts-node](bugs/read-of-a-future-view-window-halts-node.md): A read of a view's window that had only just begun halted a node
 - [reads-of-open-window-exhaust-heap](bugs/reads-of-open-window-exhaust-heap.md): Eight reads at once of an open window ran an owner out of memory
 - [ready-before-finals-are-counted](bugs/ready-before-finals-are-counted.md): A restarted node said `ready` and `whole` while it counted a final again, for minutes
 - [ready-owner-refuses-empty-finals-under-hold](bugs/ready-owner-refuses-empty-finals-under-hold.md): After a restart under a hold, a ready owner refused old empty finals
+- [recent-totals-name-an-old-window](bugs/recent-totals-name-an-old-window.md): Recent totals ended with a window that had closed seconds before
 - [recomputations-throw-work-away](bugs/recomputations-throw-work-away.md): Owners that computed the same gap threw each other's work away
 - [refusal-omits-withheld-times](bugs/refusal-omits-withheld-times.md): `--gone` did not name the earlier times that an accepted loss withholds
+- [rehearsal-freezes-the-live-cluster](bugs/rehearsal-freezes-the-live-cluster.md): A rehearsal dials live members that only the store knows of
+- [rehearsal-overwrites-live-marks](bugs/rehearsal-overwrites-live-marks.md): A rehearsal of `restore --cold` replaced the real cluster's marks
+- [rehearsal-shuts-out-the-live-cluster](bugs/rehearsal-shuts-out-the-live-cluster.md): A rehearsal that was given the live store shut the running cluster out
+- [rehearsal-takes-store-if-its-claim-fails](bugs/rehearsal-takes-store-if-its-claim-fails.md): A rehearsal took a running cluster's store if it could not write its claim
 - [relay-spins-at-contradicting-holder](bugs/relay-spins-at-contradicting-holder.md): A relay asked a holder again and again, as fast as the network allowed
 - [relay-spins-at-holders-gap](bugs/relay-spins-at-holders-gap.md): A relay asked one holder for ever for what it lacked
 - [removal-ends-survival-of-a-region](bugs/removal-ends-survival-of-a-region.md): A removal could end the survival of a region, without a word
 - [removal-stops-stream-watchdog](bugs/removal-stops-stream-watchdog.md): Once a row had closed, a stream on a node that had fallen behind never ended
 - [remove-blames-absent-node](bugs/remove-blames-absent-node.md): `members remove` named an absent node, and hid what it waited for
+- [removed-alerts-hang-a-stream](bugs/removed-alerts-hang-a-stream.md): A stream of alerts whose place had been removed could wait for ever
 - [removed-holder-stalls-joiner](bugs/removed-holder-stalls-joiner.md): A node stayed joining for good if a holder of its new lane was removed
 - [removed-joiners-lane-stops-node](bugs/removed-joiners-lane-stops-node.md): The lane of a joiner that was removed could stop a node, or pass for one at risk
 - [removed-token-silences-subscription](bugs/removed-token-silences-subscription.md): A subscription whose token had been removed fell silent
+- [removed-window-reads-as-zeros](bugs/removed-window-reads-as-zeros.md): A removed window read as zeros while one owner was cut off
+- [removing-nodes-drops-the-holds-of-a-running-sink](bugs/removing-nodes-drops-the-holds-of-a-running-sink.md): Removing the nodes that had the Kafka sink's holds made dead letters
 - [renew-signs-for-first-authority](bugs/renew-signs-for-first-authority.md): With several authorities in `ca.pem`, `init --renew` wrote a certificate that no node accepted
 - [repeated-accept-loss-forces-again](bugs/repeated-accept-loss-forces-again.md): A repeated `--accept-loss` gave up events that were saved after the loss
 - [repeated-event-stalls-finals](bugs/repeated-event-stalls-finals.md): A million repeats of one event stopped a partition's finals for minutes
+- [repeated-header-saved-as-an-event](bugs/repeated-header-saved-as-an-event.md): A repeated CSV header was saved as an event, if only one column was read
+- [replaced-view-never-grades-its-last-windows](bugs/replaced-view-never-grades-its-last-windows.md): Replacing a view dropped the alerts of payments from before the statement
 - [replay-after-lost-older-history-withholds-two-horizons](bugs/replay-after-lost-older-history-withholds-two-horizons.md): After lost older history, a replay gives up two horizons of new finals (a cost that was kept)
 - [replay-begins-before-whole-lane-loss-is-heard](bugs/replay-begins-before-whole-lane-loss-is-heard.md): With wide stamps, a loss of several lanes withheld two horizons of new finals
 - [replay-files-dates-in-1970](bugs/replay-files-dates-in-1970.md): `replay` read `20261214` as microseconds
+- [replay-takes-milliseconds-beside-a-zero](bugs/replay-takes-milliseconds-beside-a-zero.md): `replay` read seconds and milliseconds as microseconds if one row's time was 0
 - [resend-after-loss-counts-twice-on-one-owner](bugs/resend-after-loss-counts-twice-on-one-owner.md): After `--accept-loss`, a resend counted on some owners only
 - [resend-after-whole-lane-loss-withholds-two-horizons](bugs/resend-after-whole-lane-loss-withholds-two-horizons.md): After a lane had lost all its entries, one resend withheld two horizons of new finals
 - [resend-without-sent-counts-twice](bugs/resend-without-sent-counts-twice.md): An event with no time of its own counted twice
+- [restart-ends-healthy-owners-out-of-heap](bugs/restart-ends-healthy-owners-out-of-heap.md): One node's restart ran both healthy owners out of heap
 - [restart-forgets-found-damage](bugs/restart-forgets-found-damage.md): A restart made a node `whole` whose history was known to be damaged
 - [restart-with-dead-member-stalls](bugs/restart-with-dead-member-stalls.md): With one node dead, a joint restart of two others stopped their lanes and all finals
 - [restarts-forgive-a-jump](bugs/restarts-forgive-a-jump.md): A jump that all nodes had refused was believed when all but one restarted
+- [restore-cold-denies-stored-windows](bugs/restore-cold-denies-stored-windows.md): During `restore --cold`, stored windows read as 404
+- [restore-cold-gives-up-all-history](bugs/restore-cold-gives-up-all-history.md): `restore --cold` gave up all history if the first node did not see the store
+- [restore-cold-ignores-the-named-store](bugs/restore-cold-ignores-the-named-store.md): `restore --cold` restored from another store than it was given
+- [restore-cold-revives-old-keep](bugs/restore-cold-revives-old-keep.md): `restore --cold` brought back an old `keep`, which deleted the only copy of history
+- [restore-fails-while-engines-restart](bugs/restore-fails-while-engines-restart.md): A repeated `restore` failed while the engines restarted
+- [restore-gives-up-current-folders](bugs/restore-gives-up-current-folders.md): `restore --dir` made a loss where every lane had a current majority
+- [restore-spoils-healthy-stopped-cluster](bugs/restore-spoils-healthy-stopped-cluster.md): `restore --accept-loss --dir` recorded a loss on a stopped, healthy cluster
 - [restore-waits-for-a-later-node](bugs/restore-waits-for-a-later-node.md): `restore` waited without end if the members had changed since the backup
 - [restore-waits-for-removed-history](bugs/restore-waits-for-removed-history.md): `restore --cold` did not end if `keep` had removed anything from the store
 - [restored-holder-hears-nobody](bugs/restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
 - [restored-joiner-stays-joining](bugs/restored-joiner-stays-joining.md): A joining node stayed joining after a restore
+- [resumed-sink-sleeps-for-a-minute](bugs/resumed-sink-sleeps-for-a-minute.md): After a pause on a quiet topic, the Kafka sink stopped moving its holds
 - [resumed-stream-skips-new-view](bugs/resumed-stream-skips-new-view.md): A stream of alerts that resumed after `CREATE OR REPLACE` skipped up to a day
 - [retried-batch-damages-the-journal](bugs/retried-batch-damages-the-journal.md): A batch that waited for `mark_dir` was written again, and a crash then left damage
 - [reverted-snapshots-give-wrong-finals](bugs/reverted-snapshots-give-wrong-finals.md): Disks that are reverted to block snapshots can give a wrong final
 - [revoked-token-survives-a-failed-read](bugs/revoked-token-survives-a-failed-read.md): A revoked token stayed valid if the cluster file could not be read just then
 - [rollback-unseen-though-finals-stored](bugs/rollback-unseen-though-finals-stored.md): A rollback went unnoticed though other disks had finals that proved it
 - [rolled-back-lane-commits-before-it-stops](bugs/rolled-back-lane-commits-before-it-stops.md): A lane that was known to have gone back committed once more, and finals changed
+- [rolling-restart-drops-the-holds-of-a-paused-sink](bugs/rolling-restart-drops-the-holds-of-a-paused-sink.md): A rolling restart dropped all holds of a paused Kafka sink
 - [rot-and-backup-lose-event](bugs/rot-and-backup-lose-event.md): Rot on one holder and a restored backup on the other lost a saved event
 - [rot-in-last-write-loses-event](bugs/rot-in-last-write-loses-event.md): Damage to the last write before a power cut lost a saved event
 - [salvage-skips-owner-without-frontier](bugs/salvage-skips-owner-without-frontier.md): The salvage left out an owner that had started during the stall
 - [second-ballot-brings-back-a-lost-statement](bugs/second-ballot-brings-back-a-lost-statement.md): A second ballot could bring back a statement that its record called lost
 - [second-force-keeps-too-much](bugs/second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again
 - [second-loss-of-whole-lane-looks-rolled-back](bugs/second-loss-of-whole-lane-looks-rolled-back.md): A lane that was forced before and then loses all its holders is taken for rolled back
+- [second-upgrade-stalls-after-going-back](bugs/second-upgrade-stalls-after-going-back.md): After going back to 926ea8bf, the second upgrade stalled until `adopt`
 - [send-counts-distant-repeat-twice](bugs/send-counts-distant-repeat-twice.md): `send` counted a repeated row twice if the file took over two horizons
+- [send-forgets-an-id-whose-repeat-was-saved](bugs/send-forgets-an-id-whose-repeat-was-saved.md): `send` from a pipe called a row saved that could never count
 - [send-holds-back-last-csv-row](bugs/send-holds-back-last-csv-row.md): `send` kept a piped CSV row back until the next began
 - [send-saves-cut-off-row](bugs/send-saves-cut-off-row.md): `send` saved a CSV row that was cut off
 - [send-saves-half-of-an-old-file](bugs/send-saves-half-of-an-old-file.md): `send` saved the recent rows of a file whose others were too old
@@ -536,6 +617,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-changed-list-look-ups-make-backlog-late](bugs/sink-changed-list-look-ups-make-backlog-late.md): After a change to `tidemark.ignore`, the Kafka sink's backlog grew late
 - [sink-commits-past-failed-dead-letter](bugs/sink-commits-past-failed-dead-letter.md): The Kafka sink committed past a refused record whose dead letter Kafka had not taken
 - [sink-commits-past-unsaved-records-after-rebalance](bugs/sink-commits-past-unsaved-records-after-rebalance.md): The Kafka sink committed past records that it never saved, if a rebalance came while it retried them
+- [sink-converters-letter-has-no-note](bugs/sink-converters-letter-has-no-note.md): A dead letter that a converter had caused could also count
 - [sink-copy-follows-dead-letter-after-clock-step](bugs/sink-copy-follows-dead-letter-after-clock-step.md): After the clocks stepped back, a held-up copy could follow the Kafka sink's dead letter
 - [sink-counts-aborted-records](bugs/sink-counts-aborted-records.md): The Kafka sink counted the records of aborted transactions
 - [sink-counts-twice-after-ignore-changes](bugs/sink-counts-twice-after-ignore-changes.md): The Kafka sink counted records twice after `tidemark.ignore` was changed
@@ -550,6 +632,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-dead-letters-slower-than-stream](bugs/sink-dead-letters-slower-than-stream.md): After a short outage, a Kafka sink that easily carried its stream made dead letters of all of it
 - [sink-dies-without-read-right](bugs/sink-dies-without-read-right.md): With the documented token, one late record stopped the Kafka sink for good
 - [sink-drops-part-of-a-record](bugs/sink-drops-part-of-a-record.md): The Kafka sink dropped what followed a record's first JSON value, and counted a member that was given twice
+- [sink-fails-with-the-documented-settings-for-30s](bugs/sink-fails-with-the-documented-settings-for-30s.md): The Kafka sink failed with the manual's settings for the default horizon
 - [sink-fast-clock-stalls-finals](bugs/sink-fast-clock-stalls-finals.md): A producer whose clock was 4.8 s fast stopped all finals behind the Kafka sink
 - [sink-fast-clocks-pass-backlog](bugs/sink-fast-clocks-pass-backlog.md): Two polls of records from fast clocks moved the Kafka sink's hold past a backlog
 - [sink-fence-commits-old-offset-on-new-topic](bugs/sink-fence-commits-old-offset-on-new-topic.md): The Kafka sink committed an old topic's offset on the topic that was made again, and skipped records
@@ -557,6 +640,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-first-topic-has-no-hold](bugs/sink-first-topic-has-no-hold.md): A Kafka sink's task without partitions had no hold, so a new one lost its first records
 - [sink-future-stamp-moves-hold](bugs/sink-future-stamp-moves-hold.md): One record from a fast clock made the Kafka sink refuse its backlog
 - [sink-gives-producers-no-4s](bugs/sink-gives-producers-no-4s.md): After an outage of Kafka, the first producer that was back moved the sink's hold past what the others had kept
+- [sink-good-records-dead-lettered](bugs/sink-good-records-dead-lettered.md): An old topic's note of many refusals refused good records of a new topic
 - [sink-heap-too-small-to-catch-up](bugs/sink-heap-too-small-to-catch-up.md): A Kafka sink whose heap was too small never caught up after an outage
 - [sink-hold-follows-workers-clock](bugs/sink-hold-follows-workers-clock.md): On a worker with a fast clock, the Kafka sink's hold held nothing back
 - [sink-hold-of-deleted-topic-stalls-finals](bugs/sink-hold-of-deleted-topic-stalls-finals.md): The hold of a deleted topic stopped all finals for a horizon
@@ -581,6 +665,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-refuses-good-record-by-low-bits](bugs/sink-refuses-good-record-by-low-bits.md): The Kafka sink refused good records for digits in other fields
 - [sink-restart-passes-unread-partitions](bugs/sink-restart-passes-unread-partitions.md): The Kafka sink moved its hold past partitions that it had not read yet
 - [sink-schema-changes-amount](bugs/sink-schema-changes-amount.md): Under a JSON schema, the Kafka sink counted 5.7 as 5
+- [sink-sends-renamed-records-of-a-lost-partition](bugs/sink-sends-renamed-records-of-a-lost-partition.md): The Kafka sink sent records of a partition that it had lost, if a transform renamed their topic
 - [sink-skips-start-of-new-topic-after-rebalance](bugs/sink-skips-start-of-new-topic-after-rebalance.md): The Kafka sink skipped the first poll of a topic that was made again, if a rebalance came just then
 - [sink-slow-clock-stalls-finals](bugs/sink-slow-clock-stalls-finals.md): A producer whose clock was an hour slow stopped all finals behind the Kafka sink
 - [sink-stalls-when-another-topic-is-deleted](bugs/sink-stalls-when-another-topic-is-deleted.md): Deleting one of a Kafka sink's topics stopped it for a minute
@@ -591,6 +676,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-takes-stuck-watermark-for-silence](bugs/sink-takes-stuck-watermark-for-silence.md): The Kafka sink took a high watermark that stood still for silence
 - [sink-takes-unreachable-broker-for-silence](bugs/sink-takes-unreachable-broker-for-silence.md): The Kafka sink took one unreachable broker for a silent partition
 - [sink-task-dies-with-consumer-protocol](bugs/sink-task-dies-with-consumer-protocol.md): With `group.protocol=consumer`, a Kafka sink's task failed for good in a rebalance
+- [sink-task-that-waits-for-a-node-loses-its-records](bugs/sink-task-that-waits-for-a-node-loses-its-records.md): While one task of the Kafka sink waited for a node, another moved the hold past its partitions
 - [sink-transform-changes-amount](bugs/sink-transform-changes-amount.md): A transform made the Kafka sink count 70,000 as 4,464
 - [sink-trusts-deposed-leader](bugs/sink-trusts-deposed-leader.md): The Kafka sink trusted a leader that did not know that it was deposed
 - [sink-wrapped-amount-with-leading-zero](bugs/sink-wrapped-amount-with-leading-zero.md): The Kafka sink still counted 2^64 + 5 as 5 if it had a leading zero
@@ -602,10 +688,12 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [slow-link-keeps-stand-ins](bugs/slow-link-keeps-stand-ins.md): A node behind a slow link kept its stand-in relays for seconds too long
 - [slow-path-never-ends](bugs/slow-path-never-ends.md): After one shortage of memory, short windows never got running totals again
 - [slow-query-pins-evicted-pages](bugs/slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
+- [slow-start-steps-bunch](bugs/slow-start-steps-bunch.md): Nodes that started together took their later steps at the same time
 - [sluggish-node-kept-full-ones-at-work](bugs/sluggish-node-kept-full-ones-at-work.md): One sluggish node kept six full ones at work
 - [snapshot-chunk-outgrows-the-heap](bugs/snapshot-chunk-outgrows-the-heap.md): A slow copy of a snapshot ran both of its sources out of heap
 - [snapshot-computes-lost-windows](bugs/snapshot-computes-lost-windows.md): An owner that started from a snapshot stored lost windows as final zeros
 - [snapshot-never-catches-a-hot-partition](bugs/snapshot-never-catches-a-hot-partition.md): A snapshot never caught up with a hot partition
+- [snapshot-of-a-busy-past-is-slow](bugs/snapshot-of-a-busy-past-is-slow.md): An owner that returned after a flood stayed unready for long
 - [snapshot-repeats-an-adoption](bugs/snapshot-repeats-an-adoption.md): A snapshot of a folder that had just been adopted passed for current, despite `mark_dir`
 - [snapshot-writes-to-shared-pages](bugs/snapshot-writes-to-shared-pages.md): A snapshot's job wrote to the pages that it read
 - [sniffer-releases-buffer-twice](bugs/sniffer-releases-buffer-twice.md): A client's first bytes were released twice if its connection was closed on its way to an HTTP loop
@@ -617,23 +705,28 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [spilled-id-tables-use-up-mappings](bugs/spilled-id-tables-use-up-mappings.md): A node with 134 partitions used up its memory mappings
 - [spilled-ids-multiply-checks](bugs/spilled-ids-multiply-checks.md): Each spill of ids made an id that keeps coming cost more
 - [spilled-ids-unchecked](bugs/spilled-ids-unchecked.md): One damaged scratch file made a node count resends twice
+- [stale-answer-beats-fresh-one](bugs/stale-answer-beats-fresh-one.md): A read preferred a stale list of unpaired authorizations to a fresh one
 - [stale-certificate](bugs/stale-certificate.md): A new node kept the certificate of a mistyped host
+- [stale-mark-hides-lost-write](bugs/stale-mark-hides-lost-write.md): A failed or flipped mark hid a lost write
 - [stale-zero-beside-a-final](bugs/stale-zero-beside-a-final.md): A read gave a provisional 0 though an owner that it could reach had the final
 - [stall-exact-shard-counts-resend](bugs/stall-exact-shard-counts-resend.md): In a stall, a resend counted in the last windows that the exact shards were fed
 - [stall-preview-runs-out-of-heap](bugs/stall-preview-runs-out-of-heap.md): A stall under load can run an owner with a small heap out of memory
 - [stand-in-closed-by-its-own-margin](bugs/stand-in-closed-by-its-own-margin.md): A stand-in relay closed because of its own margin
 - [stand-in-copies-old-history-at-once](bugs/stand-in-copies-old-history-at-once.md): A new stand-in copied a lane's old history at once
+- [stand-in-deletes-stored-history](bugs/stand-in-deletes-stored-history.md): While manifests were missing, a stand-in deleted sound pieces
 - [start-drops-synced-entries](bugs/start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
 - [state-files-never-scrubbed](bugs/state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran
 - [statement-in-force-too-soon](bugs/statement-in-force-too-soon.md): A statement was answered while a node beyond a cut would still call its field `malformed`
 - [status-blames-absent-region](bugs/status-blames-absent-region.md): In a rolling restart, status said that a region was away
+- [status-calls-lost-entries-harmless](bugs/status-calls-lost-entries-harmless.md): Status said that no saved event was at risk when both copies of one were gone
 - [status-overlooks-the-only-history](bugs/status-overlooks-the-only-history.md): Status said "Nothing is lost" of the only disk with a lane's history
 - [status-promises-survival-in-a-stall](bugs/status-promises-survival-in-a-stall.md): Status said `survives: two-nodes` while a lane had no majority
+- [status-shows-equal-clocks-apart](bugs/status-shows-equal-clocks-apart.md): `status` showed equal clocks 44 ms apart
+- [status-shows-far-clock-ahead](bugs/status-shows-far-clock-ahead.md): `status` showed a right clock in a far region 288 ms ahead
 - [steady-load-taken-for-a-surge](bugs/steady-load-taken-for-a-surge.md): A new owner took a steady load for a surge
 - [stopped-nodes-stay-full](bugs/stopped-nodes-stay-full.md): Full nodes that had been stopped made all others refuse events for good
+- [stopping-all-nodes-in-turn-drops-the-sinks-holds](bugs/stopping-all-nodes-in-turn-drops-the-sinks-holds.md): Stopping all nodes one after another dropped the Kafka sink's holds
 - [stored-pairs-listed-without-lost-signal](bugs/stored-pairs-listed-without-lost-signal.md): After an accepted loss, a stored window's pairs were listed without their lost signal
-- [status-shows-far-clock-ahead](bugs/status-shows-far-clock-ahead.md): `status` showed a right clock in a far region 288 ms ahead
-- [status-shows-equal-clocks-apart](bugs/status-shows-equal-clocks-apart.md): `status` showed equal clocks 44 ms apart
 - [stranger-writes-log-lines](bugs/stranger-writes-log-lines.md): A stranger could write a line in the log with each connection
 - [stream-behind-with-long-within](bugs/stream-behind-with-long-within.md): With a long `within`, healthy nodes ended their streams with `behind`
 - [stream-ends-as-too-large](bugs/stream-ends-as-too-large.md): A stream with a slow reader ended with `too-large`
@@ -644,6 +737,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [subscription-from-min-value-is-silent](bugs/subscription-from-min-value-is-silent.md): A subscription from `Long.MIN_VALUE` gave nothing, and never ended
 - [subscription-never-learns-of-keep](bugs/subscription-never-learns-of-keep.md): While an owner was dead, a subscription that `keep` had overtaken hung in silence
 - [sum-overflows-silently](bugs/sum-overflows-silently.md): A sum that passed 64 bits was given as a final, negative total
+- [tail-by-url-never-moves](bugs/tail-by-url-never-moves.md): `tail` and `views alerts` with one `--url` never moved to another node
 - [tail-keeps-to-replaced-nodes](bugs/tail-keeps-to-replaced-nodes.md): `tail --dir` never found the nodes that had replaced all those it knew
 - [tail-of-empty-key-follows-all](bugs/tail-of-empty-key-follows-all.md): `tail ""` followed all keys
 - [tail-of-quiet-key-ends-with-keep](bugs/tail-of-quiet-key-ends-with-keep.md): A quiet stream could not move to another node once its last final was older than `keep`
@@ -652,6 +746,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [ten-byte-length-halts-all-owners](bugs/ten-byte-length-halts-all-owners.md): One event halted all three owners of its key
 - [terms-lost-on-every-disk](bugs/terms-lost-on-every-disk.md): A skip dropped acknowledged entries if the leader had lost the end of their term
 - [third-dead-owner-is-never-away](bugs/third-dead-owner-is-never-away.md): Once half of the regions were dead, no further node counted as away, and some keys were not served
+- [three-star-comment-swallows-sql](bugs/three-star-comment-swallows-sql.md): The comment `/***/` swallowed SQL, so a view silently lost its `WHERE`
+- [times-in-seconds-mark-1970](bugs/times-in-seconds-mark-1970.md): `import --lacking`, `audit` and `export` took times in seconds for 1970
 - [tls-handshake-buffer](bugs/tls-handshake-buffer.md): A stranger filled the heap behind a TLS hello
 - [tls-key-updates](bugs/tls-key-updates.md): One connection filled the heap with answers to TLS key updates
 - [token-sent-in-clear](bugs/token-sent-in-clear.md): A token went out in clear although an authority was given
@@ -671,9 +767,12 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [unreadable-lane-file-blocks-start](bugs/unreadable-lane-file-blocks-start.md): One unreadable file of a lane kept its node from starting
 - [unreadable-lane-file-ends-start-for-good](bugs/unreadable-lane-file-ends-start-for-good.md): One unreadable file of a lane ended a start for good
 - [unreadable-segment-stops-other-partitions](bugs/unreadable-segment-stops-other-partitions.md): One unreadable segment kept a starting node from computing its other partitions
+- [unseen-rollback](bugs/unseen-rollback.md): Disks that went back by under 10 s gave a wrong final
 - [unstarted-joiner-blocks-removal](bugs/unstarted-joiner-blocks-removal.md): While an added node had not been started, no node was whole and no removal ended
 - [unstarted-joiner-gives-up-the-past](bugs/unstarted-joiner-gives-up-the-past.md): `--accept-loss` gave up the whole past for a joining node that had never run
 - [up-forgets-data-paths](bugs/up-forgets-data-paths.md): `up` threw away edited `data` paths, and started empty nodes
+- [upgrade-turns-finals-incomplete](bugs/upgrade-turns-finals-incomplete.md): The upgrade turned finals incomplete if 926ea8bf had lost a lane
+- [view-in-force-skips-later-events](bugs/view-in-force-skips-later-events.md): A view was called "in force" before it began
 - [waiting-node-seals-a-backup](bugs/waiting-node-seals-a-backup.md): A waiting node sealed a backup that was copied into its folder, and then gave final zeros
 - [waiting-partitions-outgrow-budget](bugs/waiting-partitions-outgrow-budget.md): Partitions whose events waited each grew to the whole budget
 - [walk-back-misses-copy-at-window-edge](bugs/walk-back-misses-copy-at-window-edge.md): The walk over lost windows passed the copy that counts
