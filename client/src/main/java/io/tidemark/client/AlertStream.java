@@ -76,7 +76,7 @@ public final class AlertStream implements AutoCloseable {
    * is there also once the stream or its client is closed.
    */
   public AlertPosition position() {
-    return position.earliest(subscription.view().stepMicros());
+    return position.earliest(subscription.view().stepMicros()).in(subscription.view().id());
   }
 
   @Override

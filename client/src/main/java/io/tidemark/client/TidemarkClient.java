@@ -44,6 +44,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -178,14 +179,26 @@ public final class TidemarkClient implements AutoCloseable {
    * @throws TidemarkException if there is no such view
    */
   public ViewReader view(String name) {
+    return view(name, schema -> ViewOutline.find(schema, name));
+  }
+
+  /**
+   * As {@link #view(String)}, but the view of that name that has the alerts after a stream's
+   * position. That is a replaced one until all of its alerts have been read.
+   */
+  public ViewReader view(String name, AlertPosition position) {
+    return view(name, schema -> position.nextView(schema, name));
+  }
+
+  private ViewReader view(String name, Function<Schema, Optional<ViewOutline>> find) {
     require(nodes.rights().mayRead(), "read");
     Schema newest;
     try {
       newest = newestSchema();
     } catch (UnavailableException unsure) {
-      return view(ViewOutline.find(layout().schema(), name).orElseThrow(() -> unsure));
+      return view(find.apply(layout().schema()).orElseThrow(() -> unsure));
     }
-    return ViewOutline.find(newest, name)
+    return find.apply(newest)
         .map(this::view)
         .orElseThrow(
             () ->
@@ -489,7 +502,10 @@ public final class TidemarkClient implements AutoCloseable {
     requireMicros("from", from.endMicros());
     var stream =
         new AlertStream(
-            loop, new AlertSubscription(viewReads, view, from), listener, alertStreams::remove);
+            loop,
+            new AlertSubscription(viewReads, view, from.within(view, layout().schema())),
+            listener,
+            alertStreams::remove);
     alertStreams.add(stream);
     if (closed) {
       throw new TidemarkException(CLOSED);

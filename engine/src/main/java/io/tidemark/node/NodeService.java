@@ -68,11 +68,11 @@ public interface NodeService {
   void confirmNonePending(Consumer<Boolean> done);
 
   /**
-   * Calls back once no node would confirm an older schema than this one's, and its views have
-   * begun. That takes a few seconds, or up to a window if those are longer. It gives false if it
-   * can not make sure of that, as when a cut has just stalled finals.
+   * Calls back once no node would confirm an older schema than this one's, which takes a few
+   * seconds, and views that begin at {@code beginMicros} have begun. It gives false if it can not
+   * make sure of that, as when a cut has just stalled finals.
    */
-  void awaitInForce(Consumer<Boolean> done);
+  void awaitInForce(long beginMicros, Consumer<Boolean> done);
 
   /**
    * Takes the operator's word that most clocks were right to jump.

@@ -90,7 +90,7 @@ final class SchemaLease {
   }
 
   /** See {@link NodeService#awaitInForce}. */
-  void awaitInForce(Consumer<Boolean> done) {
+  void awaitInForce(long beginMicros, Consumer<Boolean> done) {
     Layout layout = host.layout();
     check(
         layout,
@@ -98,7 +98,7 @@ final class SchemaLease {
         host.loop().nowMicros() + LEASE_MICROS,
         isKnown -> {
           if (isKnown) {
-            awaitBeginning(layout.schema(), done);
+            awaitBeginning(beginMicros, done);
           } else {
             done.accept(false);
           }
@@ -136,23 +136,18 @@ final class SchemaLease {
         || 2 * IntStream.of(holders).filter(having::contains).count() >= holders.length;
   }
 
-  /** Waits until an event that is stamped now enters each of the views, under its newest rule. */
-  private void awaitBeginning(Schema schema, Consumer<Boolean> done) {
+  /** Waits until an event that is stamped now enters a view that begins at that time. */
+  private void awaitBeginning(long beginMicros, Consumer<Boolean> done) {
     long passedMicros =
         Math.max(
             changes.knownBeforeMicros(),
             clock.passedMicros() - host.layout().settings().maxUncertaintyMicros() / 2);
-    long beginMicros =
-        schema.views().stream()
-            .mapToLong(view -> view.newest().fromMicros())
-            .max()
-            .orElse(passedMicros);
     if (beginMicros <= passedMicros || clock.passedMicros() == Micros.BEGINNING) {
       done.accept(beginMicros <= passedMicros);
     } else {
       // The frontier may get there first.
       long pauseMicros = Math.max(Timing.HEARTBEAT_MICROS, (beginMicros - passedMicros) / 2);
-      host.loop().schedule(pauseMicros, () -> awaitBeginning(schema, done));
+      host.loop().schedule(pauseMicros, () -> awaitBeginning(beginMicros, done));
     }
   }
 

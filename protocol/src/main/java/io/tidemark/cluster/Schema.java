@@ -85,6 +85,11 @@ public record Schema(
     return replaced.stream().filter(one -> one.view().id() == id).findFirst();
   }
 
+  /** The earlier views of that name, oldest first. */
+  public List<ReplacedView> replaced(String name) {
+    return replaced.stream().filter(one -> one.view().name().equalsIgnoreCase(name)).toList();
+  }
+
   /** The field that was added under exactly that name. */
   public Optional<AddedField> field(String name) {
     for (int position = 0; position < fields.size(); position++) {

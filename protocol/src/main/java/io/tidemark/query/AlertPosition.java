@@ -1,6 +1,8 @@
 package io.tidemark.query;
 
+import io.tidemark.cluster.Schema;
 import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
@@ -8,20 +10,29 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A place among a view's alerts, which are ordered by their window's end and then by key.
+ * A place among a view's alerts, which are ordered by their window's end and then by key. The views
+ * that have had one name follow each other whole, though two may have a window with one end.
  *
  * @param after the last key of that window that lies before this place, or null if none does
+ * @param view the {@link ViewOutline#id} of the view that it lies in, or 0 if only its time tells.
+ *     Queries leave it out, and so does the order
  */
-public record AlertPosition(long endMicros, @Nullable ViewKey after)
+public record AlertPosition(long endMicros, @Nullable ViewKey after, long view)
     implements Comparable<AlertPosition> {
-  private static final Pattern FORM = Pattern.compile("(-?\\d{1,18})-([0-9a-f]{0,2064})");
+  private static final Pattern FORM =
+      Pattern.compile("(-?\\d{1,18})-([0-9a-f]{0,2064})(?:-(\\d{1,18}))?");
   private static final Comparator<@Nullable ViewKey> KEYS =
       Comparator.nullsFirst(Comparator.<ViewKey>naturalOrder());
+
+  public AlertPosition(long endMicros, @Nullable ViewKey after) {
+    this(endMicros, after, 0);
+  }
 
   /** Before all alerts of the windows that end at that time or later. */
   public static AlertPosition before(long endMicros) {
@@ -38,7 +49,37 @@ public record AlertPosition(long endMicros, @Nullable ViewKey after)
     if (!match.matches() || match.group(2).length() % 2 != 0) {
       throw new MalformedException("That is no place among a view's alerts.");
     }
-    return of(Long.parseLong(match.group(1)), HexFormat.of().parseHex(match.group(2)));
+    return of(Long.parseLong(match.group(1)), HexFormat.of().parseHex(match.group(2)))
+        .in(match.group(3) == null ? 0 : Long.parseLong(match.group(3)));
+  }
+
+  /** The same place, in the view with that id. */
+  public AlertPosition in(long viewId) {
+    return new AlertPosition(endMicros, after, viewId);
+  }
+
+  /** The first view of that name, replaced or not, that has windows after this place. */
+  public Optional<ViewOutline> nextView(Schema schema, String name) {
+    return schema.replaced(name).stream()
+        .filter(old -> view == 0 ? endMicros <= old.untilMicros() : view <= old.view().id())
+        .filter(
+            old ->
+                within(ViewOutline.of(schema, old.view()), schema).endMicros
+                    <= ViewOutline.lastEndMicros(schema, old))
+        .findFirst()
+        .map(old -> ViewOutline.of(schema, old.view()))
+        .or(() -> ViewOutline.find(schema, name));
+  }
+
+  /**
+   * Where a reader from here goes on in that view: at its start, if this place lies in one that it
+   * has replaced.
+   */
+  public AlertPosition within(ViewOutline next, Schema schema) {
+    boolean isEarlier =
+        view < next.id()
+            && schema.replaced(next.name()).stream().anyMatch(old -> old.view().id() == view);
+    return isEarlier ? before(next.firstEndMicros()) : in(0);
   }
 
   /**
@@ -50,7 +91,7 @@ public record AlertPosition(long endMicros, @Nullable ViewKey after)
   }
 
   public String format() {
-    return endMicros + "-" + HexFormat.of().formatHex(keyBytes());
+    return endMicros + "-" + HexFormat.of().formatHex(keyBytes()) + (view == 0 ? "" : "-" + view);
   }
 
   static AlertPosition read(WireReader in) {

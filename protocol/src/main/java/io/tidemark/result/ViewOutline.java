@@ -3,6 +3,7 @@ package io.tidemark.result;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Schema;
 import io.tidemark.event.Field;
+import io.tidemark.time.Micros;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,13 +42,22 @@ public record ViewOutline(
 
   /**
    * The end of a replaced view's last window. That is the one in which its successor begins, so
-   * that no event goes ungraded. Only if that would keep the successor's alerts waiting is it the
+   * that no event goes ungraded. Only if that would keep a later view's alerts waiting is it the
    * one before.
    */
   public static long lastEndMicros(Schema schema, Schema.ReplacedView replaced) {
     ViewOutline old = of(schema, replaced.view());
     long end = old.endFrom(replaced.untilMicros());
-    return end <= of(schema, replaced.successor()).firstEndMicros() ? end : end - old.stepMicros();
+    return end <= firstEndAfter(schema, old) ? end : end - old.stepMicros();
+  }
+
+  /** The earliest end of a window of the views that have taken that one's name, or never. */
+  public static long firstEndAfter(Schema schema, ViewOutline view) {
+    return schema.replaced(view.name()).stream()
+        .filter(old -> old.view().id() >= view.id())
+        .mapToLong(old -> of(schema, old.successor()).firstEndMicros())
+        .min()
+        .orElse(Micros.NEVER);
   }
 
   /** The end of the first window that has results. */

@@ -187,7 +187,9 @@ class StatementsTest {
 
   private boolean awaitInForce(int asked) {
     List<Boolean> done = new ArrayList<>();
-    cluster.on(asked, node -> node.awaitInForce(done::add));
+    long beginMicros =
+        schemaAt(asked).views().stream().mapToLong(Schema.SavedView::sinceMicros).max().orElse(0);
+    cluster.on(asked, node -> node.awaitInForce(beginMicros, done::add));
     cluster.await("the answer", () -> !done.isEmpty());
     return done.get(0);
   }

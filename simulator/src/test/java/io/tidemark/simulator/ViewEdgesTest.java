@@ -17,6 +17,7 @@ import io.tidemark.query.Query;
 import io.tidemark.result.AlertGrade;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Stamp;
 import io.tidemark.views.sql.SqlChange;
@@ -109,12 +110,56 @@ class ViewEdgesTest {
   }
 
   @Test
+  void norDoesItIfAnotherLongOneCameBetween() {
+    start(Map.of());
+    Reader old = new Reader(define("total", 60, 100));
+    define("middle", 60, 100);
+    define("spent", 1, 100);
+    world.runFor(3 * SECOND);
+
+    assertThat(old.end).isEqualTo(ViewOwner.DROPPED);
+  }
+
+  @Test
+  void aPaymentInALongOpenStepIsGradedThoughAShorterStepReplacesIt() {
+    start(Map.of());
+    Reader old = new Reader(define("total", 60, 100));
+    world.runFor(2 * SECOND);
+    pay(Event.authorization("a", "shop", 900));
+    world.runFor(2 * SECOND);
+    Reader next = new Reader(define("spent", 1, 100));
+    world.runFor(70 * SECOND);
+
+    assertThat(old.end).isEqualTo(ViewOwner.DROPPED);
+    KnownBug.expectFailure(
+        "shorter-step-leaves-open-step-ungraded",
+        () ->
+            assertThat(Stream.concat(old.alerted.stream(), next.alerted.stream()))
+                .contains("shop"));
+  }
+
+  @Test
+  void aViewBeginsWithinSecondsHoweverLongWindowsAre() {
+    start(Map.of("window", "20s"));
+    world.runFor(20 * SECOND - world.nowMicros() % (20 * SECOND) + SECOND);
+    ViewOutline view = define("total", 20, 100);
+
+    KnownBug.expectFailure(
+        "sql-gives-up-with-a-long-window",
+        () -> assertThat(view.sinceMicros()).isLessThan(world.nowMicros() + 3 * SECOND));
+  }
+
+  @Test
   void aViewIsInForceOnlyOnceItHasBegunHoweverLongWindowsAre() {
     start(Map.of("window", "20s"));
     world.runFor(20 * SECOND - world.nowMicros() % (20 * SECOND) + SECOND);
     ViewOutline view = define("total", 20, 100);
     List<Long> inForceAt = new ArrayList<>();
-    cluster.on(0, node -> node.awaitInForce(yes -> inForceAt.add(yes ? world.nowMicros() : 0)));
+    cluster.on(
+        0,
+        node ->
+            node.awaitInForce(
+                view.sinceMicros(), yes -> inForceAt.add(yes ? world.nowMicros() : 0)));
     cluster.await("the answer", () -> !inForceAt.isEmpty());
 
     assertThat(inForceAt.get(0)).isBetween(view.sinceMicros(), view.sinceMicros() + SECOND);

@@ -6,6 +6,7 @@ import io.tidemark.cli.audit.Checkpoint.Statements;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Schema;
+import io.tidemark.event.Field;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.result.ViewOutline;
@@ -16,39 +17,47 @@ import io.tidemark.views.LiveViews;
 import io.tidemark.views.ViewJson;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * A view that a cluster has, or once had.
  *
  * @param untilMicros no window with this end, or a later one, has alerts
+ * @param droppedMicros when a DROP of its name cut its streams short, or never
  */
-record AuditedView(LiveView live, ViewOutline outline, long untilMicros, ViewJson format) {
+record AuditedView(
+    LiveView live, ViewOutline outline, long untilMicros, long droppedMicros, ViewJson format) {
   /**
    * In the order of their making. A replaced view's last window may end with its successor's first.
    */
   static List<AuditedView> allOf(Layout newest) {
     Map<Long, LiveView> views = new TreeMap<>();
     Map<Long, Long> untils = new TreeMap<>();
+    Map<Long, Long> drops = new TreeMap<>();
     LiveViews decoder = new LiveViews();
     Layout layout = new Layout(newest.founding());
     for (Proposal script : Statements.before(Micros.NEVER, newest)) {
-      decoder.of(layout.schema()).forEach(view -> untils.put(view.id(), script.timeMicros() + 1));
-      long lastIdBefore = layout.schema().lastViewId();
       layout = layout.after(script);
-      for (LiveView view : decoder.of(layout.schema())) {
-        views.put(view.id(), view);
-        untils.remove(view.id());
-      }
       Schema schema = layout.schema();
-      for (Schema.ReplacedView old : schema.replaced()) {
-        if (old.successor().id() > lastIdBefore) {
-          untils.merge(old.view().id(), ViewOutline.lastEndMicros(schema, old) + 1, Math::max);
-        }
+      Set<Long> served = new HashSet<>();
+      for (LiveView view : decoder.of(schema)) {
+        views.put(view.id(), view);
+        served.add(view.id());
       }
+      for (Schema.ReplacedView old : schema.replaced()) {
+        untils.put(old.view().id(), ViewOutline.lastEndMicros(schema, old) + 1);
+        served.add(old.view().id());
+      }
+      views.keySet().stream()
+          .filter(id -> !served.contains(id))
+          .forEach(id -> drops.putIfAbsent(id, script.timeMicros() + 1));
     }
+    drops.forEach((id, droppedMicros) -> untils.merge(id, droppedMicros, Math::min));
     return views.values().stream()
         .map(
             view ->
@@ -59,6 +68,7 @@ record AuditedView(LiveView live, ViewOutline outline, long untilMicros, ViewJso
                         .outline(
                             view.name(), view.id(), view.sinceMicros(), newest.schema().fields()),
                     untils.getOrDefault(view.id(), Micros.NEVER),
+                    drops.getOrDefault(view.id(), Micros.NEVER),
                     new ViewJson(view.newest())))
         .toList();
   }
@@ -67,10 +77,16 @@ record AuditedView(LiveView live, ViewOutline outline, long untilMicros, ViewJso
     return outline.name().equalsIgnoreCase(name);
   }
 
-  /** Whether its window with that end starts there, and is partial or not, as that line says. */
-  boolean hasWindowOf(JsonNode alert, long endMicros) {
+  /** Whether that line has the window, the key's size and the values of one of its alerts. */
+  boolean mayHave(JsonNode alert, long endMicros) {
     long startMicros = endMicros - outline.sizeMicros();
     return outline.endFrom(endMicros) == endMicros
+        && alert.path("key").size() == outline.keyColumns().size()
+        && IntStream.range(0, outline.keyColumns().size())
+            .filter(place -> outline.keyColumns().get(place).type() != Field.Type.STRING)
+            .allMatch(place -> alert.path("key").path(place).asText().matches("-?\\d+"))
+        && alert.path("values").size() == outline.valueNames().size()
+        && outline.valueNames().stream().allMatch(alert.path("values")::has)
         && alert.path("window_start").asLong() == startMicros
         && alert.path("partial").asBoolean() == (startMicros < outline.sinceMicros());
   }

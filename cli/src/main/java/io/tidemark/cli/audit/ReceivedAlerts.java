@@ -1,5 +1,7 @@
 package io.tidemark.cli.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.event.Field;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -59,6 +62,12 @@ final class ReceivedAlerts {
 
   /** By the view's id. */
   private final Map<Long, Alert> lastsBeforeDrop = new HashMap<>();
+
+  /**
+   * Lines of the window that a view shares with its successor, where either may have given them.
+   * Each is the list of its readings, and stands under each of those until one is expected.
+   */
+  private final Map<Alert, List<List<Alert>>> ambiguous = new LinkedHashMap<>();
 
   private List<Ranges> decided = List.of();
   private @Nullable Alert next;
@@ -101,30 +110,32 @@ final class ReceivedAlerts {
   private void add(JsonNode json, List<AuditedView> all, ExternalSorter sorter) throws IOException {
     String name = json.required("view").asText();
     long endMicros = Long.parseLong(json.required("window_end").asText());
-    AuditedView view =
-        all.stream()
-            .filter(one -> one.isNamed(name) && one.life().contains(endMicros))
-            // Where two share an end, a subscriber has the older one's alerts first.
-            .max(
-                Comparator.<AuditedView, Boolean>comparing(one -> one.hasWindowOf(json, endMicros))
-                    .thenComparing(
-                        one ->
-                            lastsBeforeDrop.containsKey(one.outline().id())
-                                ? one.outline().id()
-                                : 0))
-            .orElse(null);
-    if (view == null) {
+    List<AuditedView> alive =
+        all.stream().filter(one -> one.isNamed(name) && one.life().contains(endMicros)).toList();
+    if (alive.isEmpty()) {
       if (scope.hasEnd(endMicros)) {
         findings.alertDifference(file.toString(), "no such view had that window: " + json);
       }
       return;
     }
-    Alert alert = new Alert(views.indexOf(view), parse(json, endMicros, view.outline()));
-    firsts.merge(name, alert, BinaryOperator.minBy(ORDER));
+    List<AuditedView> fitting = alive.stream().filter(one -> one.mayHave(json, endMicros)).toList();
+    List<AuditedView> owners = fitting.isEmpty() ? alive.subList(0, 1) : fitting;
+    List<Alert> readings = new ArrayList<>();
+    for (AuditedView owner : owners) {
+      readings.add(new Alert(views.indexOf(owner), parse(json, endMicros, owner.outline())));
+    }
+    AuditedView view = owners.get(0);
+    Alert alert = readings.get(0);
+    firsts.merge(name, readings.get(readings.size() - 1), BinaryOperator.minBy(ORDER));
     lasts.merge(name, alert, BinaryOperator.maxBy(ORDER));
     lastsBeforeDrop.merge(view.outline().id(), alert, BinaryOperator.maxBy(ORDER));
     List<Object> key = alert.result().key().values();
     if (alert.view() >= 0 && scope.hasEnd(endMicros) && scope.hasKey(key)) {
+      if (readings.size() > 1) {
+        readings.forEach(
+            one -> ambiguous.computeIfAbsent(one, unused -> new ArrayList<>()).add(readings));
+        return;
+      }
       if (json.required("window_start").asLong() != endMicros - view.outline().sizeMicros()
           || json.path("partial").asBoolean() != view.outline().isPartial(alert.result())) {
         report("it has " + json + ", but that window makes it ", alert);
@@ -188,14 +199,16 @@ final class ReceivedAlerts {
         report("it has " + toJson(next) + ", but the logs give ", expected);
       }
       advance();
+    } else if (takeAmbiguous(expected)) {
+      compared++;
     } else if (isOwed(expected) && wasOnItsWay(expected)) {
       findings.note(
-          "%s lacks alerts of the last %d s before %s was dropped or replaced, at %d. No stream need have had them."
+          "%s lacks alerts of the last %d s before %s was dropped, at %d. No stream need have had them."
               .formatted(
                   file,
                   ON_THEIR_WAY_MICROS / Micros.SECOND,
                   views.get(view).outline().name(),
-                  views.get(view).untilMicros()));
+                  views.get(view).droppedMicros()));
     } else if (isOwed(expected)) {
       report("it lacks ", expected);
     }
@@ -206,7 +219,22 @@ final class ReceivedAlerts {
     while (next != null) {
       reject(next);
     }
+    for (Alert alert : ambiguous.keySet()) {
+      while (takeAmbiguous(alert)) {
+        reportSurplus(alert);
+      }
+    }
     return compared;
+  }
+
+  private boolean takeAmbiguous(Alert alert) {
+    List<List<Alert>> lines = ambiguous.getOrDefault(alert, List.of());
+    if (lines.isEmpty()) {
+      return false;
+    }
+    List<Alert> readings = lines.get(0);
+    readings.forEach(one -> requireNonNull(ambiguous.get(one)).remove(readings));
+    return true;
   }
 
   private boolean isOwed(Alert alert) {
@@ -223,16 +251,20 @@ final class ReceivedAlerts {
   private boolean wasOnItsWay(Alert alert) {
     AuditedView view = views.get(alert.view());
     Alert last = lastsBeforeDrop.get(view.outline().id());
-    return alert.result().endMicros() >= view.untilMicros() - ON_THEIR_WAY_MICROS
+    return alert.result().endMicros() >= view.droppedMicros() - ON_THEIR_WAY_MICROS
         && (last == null || ORDER.compare(alert, last) > 0);
   }
 
   private void reject(Alert alert) throws IOException {
+    reportSurplus(alert);
+    advance();
+  }
+
+  private void reportSurplus(Alert alert) throws IOException {
     if (decided.get(alert.view()).contains(alert.result().endMicros())) {
       compared++;
       report(alert.equals(previous) ? "it repeats " : "the logs do not give ", alert);
     }
-    advance();
   }
 
   private void report(String what, Alert alert) throws IOException {

@@ -137,7 +137,7 @@ class ViewAuditTest {
   }
 
   @Test
-  void aViewThatWasReplacedIsOwedUntilJustBeforeThat() throws IOException {
+  void aViewThatWasReplacedIsOwedThroughItsLastWindow() throws IOException {
     cluster.world.runFor(10 * SECOND);
     List<String> got = receivedLines();
     AuditSource source = folders();
@@ -145,7 +145,7 @@ class ViewAuditTest {
     var both = new WindowSpan(START, START + 33 * SECOND);
     assertThat(audit(source, both, AuditPart.WHOLE, got).findings()).isEmpty();
 
-    for (long fromMicros : List.of(START, old.untilMicros() - 7 * SECOND)) {
+    for (long fromMicros : List.of(START, old.untilMicros() - 7 * SECOND, old.untilMicros() - 1)) {
       var cut = new WindowSpan(fromMicros, old.untilMicros());
       List<String> lines = new ArrayList<>(got);
       assertThat(lines.removeIf(line -> line.contains("cards") && cut.contains(endOf(line))))
@@ -156,6 +156,38 @@ class ViewAuditTest {
             .allMatch(found -> found.detail().contains("it lacks"));
       }
     }
+  }
+
+  @Test
+  void everyAlertOfAWindowThatTwoViewsShareIsOwedOnceWhetherOrNotTheyLookAlike()
+      throws IOException {
+    String sql =
+        """
+        CREATE OR REPLACE VIEW alike AS SELECT COUNT(*) AS %s
+        FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '10' SECONDS, INTERVAL '10' MINUTES))
+        WHERE amount > %d GROUP BY card, window_start, window_end HAVING COUNT(*) > 0""";
+    received.clear();
+    cluster.world.runFor(11 * SECOND - cluster.world.nowMicros() % (10 * SECOND));
+    for (int turn = 0; turn < 3; turn++) {
+      cluster.run(sql.formatted(turn < 2 ? "n" : "m", turn));
+      follow(3 + turn);
+      pay(turn == 0 ? 2 : 10);
+    }
+    cluster.world.runFor(30 * SECOND);
+    List<String> got = receivedLines();
+    AuditSource source = folders();
+    var span = new WindowSpan(START, cluster.world.nowMicros() - 10 * SECOND);
+    assertThat(audit(source, span, AuditPart.WHOLE, got).findings()).isEmpty();
+
+    int lastOfFirst = received.values().iterator().next().size() - 1;
+    List<String> lines = new ArrayList<>(got);
+    lines.add(got.get(lastOfFirst));
+    assertThat(audit(source, span, AuditPart.WHOLE, lines).findings()).hasSize(1);
+    lines.remove(got.get(lastOfFirst));
+    lines.remove(got.get(lastOfFirst));
+    assertThat(audit(source, span, AuditPart.WHOLE, lines).findings())
+        .singleElement()
+        .satisfies(found -> assertThat(found.detail()).contains("it lacks"));
   }
 
   @Test

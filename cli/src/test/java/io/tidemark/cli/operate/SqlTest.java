@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -56,6 +57,24 @@ class SqlTest {
   @AfterEach
   void stop() {
     tidemark("down", "--dir", dir);
+  }
+
+  @Test
+  void aViewThatBeginsMuchLaterIsSaidToAndKeepsNoOtherScriptWaiting() throws Exception {
+    long hour = 3_600 * Micros.SECOND;
+    var settings = Map.of("window", "1h", "horizon", "2h");
+    nodes =
+        LocalCluster.start(new LocalSpec(dir).nodes(1).settings(settings).detached(true))
+            .awaitReady()
+            .addresses();
+    // The view must begin later than any call waits.
+    while (now() % hour > hour - 90 * Micros.SECOND) {
+      Thread.sleep(1_000);
+    }
+
+    assertThat(post(0, "/v1/sql", SCRIPT.replace("MINUTE", "HOUR")).path("detail").asText())
+        .contains("are saved", "begin only at");
+    assertThat(post(0, "/v1/sql", "ALTER TABLE events ADD till STRING").path("fields")).hasSize(3);
   }
 
   @Test

@@ -141,6 +141,33 @@ class ViewReadersTest {
   }
 
   @Test
+  void aPositionLeadsThroughAReplacedViewAndAllOfItsSuccessor() throws IOException {
+    SavedEventsFixture.replaceViewWithinAStep(SharedClusters.node(0), "passed", shared -> {});
+    List<String> alerts = new ArrayList<>();
+    AlertPosition stored = AlertPosition.before(0);
+    try (TidemarkClient client = connect()) {
+      while (alerts.size() < 4) {
+        ViewReader view = client.view("passed", stored);
+        OneAlert one = new OneAlert(view, stored);
+        one.alert
+            .thenAccept(
+                alert ->
+                    alerts.add(view.outline().valueNames().get(0) + alert.key().values().get(0)))
+            .exceptionally(
+                end -> {
+                  assertThat(end).hasMessageContaining("dropped");
+                  return null;
+                })
+            .join();
+        stored = AlertPosition.parse(one.stream.join().position().format());
+      }
+    }
+
+    assertThat(alerts).containsExactly("former2", "former3", "latter1", "latter2");
+    sql("DROP VIEW passed");
+  }
+
+  @Test
   void aStreamEndsWhenItsViewIsDropped() throws IOException {
     try (TidemarkClient client = connect()) {
       sql(SQL.formatted("brief"));

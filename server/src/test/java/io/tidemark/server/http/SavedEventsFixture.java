@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 
 /**
  * Events with their own stamps, so that their results are known beforehand. They are saved once,
@@ -119,5 +120,43 @@ public final class SavedEventsFixture {
     assertThat(node.call("DELETE", "/v1/holds/story", "").status()).isEqualTo(204);
     node.get("/v1/windows/" + (start + Micros.SECOND) + "?wait=100s");
     return start;
+  }
+
+  /**
+   * Makes a view with the value {@code former}, and replaces it by one with {@code latter}. In the
+   * window that they share, the first alerts for the amounts 2 and 3, and the second for 1 and 2.
+   *
+   * @param between is given that window's end before the replacement
+   * @return that end
+   */
+  public static long replaceViewWithinAStep(
+      HttpTestClient node, String name, LongConsumer between) {
+    String sql =
+        """
+        CREATE OR REPLACE VIEW %s AS SELECT amount, COUNT(*) AS %s
+        FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '%d' SECOND, INTERVAL '1' DAY))
+        WHERE key = '%s' AND amount <> %d GROUP BY amount, window_start, window_end HAVING COUNT(*) > 0""";
+    for (int seconds = 6; ; seconds *= 2) {
+      long step = seconds * Micros.SECOND;
+      runSql(node, "DROP VIEW IF EXISTS " + name);
+      runSql(node, sql.formatted(name, "former", seconds, name, 1));
+      long end = (SharedClusters.now() / step + 2) * step;
+      between.accept(end);
+      SharedClusters.await(() -> SharedClusters.now() > end - step);
+      runSql(node, sql.formatted(name, "latter", seconds, name, 3));
+      long start = holdFreshWindow(node, name);
+      ArrayNode events = HttpTestClient.JSON.createArrayNode();
+      for (int amount = 1; amount <= 3; amount++) {
+        add(events, name, "a" + amount, start, 100, 104).put("amount", amount);
+      }
+      if (start < end) {
+        save(node, events);
+      }
+      node.call("DELETE", "/v1/holds/" + name, "");
+      // On a busy machine the step may have been too short for all that.
+      if (start < end) {
+        return end;
+      }
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -122,6 +123,44 @@ class ViewCallsTest {
     assertThat(node.firstEvents(9, upToNow, "Last-Event-ID", alerts.get(0).id()))
         .isEqualTo(alerts.subList(1, 2));
     SavedEventsFixture.runSql(node, "DROP VIEW handover");
+  }
+
+  @Test
+  void anIdTellsAViewFromItsSuccessorInTheWindowThatTheyShare() {
+    String stream = "/v1/views/shared/alerts";
+    long end = SavedEventsFixture.replaceViewWithinAStep(node, "shared", shared -> {});
+    String span = stream + "?to=" + (end + 1);
+
+    List<String> got = new ArrayList<>();
+    String id = "0-";
+    for (int turn = 0; turn < 4; turn++) {
+      HttpTestClient.SentEvent alert = other.firstEvents(1, span, "Last-Event-ID", id).get(0);
+      got.add(alert.data().get("values").fieldNames().next() + alert.data().at("/key/0").asText());
+      id = alert.id();
+    }
+    assertThat(got).containsExactly("former2", "former3", "latter1", "latter2");
+
+    String endOfSpan =
+        node.ids(stream + "?to=" + end, "Last-Event-ID", "0-").reduce((a, b) -> b).orElseThrow();
+    assertThat(node.firstEvents(9, span, "Last-Event-ID", endOfSpan)).hasSize(4);
+    SavedEventsFixture.runSql(node, "DROP VIEW shared");
+  }
+
+  @Test
+  void aSpanDoesNotEndWithoutTheAlertsOfAViewThatTookTheNameMeanwhile() {
+    String stream = "/v1/views/spanned/alerts";
+    List<Stream<String>> open = new ArrayList<>();
+    long end =
+        SavedEventsFixture.replaceViewWithinAStep(
+            node,
+            "spanned",
+            shared -> open.add(node.ids(stream + "?from=0&to=" + (shared + Micros.SECOND))));
+    String last = open.get(open.size() - 1).reduce((a, b) -> b).orElseThrow();
+
+    assertThat(other.firstEvents(9, stream + "?to=" + (end + Micros.SECOND), "Last-Event-ID", last))
+        .map(alert -> alert.data().get("values").fieldNames().next())
+        .containsExactly("latter", "latter");
+    SavedEventsFixture.runSql(node, "DROP VIEW spanned");
   }
 
   private long since() {

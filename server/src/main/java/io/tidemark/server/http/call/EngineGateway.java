@@ -180,11 +180,12 @@ public final class EngineGateway {
   }
 
   /** Gives this node's present schema, once that is in force on all nodes, or else nothing. */
-  public CompletableFuture<Optional<Schema>> schemaInForce() {
+  public CompletableFuture<Optional<Schema>> schemaInForce(long beginMicros) {
     return await(
         (service, done) -> {
           Schema schema = layout().schema();
-          service.awaitInForce(sure -> done.accept(sure ? Optional.of(schema) : Optional.empty()));
+          service.awaitInForce(
+              beginMicros, sure -> done.accept(sure ? Optional.of(schema) : Optional.empty()));
         });
   }
 

@@ -16,10 +16,13 @@ import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Json;
 import io.tidemark.server.http.call.Problem;
+import io.tidemark.time.Micros;
 import io.tidemark.views.sql.SqlChange;
 import io.tidemark.views.sql.SqlFault;
 import io.tidemark.views.sql.SqlScript;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,6 +34,9 @@ import java.util.concurrent.TimeUnit;
 public final class SqlCalls {
   /** The parser recurses deeply, and a node's other threads may have small stacks. */
   private static final long STACK_BYTES = 8 << 20;
+
+  /** For a view to begin. The commands give a call 30 s. */
+  private static final long LONGEST_WAIT_MICROS = 25 * Micros.SECOND;
 
   /** Its one thread is there only while statements come. */
   private static final Executor COMPILER =
@@ -80,7 +86,11 @@ public final class SqlCalls {
     }
     String key = call.header("Idempotency-Key");
     return save(new Script(call, text, key == null ? 0 : KeyHash.hash(key + "\n" + text) | 1))
-        .thenCompose(saved -> engine.schemaInForce())
+        .thenCompose(
+            hasViews ->
+                engine.call(
+                    service -> hasViews ? beginningOfViews(service.status()) : Micros.BEGINNING))
+        .thenCompose(engine::schemaInForce)
         .thenApply(
             inForce -> {
               Schema schema =
@@ -96,18 +106,35 @@ public final class SqlCalls {
             });
   }
 
+  /** If that is further off than callers wait, they are told when to ask again. */
+  private long beginningOfViews(NodeStatus status) {
+    long beginMicros =
+        engine.layout().schema().views().stream()
+            .mapToLong(view -> view.newest().fromMicros())
+            .max()
+            .orElse(Micros.BEGINNING);
+    if (EngineGateway.isKnown(status.nowMicros())
+        && beginMicros > status.nowMicros() + LONGEST_WAIT_MICROS) {
+      throw Problem.refused(
+          Refusal.UNAVAILABLE,
+          "The statements are saved, but their views begin only at %s, the next window's edge. Ask again then, under the same Idempotency-Key."
+              .formatted(Instant.EPOCH.plus(beginMicros, ChronoUnit.MICROS)));
+    }
+    return beginMicros;
+  }
+
   /**
    * Of scripts that were compiled against one schema, one is accepted, and the others start over.
+   * Gives whether the script may have a view that has yet to begin.
    */
-  private CompletableFuture<Void> save(Script script) {
+  private CompletableFuture<Boolean> save(Script script) {
     Layout layout = engine.layout();
-    if (script.request() != 0
-        && layout.history().stream()
-            .anyMatch(
-                one ->
-                    one.change() instanceof MemberChange.Define done
-                        && done.request() == script.request())) {
-      return CompletableFuture.completedFuture(null);
+    for (var earlier : layout.history()) {
+      if (script.request() != 0
+          && earlier.change() instanceof MemberChange.Define done
+          && done.request() == script.request()) {
+        return CompletableFuture.completedFuture(!done.views().isEmpty());
+      }
     }
     return engine
         .confirmNewest(layout.schema())
@@ -118,12 +145,18 @@ public final class SqlCalls {
                     : startOverOr(script, layout, Problem.staleSchema()));
   }
 
-  private CompletableFuture<Void> compileAndPropose(Script script, Layout layout) {
+  private CompletableFuture<Boolean> compileAndPropose(Script script, Layout layout) {
     return engine
         .call(service -> service.readLatest().orElseGet(() -> latestByOthers(service.status())))
         .thenApplyAsync(nowMicros -> compile(script, layout, nowMicros), COMPILER)
-        .thenCompose(
-            change -> change.map(engine::propose).orElseGet(() -> engine.confirmUnchanged(layout)))
+        .thenCompose(change -> propose(script, layout, change));
+  }
+
+  private CompletableFuture<Boolean> propose(
+      Script script, Layout layout, Optional<MemberChange.Define> change) {
+    return change
+        .map(engine::propose)
+        .orElseGet(() -> engine.confirmUnchanged(layout))
         .thenCompose(
             outcome -> {
               if (outcome.equals(EngineGateway.OVERTAKEN)) {
@@ -136,7 +169,9 @@ public final class SqlCalls {
                     unknown.detail()
                         + " The statements may still take effect. Under one Idempotency-Key they do so only once.");
               }
-              return CompletableFuture.completedFuture(null);
+              // One that changes nothing may repeat a view that was made a moment ago.
+              return CompletableFuture.completedFuture(
+                  change.map(one -> !one.views().isEmpty()).orElse(true));
             });
   }
 
@@ -147,7 +182,8 @@ public final class SqlCalls {
         : 0;
   }
 
-  private CompletableFuture<Void> startOverOr(Script script, Layout compiledFor, Problem problem) {
+  private CompletableFuture<Boolean> startOverOr(
+      Script script, Layout compiledFor, Problem problem) {
     if (engine.layout().schema().version() == compiledFor.schema().version()) {
       throw problem;
     }

@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * {@code GET /v1/views/{view}/alerts}: an {@link AlertSubscription} as server-sent events.
  *
- * <p>An id names no view. So where one view has replaced another, the ids up to the new one's
- * {@code since} stand for the old one, and all later ids for the new one.
+ * <p>Each id names its view, since a replaced view may have a window that ends with its
+ * successor's.
  */
 final class AlertEventStream implements HttpReply.Chunks {
   private static final int ALERTS_PER_CHUNK = 256;
@@ -78,7 +78,8 @@ final class AlertEventStream implements HttpReply.Chunks {
     this.call = call;
     this.toMicros = toMicros;
     later = plans.iterator();
-    follow(later.next(), from);
+    ViewPlan first = later.next();
+    follow(first, from.within(first.outline(), engine.layout().schema()));
   }
 
   /** On the node's loop. */
@@ -91,27 +92,27 @@ final class AlertEventStream implements HttpReply.Chunks {
 
   /** The replaced views whose alerts that reader has not all had, and then the present one. */
   private static List<ViewPlan> plansFrom(AlertPosition seen, ViewPlan present, Layout layout) {
+    Schema schema = layout.schema();
+    ViewOutline last = present.outline();
+    long firstId = seen.nextView(schema, last.name()).orElse(last).id();
     Stream<ViewPlan> replaced =
-        layout.schema().replaced().stream()
-            .filter(old -> old.view().name().equalsIgnoreCase(present.outline().name()))
-            .filter(old -> old.view().id() < present.outline().id())
-            .filter(old -> seen.endMicros() <= old.untilMicros())
-            .map(old -> ViewPlan.of(old, layout.schema(), layout.settings()));
+        schema.replaced(last.name()).stream()
+            .filter(old -> firstId <= old.view().id() && old.view().id() < last.id())
+            .map(old -> ViewPlan.of(old, schema, layout.settings()));
     return Stream.concat(replaced, Stream.of(present)).toList();
   }
 
-  /** The id that brings a reader back to that place, given the view's earliest id for it. */
-  private String idOf(AlertPosition place, AlertPosition id) {
-    Schema schema = engine.layout().schema();
-    Schema.ReplacedView old = schema.replaced(view.id()).orElse(null);
-    if (old != null && place.endMicros() > ViewOutline.lastEndMicros(schema, old)) {
-      return AlertPosition.before(old.untilMicros() + 1).format();
-    } else if (old != null && id.endMicros() > old.untilMicros()) {
-      // Its last window ends among the new view's, so a reader that breaks off in it has it again.
-      return AlertPosition.before(old.untilMicros()).format();
-    }
-    return (id.endMicros() > view.sinceMicros() ? id : AlertPosition.before(view.sinceMicros() + 1))
-        .format();
+  /** Whether that reader has had every window that ends before {@code toMicros}. */
+  private static boolean isPast(AlertPosition seen, long toMicros, String name, Schema schema) {
+    return seen.nextView(schema, name)
+            .map(next -> seen.within(next, schema))
+            .orElse(seen)
+            .endMicros()
+        >= toMicros;
+  }
+
+  private String idLine(AlertPosition place) {
+    return "id: " + place.in(view.id()).format() + "\n";
   }
 
   static CompletableFuture<HttpReply> open(EngineGateway engine, HttpCall call, ViewPlan plan) {
@@ -121,7 +122,8 @@ final class AlertEventStream implements HttpReply.Chunks {
             .map(AlertEventStream::parse);
     Optional<AlertPosition> from = lastSeen.or(() -> call.time("from").map(AlertPosition::before));
     long to = call.time("to").orElse(Micros.NEVER);
-    if (lastSeen.isPresent() && lastSeen.get().endMicros() >= to) {
+    if (lastSeen.isPresent()
+        && isPast(lastSeen.get(), to, plan.outline().name(), engine.layout().schema())) {
       // Only this status keeps a browser's EventSource from connecting again.
       return HttpReply.NO_CONTENT.now();
     }
@@ -134,7 +136,7 @@ final class AlertEventStream implements HttpReply.Chunks {
                   () ->
                       AlertPosition.before(
                           ResultEventStream.oldestOpenMicros(service.status(), engine.settings())));
-          if (to < start.endMicros()) {
+          if (lastSeen.isEmpty() && to < start.endMicros()) {
             throw Problem.malformed(
                 "to",
                 "'to' is %d, which is before the stream's start, %d."
@@ -166,16 +168,16 @@ final class AlertEventStream implements HttpReply.Chunks {
     } else if (ended) {
       return CompletableFuture.completedFuture(null);
     }
-    if (reached.endMicros() >= toMicros && later.hasNext()) {
-      return goOnWithNextView();
-    }
-    ended = reached.endMicros() >= toMicros;
-    if (ended) {
-      return text("id: " + AlertPosition.before(toMicros).format() + "\nevent: end\n\n");
+    if (reached.endMicros() >= toMicros) {
+      // If a later view has windows in the span, this one is over, as its next batch will say.
+      ended = ViewOutline.firstEndAfter(engine.layout().schema(), view) >= toMicros;
+      if (ended) {
+        return text(idLine(AlertPosition.before(toMicros)) + "event: end\n\n");
+      }
     } else if (!reached.equals(told)) {
       // Without this, a quiet stream's place would grow old.
       told = reached;
-      return text("id: " + idOf(told, told.earliest(view.stepMicros())) + "\n\n");
+      return text(idLine(told.earliest(view.stepMicros())) + "\n");
     }
     return engine
         .call(service -> take())
@@ -251,7 +253,7 @@ final class AlertEventStream implements HttpReply.Chunks {
     for (int written = 0; written < ALERTS_PER_CHUNK && unsent.hasNext(); written++) {
       ViewResult alert = unsent.next();
       told = AlertPosition.behind(alert);
-      out.writeRaw("id: " + idOf(told, told) + "\ndata: ");
+      out.writeRaw(idLine(told) + "data: ");
       json.write(out, alert, view.sinceMicros(), 0);
       out.writeRaw("\n\n");
     }
@@ -260,13 +262,7 @@ final class AlertEventStream implements HttpReply.Chunks {
   private byte[] lastWords(Throwable failure) {
     ended = true;
     unsent = Collections.emptyIterator();
-    byte[] why = Problem.of(failure).toEvent();
-    if (engine.layout().schema().replaced(view.id()).isEmpty()) {
-      return why;
-    }
-    // The last id may be from before this node knew that the view was replaced.
-    String id = "id: " + idOf(reached, reached.earliest(view.stepMicros())) + "\n\n";
-    return (id + new String(why, StandardCharsets.UTF_8)).getBytes(StandardCharsets.UTF_8);
+    return Problem.of(failure).toEvent();
   }
 
   private static CompletableFuture<byte[]> text(String events) {
