@@ -12,5 +12,3 @@ And the first offset was not stored at once, a mistake that had been [mended onl
 **Tests.** In `AlertsStartTest`: `alertsNoticeAGapAfterACrashBeforeTheFirstFlush` and `alertsGoOnFromAnOffsetThatWasKeptUnderTheViewsIdentity`.
 
 **Cost.** A new form of offset. A connector that goes back to 0.2.0 repeats alerts from where it was upgraded.
-
-**What it does not cover.** A source whose view is replaced between its last record under 0.2.0 and its first afterwards still takes itself for new.

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.query.AlertPosition;
 import io.tidemark.result.ViewOutline;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 
 /**
@@ -16,6 +18,8 @@ import org.apache.kafka.connect.storage.OffsetStorageReader;
 final class AlertOffsets {
   private static final String VIEW = "view";
   private static final String POSITION = "position";
+
+  record Place(ViewOutline view, AlertPosition position) {}
 
   private AlertOffsets() {}
 
@@ -32,18 +36,26 @@ final class AlertOffsets {
   }
 
   /**
-   * Where the source goes on in that view, which is {@code start} if it has only read one that was
-   * replaced. Empty for a new source. Release 0.2.0 kept an offset under each view's identity.
+   * Where the source goes on. Empty for a new one. Release 0.2.0 kept an offset under each view's
+   * identity.
+   *
+   * @param views those that have had the name since it was last free, oldest first
+   * @param start where it begins in a view of which it has read nothing
    */
-  static Optional<AlertPosition> read(
-      OffsetStorageReader reader, ViewOutline view, AlertPosition start) {
-    return Optional.ofNullable(reader.offset(partition(view)))
-        .or(() -> Optional.ofNullable(reader.offset(Map.of(VIEW, identity(view)))))
-        .map(
-            offset ->
-                offset.getOrDefault(VIEW, identity(view)).equals(identity(view))
-                    ? position(offset)
-                    : start);
+  static Optional<Place> read(
+      OffsetStorageReader reader,
+      List<ViewOutline> views,
+      Function<ViewOutline, AlertPosition> start) {
+    ViewOutline oldest = views.get(0);
+    Map<String, Object> stored = reader.offset(partition(oldest));
+    for (int i = views.size() - 1; i >= 0; i--) {
+      ViewOutline view = views.get(i);
+      var offset = stored != null ? stored : reader.offset(Map.of(VIEW, identity(view)));
+      if (offset != null && offset.getOrDefault(VIEW, identity(view)).equals(identity(view))) {
+        return Optional.of(new Place(view, position(offset)));
+      }
+    }
+    return stored == null ? Optional.empty() : Optional.of(new Place(oldest, start.apply(oldest)));
   }
 
   private static String identity(ViewOutline view) {

@@ -3,6 +3,8 @@ package io.tidemark.connect;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.cluster.Schema;
+import io.tidemark.connect.AlertOffsets.Place;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
 import io.tidemark.result.ViewOutline;
@@ -13,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
@@ -87,28 +90,48 @@ public final class AlertsTask extends SourceTask {
     }
     String name = options.getString(ConnectorOptions.VIEW);
     try {
-      ViewOutline view =
-          ViewOutline.find(client.fetchSchema().join(), name)
-              .orElseThrow(
-                  () ->
-                      new ConnectException(
-                          "There is no view '%s'. Make it, and restart this task."
-                              .formatted(name)));
-      boolean isSame = alerts != null && alerts.view().id() == view.id();
-      AlertPosition from = isSame ? afterEnd(view, requireNonNull(alerts).end()) : startOf(view);
-      alerts = AlertReader.subscribe(client, view, from, options);
+      List<ViewOutline> views = viewsNamed(name, client.fetchSchema().join());
+      Place from = alerts == null ? firstPlace(views) : placeAfter(alerts, views);
+      alerts = AlertReader.subscribe(client, from.view(), from.position(), options);
     } catch (CompletionException e) {
       LOG.warn("The task waits for its cluster. {}", e.getMessage());
     }
   }
 
+  /** The view that has the name, after those that it has replaced. */
+  private static List<ViewOutline> viewsNamed(String name, Schema schema) {
+    ViewOutline newest =
+        ViewOutline.find(schema, name)
+            .orElseThrow(
+                () ->
+                    new ConnectException(
+                        "There is no view '%s'. Make it, and restart this task.".formatted(name)));
+    Stream<ViewOutline> replaced =
+        schema.replaced().stream()
+            .filter(one -> one.view().name().equalsIgnoreCase(name))
+            .map(one -> ViewOutline.of(schema, one.view()));
+    return Stream.concat(replaced, Stream.of(newest)).toList();
+  }
+
+  private Place firstPlace(List<ViewOutline> views) {
+    Optional<Place> stored = AlertOffsets.read(context.offsetStorageReader(), views, this::startOf);
+    isNew = stored.isEmpty() && options.getLong(ConnectorOptions.FROM) == 0;
+    ViewOutline newest = views.get(views.size() - 1);
+    return stored.orElse(new Place(newest, startOf(newest)));
+  }
+
+  /** A view's id is higher than that of any before it. */
+  private Place placeAfter(AlertReader ended, List<ViewOutline> views) {
+    return views.stream()
+        .filter(view -> view.id() > ended.view().id() && !(ended.end() instanceof Answer.Removed))
+        .findFirst()
+        .map(next -> new Place(next, startOf(next)))
+        .orElseGet(() -> new Place(ended.view(), afterEnd(ended.view(), ended.end())));
+  }
+
   private AlertPosition startOf(ViewOutline view) {
-    long from = options.getLong(ConnectorOptions.FROM);
-    AlertPosition start = AlertPosition.before(Math.max(from, view.firstEndMicros()));
-    Optional<AlertPosition> stored = AlertOffsets.read(context.offsetStorageReader(), view, start);
-    // One that has given records is not new, even if the worker has yet to store their offsets.
-    isNew = stored.isEmpty() && from == 0 && (alerts == null || isNew);
-    return stored.orElse(start);
+    return AlertPosition.before(
+        Math.max(options.getLong(ConnectorOptions.FROM), view.firstEndMicros()));
   }
 
   /** {@code keep} moves on while a window is computed again, so each try aims further ahead. */

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.cli.members.MembersClient;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -24,8 +26,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.connect.source.SourceTaskContext;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.junit.jupiter.api.Tag;
@@ -96,6 +100,41 @@ class AlertsStartTest {
   }
 
   @Test
+  void aRestartedSourceWritesTheAlertsOfEachViewThatWasReplacedMeanwhile(@TempDir Path dir)
+      throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      makeView(cluster, "first");
+      ViewOutline first = client.view("any_event").outline();
+      Map<Object, Object> offsets = new HashMap<>();
+      offsets.put(
+          AlertOffsets.partition(first),
+          AlertOffsets.offset(first, AlertPosition.before(first.firstEndMicros())));
+      for (String next : List.of("second", "third")) {
+        assertThat(client.send(Event.signal(next, "m42")).get()).isInstanceOf(Receipt.Saved.class);
+        makeView(cluster, next);
+      }
+
+      AlertsTask source = alertSourceWith(cluster, offsets);
+      Set<String> written = new LinkedHashSet<>();
+      try {
+        while (!written.contains("third")) {
+          send(client);
+          finalsIn(source.poll())
+              .forEach(
+                  alert ->
+                      written.add(
+                          alert.valueSchema().field("values").schema().fields().get(0).name()));
+        }
+      } finally {
+        source.stop();
+      }
+
+      assertThat(written).containsExactly("first", "second", "third");
+    }
+  }
+
+  @Test
   void alertsGoOnFromAnOffsetThatWasKeptUnderTheViewsIdentity() {
     var view = new ViewOutline("V", 7, 1_000, 1_000, 1_000, List.of(), List.of());
     AlertPosition reached = AlertPosition.before(9_000);
@@ -109,7 +148,9 @@ class AlertsStartTest {
                         ? Map.of("position", "9000-")
                         : null);
 
-    assertThat(AlertOffsets.read(stored, view, AlertPosition.before(0))).contains(reached);
+    var successor = new ViewOutline("V", 8, 20_000, 1_000, 1_000, List.of(), List.of());
+    assertThat(AlertOffsets.read(stored, List.of(view, successor), any -> AlertPosition.before(0)))
+        .contains(new AlertOffsets.Place(view, reached));
   }
 
   /**
