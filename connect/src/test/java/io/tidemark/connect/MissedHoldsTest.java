@@ -71,6 +71,24 @@ class MissedHoldsTest extends TaskFixture {
   }
 
   @Test
+  void aDeletedTopicsHoldIsLiftedThoughItsOffsetsGoOnlyAfterTheRebalance() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, HOLD, 0);
+    beginABacklog(sink);
+    TidemarkClient client = client();
+    String name = new MovingHold(client, "kafka/test").nameOf(partition(0));
+    unknownToTheBroker = Set.of(partition(0));
+    sink.close(List.of(partition(0)));
+    pollForAWhile(sink);
+    assertThat(client.findHold(0, name).get()).isPresent();
+
+    committed.clear();
+    pollForAWhile(sink);
+
+    assertThat(client.findHold(0, name).get()).isEmpty();
+  }
+
+  @Test
   void aPartitionWhoseTaskWaitsForANodeIsCoveredByTheOtherTasks() throws Exception {
     startCluster(1);
     subscribed = Set.of(partition(0), partition(1));
