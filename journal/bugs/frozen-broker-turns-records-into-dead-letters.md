@@ -17,4 +17,4 @@ Standing still for 35 s once would have passed the reproduction, but would lose 
 
 **Cost.** After a broker's crash, finals come 35 s later for up to 335 s. That includes a killed process and the restart of a lone broker, which the admin client can't tell from a frozen one. A planned hand-over does not set it off.
 
-**What it does not cover.** A producer with a longer `request.timeout.ms` than the default needs a longer `tidemark.hold.ms`. The sink can't see producers' settings.
+**What it does not cover.** A producer with a longer `request.timeout.ms` than the default needs a longer `tidemark.hold.ms`. The sink can't see producers' settings. With a horizon of 30 s, no hold can save a record that is resent after 30 s.
