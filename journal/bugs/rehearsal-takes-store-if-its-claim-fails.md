@@ -6,7 +6,8 @@
 
 **Cause.** We took nodes that can't write for harmless, so that a full store would not stop a restore. They are harmless only until they can.
 
-**Fix.** The restore waits, and says why. Each look writes the claim again, and a failure begins the 7 s anew, since the running cluster could not have written its refusal either.
+**Fix.** The restore waits, and says why. Each look writes the claim again, and counts only if that works, since the running cluster could not have written its refusal either.
+At first a failure began the 7 s anew. The seeds 43, 58 and 60 of `--cold --disasters` then waited over 30 s for finals.
 
 **Test.** `StoreInLossTest.aRestoreThatCanNotAskWaits`.
 

@@ -18,9 +18,6 @@ final class ColdClaimant {
   private final long claim;
   private final Consumer<Boolean> done;
 
-  /** Its jobs run one after another. */
-  private volatile long looksLeft = LOOKS;
-
   /** {@code done} is told whether the claim was refused. */
   ColdClaimant(Loop loop, ColdReads reads, ColdClaims claims, long claim, Consumer<Boolean> done) {
     this.loop = loop;
@@ -31,25 +28,25 @@ final class ColdClaimant {
   }
 
   void start() {
-    reads.read(
-        this::look,
-        isRefused -> {
-          if (isRefused || looksLeft == 0) {
-            done.accept(isRefused);
-          } else {
-            loop.schedule(PAUSE_MICROS, this::start);
-          }
-        });
+    look(LOOKS);
   }
 
-  /** It writes each time, since a guard can't refuse either while the store takes no writes. */
-  private boolean look() {
-    long left = looksLeft;
-    // The wait begins anew if a call fails.
-    looksLeft = LOOKS;
-    claims.place(claim);
-    boolean isRefused = claims.isRefused(claim);
-    looksLeft = left - 1;
-    return isRefused;
+  /**
+   * A look that fails is repeated, and does not count. Each writes, since a guard can't refuse
+   * either while the store takes no writes.
+   */
+  private void look(long left) {
+    reads.read(
+        () -> {
+          claims.place(claim);
+          return claims.isRefused(claim);
+        },
+        isRefused -> {
+          if (isRefused || left == 1) {
+            done.accept(isRefused);
+          } else {
+            loop.schedule(PAUSE_MICROS, () -> look(left - 1));
+          }
+        });
   }
 }
