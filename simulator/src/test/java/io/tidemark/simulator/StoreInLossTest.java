@@ -149,6 +149,21 @@ class StoreInLossTest extends LossStories {
     assertThat(tellWhileRunning(live, 9).refusal().orElseThrow()).contains("still runs");
   }
 
+  @Test
+  void aRestoreNeedsNoRoomInTheStore() {
+    uploadAll();
+    long window = saveAndRestoreEarlierBackups();
+    world.store().suffer(SimulatedStore.Trouble.FULL);
+
+    runTheCommand(Set.of(), 9);
+
+    KnownBug.expectFailure(
+        "restore-waits-for-a-full-store", () -> assertThat(records().list()).isNotEmpty());
+    world.store().suffer(SimulatedStore.Trouble.NONE);
+    awaitWhole();
+    assertThat(finalSum(window)).isEqualTo(7);
+  }
+
   /** To the restore, that is the same as a cluster whose disks are lost. */
   @Test
   void norDoesItHarmAClusterThatIsOnlyStopped() {
