@@ -19,6 +19,7 @@ import io.tidemark.server.http.HttpTestClient;
 import io.tidemark.server.http.OnCluster;
 import io.tidemark.server.http.SavedEventsFixture;
 import io.tidemark.server.http.SharedClusters;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -142,7 +143,8 @@ class ViewReadersTest {
 
   @Test
   void aPositionLeadsThroughAReplacedViewAndAllOfItsSuccessor() throws IOException {
-    SavedEventsFixture.replaceViewWithinAStep(SharedClusters.node(0), "passed", shared -> {});
+    long last =
+        SavedEventsFixture.replaceViewWithinAStep(SharedClusters.node(0), "passed", shared -> {});
     List<String> alerts = new ArrayList<>();
     AlertPosition stored = AlertPosition.before(0);
     try (TidemarkClient client = connect()) {
@@ -164,6 +166,10 @@ class ViewReadersTest {
     }
 
     assertThat(alerts).containsExactly("former2", "former3", "latter1", "latter2");
+    String byTime = run("alerts", "passed", "--from=" + last, "--to=" + (last + 1), "--json").out();
+    assertThat(byTime).contains("latter");
+    KnownBug.expectFailure(
+        "start-by-time-skips-replaced-views", () -> assertThat(byTime).contains("former"));
     sql("DROP VIEW passed");
   }
 
