@@ -148,6 +148,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [bugs.md](bugs.md) | Which bugs were found, and by what? It also lists the files in `bugs/` |
 | [what-the-fixes-cost.md](what-the-fixes-cost.md) | What did the fixes since b356b388 cost in speed, formats and availability? |
 | [promise-check.md](promise-check.md) | How did each promise fare after those fixes? |
+| [fixes-since-0.2.0.md](fixes-since-0.2.0.md) | What did the fixes since 0.2.0 cost, and how were they checked? |
 | [suspects/](suspects/) | What became of each doubt that reading the code had raised? |
 | [settings-at-both-ends.md](settings-at-both-ends.md) | Does every setting work at both ends of its range? |
 | [event-time-behind-kafka.md](event-time-behind-kafka.md) | By which time does the Kafka sink file a record, and which outages does it outlast? |

@@ -249,6 +249,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [add-writes-unloadable-file](bugs/add-writes-unloadable-file.md): `members add` wrote a cluster file from which no node started
 - [alert-comes-twice](bugs/alert-comes-twice.md): One node gave an alert twice if two keys had the same hash
 - [alerts-source-hides-gap](bugs/alerts-source-hides-gap.md): The Kafka source of alerts skipped alerts that `keep` had removed
+- [alerts-source-skips-replaced-views](bugs/alerts-source-skips-replaced-views.md): The Kafka source skipped the alerts of a replaced view
 - [archive-slices-of-all-partitions](bugs/archive-slices-of-all-partitions.md): Every partition could read 8 MB at once to store a window
 - [ask-names-wrong-partition](bugs/ask-names-wrong-partition.md): An ask for a key that named the wrong partition got final zeros
 - [audit-aborts-when-a-folder-is-deleted](bugs/audit-aborts-when-a-folder-is-deleted.md): A data folder that was deleted during an audit ended it
@@ -256,6 +257,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-blames-either-side-of-a-tie](bugs/audit-blames-either-side-of-a-tie.md): The audit could blame the sound one of two copies
 - [audit-calls-an-outage-damage](bugs/audit-calls-an-outage-damage.md): `audit --url` called sound history damaged while the cold store was down
 - [audit-exports-share-a-file](bugs/audit-exports-share-a-file.md): The audit wrote both exports to one file, and exited with 0
+- [audit-fails-a-right-stream-across-a-replacement](bugs/audit-fails-a-right-stream-across-a-replacement.md): The audit failed a right file of alerts across a replacement
 - [audit-fails-after-freed-archive](bugs/audit-fails-after-freed-archive.md): The audit failed for good after rot in a freed archive
 - [audit-fails-after-power-cut](bugs/audit-fails-after-power-cut.md): The audit called finals that a power cut had torn damage
 - [audit-fails-for-good-after-keep-is-raised](bugs/audit-fails-for-good-after-keep-is-raised.md): The audit failed for good once `keep` had been raised
@@ -283,6 +285,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [ca-reads-one-certificate](bugs/ca-reads-one-certificate.md): `--ca` trusted only the first certificate of a bundle
 - [ca-refuses-file-with-key](bugs/ca-refuses-file-with-key.md): `--ca` refused a file with a certificate and a private key
 - [catch-up-exhausts-heap](bugs/catch-up-exhausts-heap.md): The catch-up after a stall ran a node out of memory
+- [check-alerts-excuses-a-replaced-views-alerts](bugs/check-alerts-excuses-a-replaced-views-alerts.md): `--check-alerts` passed a file that lacked a replaced view's last window
 - [check-alerts-passes-missing-alerts](bugs/check-alerts-passes-missing-alerts.md): `audit --check-alerts` passed a file that lacked alerts of a view that was later replaced
 - [check-demands-withheld-windows](bugs/check-demands-withheld-windows.md): The promise check demanded finals that an accepted loss must withhold
 - [check-outlives-preview-window](bugs/check-outlives-preview-window.md): A check that ended after a preview had given up its window halted the node
@@ -316,6 +319,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [damaged-manifest-write-stops-uploads](bugs/damaged-manifest-write-stops-uploads.md): One garbled manifest stopped its series for good
 - [damaged-start-loses-votes](bugs/damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
 - [dead-peer-connection-never-redialled](bugs/dead-peer-connection-never-redialled.md): A connection that delivered nothing was never replaced
+- [deleted-topic-leaves-a-hold](bugs/deleted-topic-leaves-a-hold.md): Deleting one of a Kafka sink's topics often left a hold that stopped all finals
 - [demo-ends-without-audit-on-signal](bugs/demo-ends-without-audit-on-signal.md): After Ctrl-C, the demo crashed before its audit
 - [digest-holds-all-repeats](bugs/digest-holds-all-repeats.md): A snapshot's digest held all repeats of a window at once
 - [digests-read-the-cold-store](bugs/digests-read-the-cold-store.md): Owners read all cold history again and again, to compare it with itself
@@ -331,6 +335,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [emptied-nodes-ignore-removed-list](bugs/emptied-nodes-ignore-removed-list.md): Emptied nodes founded the cluster anew, though their file listed a removed node
 - [emptied-participant-is-seated-by-old-record](bugs/emptied-participant-is-seated-by-old-record.md): Nodes that were emptied after a loss took their seats from its record, and gave final zeros
 - [emptied-while-running](bugs/emptied-while-running.md): A node whose folder was emptied gave receipts for a journal that no longer existed
+- [end-of-span-skips-new-views-first-alerts](bugs/end-of-span-skips-new-views-first-alerts.md): A stream with `to` skipped the first window of a view that replaced its own
 - [ended-query-keeps-closed-shard](bugs/ended-query-keeps-closed-shard.md): An answered query kept a closed shard on the heap, and a catch-up ran out of memory
 - [engine-restart-keeps-memory](bugs/engine-restart-keeps-memory.md): The restart of an engine kept the old one on the heap, and the leases of its open calls
 - [event-list-not-marked-provisional](bugs/event-list-not-marked-provisional.md): A window's list of events did not say whether it was final, and a final one could list a repeat
@@ -383,7 +388,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [gone-saw-a-passing-loss](bugs/gone-saw-a-passing-loss.md): `members remove --gone` asked for `--accept-loss` when nothing was lost
 - [gone-silences-a-running-node](bugs/gone-silences-a-running-node.md): A holder that had just started marked a running node as gone
 - [gone-stops-a-node-that-just-started](bugs/gone-stops-a-node-that-just-started.md): `--gone` could stop a named node that had just started
-- [gone-takes-silence-for-safety](bugs/gone-takes-silence-for-safety.md): `--gone --dry-run` named no event at risk if no node had answered
+- [gone-takes-silence-for-safety](bugs/gone-takes-silence-for-safety.md): `members remove --gone` took silence for "nothing is at risk"
 - [gossip-forgets-rollback](bugs/gossip-forgets-rollback.md): Gossip forgot the entry that proved a rollback
 - [half-restored-folder-founds-a-cluster](bugs/half-restored-folder-founds-a-cluster.md): A node that started on half of its backup founded a new cluster unasked
 - [having-takes-alias-for-grouping-column](bugs/having-takes-alias-for-grouping-column.md): `HAVING` took a grouping column's name for an aggregate of the same name
@@ -412,6 +417,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [java-client-leaves-its-hold](bugs/java-client-leaves-its-hold.md): The Java client took another node's `frontier-passed` for the answer of the node with the hold
 - [java-client-saves-broken-names](bugs/java-client-saves-broken-names.md): The Java client made one event of two
 - [java-lookup-denies-old-event](bugs/java-lookup-denies-old-event.md): Java's `findEvent` without `sent` seemed to say that an event was never saved
+- [java-position-skips-new-views-first-alerts](bugs/java-position-skips-new-views-first-alerts.md): A Java reader's position skipped the first window of the new view
 - [joined-files-swap-columns](bugs/joined-files-swap-columns.md): A pipe of two CSV files saved rows with their columns swapped
 - [joiner-loses-most-holders](bugs/joiner-loses-most-holders.md): A node stays joining if most holders of its new lane are removed
 - [joiners-blind-failure-detector](bugs/joiners-blind-failure-detector.md): Nodes that were added but not started switched the failure detector off
@@ -493,7 +499,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [newest-view-result-is-stale-final](bugs/newest-view-result-is-stale-final.md): A cut-off node gave an old window as a view's newest final
 - [node-on-old-store-deletes-its-files](bugs/node-on-old-store-deletes-its-files.md): A node on a moved store's old URL deleted its files
 - [nodes-trust-commented-out-authority](bugs/nodes-trust-commented-out-authority.md): Nodes trusted an authority that was commented out
-- [note-condemns-a-newer-folder](bugs/note-condemns-a-newer-folder.md): A machine's note took a newer folder for an old copy, and `adopt` was refused
+- [note-condemns-a-newer-folder](bugs/note-condemns-a-newer-folder.md): A machine's note took a newer folder for an old copy
 - [old-damaged-journals-exhaust-heap-at-start](bugs/old-damaged-journals-exhaust-heap-at-start.md): Old damaged journals exhausted the heap at a start
 - [old-news-looks-new](bugs/old-news-looks-new.md): Old news of a dead node looked new
 - [old-terms-are-forgotten](bugs/old-terms-are-forgotten.md): A holder that had missed over 256 leaders dropped entries that it may have acknowledged
@@ -560,6 +566,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [repeated-event-stalls-finals](bugs/repeated-event-stalls-finals.md): A million repeats of one event stopped a partition's finals for minutes
 - [repeated-header-saved-as-an-event](bugs/repeated-header-saved-as-an-event.md): A repeated CSV header was saved as an event, if only one column was read
 - [replaced-view-never-grades-its-last-windows](bugs/replaced-view-never-grades-its-last-windows.md): Replacing a view dropped the alerts of payments from before the statement
+- [replacement-window-repeats-on-resume](bugs/replacement-window-repeats-on-resume.md): A reader that resumed within a replaced view's last window got it again
 - [replay-after-lost-older-history-withholds-two-horizons](bugs/replay-after-lost-older-history-withholds-two-horizons.md): After lost older history, a replay gives up two horizons of new finals (a cost that was kept)
 - [replay-begins-before-whole-lane-loss-is-heard](bugs/replay-begins-before-whole-lane-loss-is-heard.md): With wide stamps, a loss of several lanes withheld two horizons of new finals
 - [replay-files-dates-in-1970](bugs/replay-files-dates-in-1970.md): `replay` read `20261214` as microseconds
@@ -578,6 +585,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [restore-fails-while-engines-restart](bugs/restore-fails-while-engines-restart.md): A repeated `restore` failed while the engines restarted
 - [restore-gives-up-current-folders](bugs/restore-gives-up-current-folders.md): `restore --dir` made a loss where every lane had a current majority
 - [restore-spoils-healthy-stopped-cluster](bugs/restore-spoils-healthy-stopped-cluster.md): `restore --accept-loss --dir` recorded a loss on a stopped, healthy cluster
+- [restore-waits-for-a-full-store](bugs/restore-waits-for-a-full-store.md): A restore waits while the cold store is full or read-only
 - [restore-waits-for-a-later-node](bugs/restore-waits-for-a-later-node.md): `restore` waited without end if the members had changed since the backup
 - [restore-waits-for-removed-history](bugs/restore-waits-for-removed-history.md): `restore --cold` did not end if `keep` had removed anything from the store
 - [restored-holder-hears-nobody](bugs/restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
@@ -608,6 +616,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [set-aside-entries-return-after-loss](bugs/set-aside-entries-return-after-loss.md): Entries whose loss was accepted came back from an old `*.damaged` file
 - [shared-changes-missed-at-wrap](bugs/shared-changes-missed-at-wrap.md): Shared provisional results missed changes when a token's count wrapped round
 - [short-horizon-shuts-clients-out](bugs/short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
+- [shorter-step-leaves-open-step-ungraded](bugs/shorter-step-leaves-open-step-ungraded.md): A replacement by a shorter step leaves the old view's open step ungraded
 - [simulated-burst-exceeds-any-request](bugs/simulated-burst-exceeds-any-request.md): A simulated producer sent a request of 475 MB
 - [simulated-loss-had-no-bound](bugs/simulated-loss-had-no-bound.md): The simulation let a forced lane give up any windows
 - [simulated-operator-skips-the-restore](bugs/simulated-operator-skips-the-restore.md): The simulated operator did not restore a cluster that had lost every disk
@@ -705,6 +714,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [spilled-id-tables-use-up-mappings](bugs/spilled-id-tables-use-up-mappings.md): A node with 134 partitions used up its memory mappings
 - [spilled-ids-multiply-checks](bugs/spilled-ids-multiply-checks.md): Each spill of ids made an id that keeps coming cost more
 - [spilled-ids-unchecked](bugs/spilled-ids-unchecked.md): One damaged scratch file made a node count resends twice
+- [sql-gives-up-with-a-long-window](bugs/sql-gives-up-with-a-long-window.md): With a long `window`, SQL gets no answer for up to that long
 - [stale-answer-beats-fresh-one](bugs/stale-answer-beats-fresh-one.md): A read preferred a stale list of unpaired authorizations to a fresh one
 - [stale-certificate](bugs/stale-certificate.md): A new node kept the certificate of a mistyped host
 - [stale-mark-hides-lost-write](bugs/stale-mark-hides-lost-write.md): A failed or flipped mark hid a lost write
@@ -714,6 +724,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [stand-in-closed-by-its-own-margin](bugs/stand-in-closed-by-its-own-margin.md): A stand-in relay closed because of its own margin
 - [stand-in-copies-old-history-at-once](bugs/stand-in-copies-old-history-at-once.md): A new stand-in copied a lane's old history at once
 - [stand-in-deletes-stored-history](bugs/stand-in-deletes-stored-history.md): While manifests were missing, a stand-in deleted sound pieces
+- [start-by-time-skips-replaced-views](bugs/start-by-time-skips-replaced-views.md): A stream that starts at a time leaves out the views that were replaced
 - [start-drops-synced-entries](bugs/start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
 - [state-files-never-scrubbed](bugs/state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran
 - [statement-in-force-too-soon](bugs/statement-in-force-too-soon.md): A statement was answered while a node beyond a cut would still call its field `malformed`
@@ -755,6 +766,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [torn-mark-drops-a-sound-entry](bugs/torn-mark-drops-a-sound-entry.md): A mark that was torn between its lines made a start drop a sound entry
 - [totals-never-spill](bugs/totals-never-spill.md): With short windows, one batch ran every node out of memory, at every start
 - [trysend-saves-broken-names](bugs/trysend-saves-broken-names.md): `trySend` still made one event of two
+- [twice-replaced-view-silences-its-stream](bugs/twice-replaced-view-silences-its-stream.md): A view that was replaced twice kept its readers waiting until midnight
 - [two-rolled-back-drops-new-events](bugs/two-rolled-back-drops-new-events.md): After two holders were rolled back, later events were in no final
 - [undone-removal-explains-a-loss](bugs/undone-removal-explains-a-loss.md): A removal that had been undone was taken for the cause of a later loss
 - [unfinished-suspect-file-stays](bugs/unfinished-suspect-file-stays.md): A small temporary file stayed for good in a series' folder
