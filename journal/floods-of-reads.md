@@ -40,4 +40,4 @@ The turns on the loops and the readers' own pool came next. They were not timed 
 ## What is left
 
 A reader whose answers are late asks the other owners too, and then again, which triples an overload. In that same run, 15,000 results a second fell to 1,364 and did not recover within the phase.
-A budget for such asks is the usual cure.
+Such asks [now have a budget](bugs/read-retry-collapse.md).

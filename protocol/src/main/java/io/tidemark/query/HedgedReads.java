@@ -52,6 +52,7 @@ public final class HedgedReads {
   private final QuerySender querySender;
   private final Loop loop;
   private final NodeBackoff backoff;
+  private final RetryBudget retryBudget;
   private final OwnerDirectory directory;
   private final BestFrontiers bestFrontiers = new BestFrontiers(this);
   private final SharedReads shared;
@@ -71,6 +72,7 @@ public final class HedgedReads {
     this.querySender = querySender;
     this.loop = loop;
     this.backoff = new NodeBackoff(loop);
+    this.retryBudget = new RetryBudget(loop);
     this.directory = new OwnerDirectory(this, self, region);
     MirrorRoutes routes = new MirrorRoutes(this, self, region);
     this.shared =
@@ -230,6 +232,10 @@ public final class HedgedReads {
 
   NodeBackoff backoff() {
     return backoff;
+  }
+
+  RetryBudget retryBudget() {
+    return retryBudget;
   }
 
   long roundTripMicros(int node) {
