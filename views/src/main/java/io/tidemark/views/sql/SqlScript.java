@@ -75,7 +75,12 @@ public final class SqlScript {
     boolean mayExist = in.skip("IF", "NOT", "EXISTS");
     Token at = in.peek();
     Field field = new Field(in.name(), type());
-    if (mayExist && catalog.columns().contains(field)) {
+    if (mayExist
+        && catalog.columns().stream()
+            .anyMatch(
+                column ->
+                    column.name().equalsIgnoreCase(field.name())
+                        && column.type() == field.type())) {
       return;
     } else if (catalog.hasColumn(field.name())
         || TIME_COLUMNS.contains(SqlTokens.fold(field.name()))) {

@@ -62,6 +62,15 @@ class SqlScriptTest {
   }
 
   @Test
+  void aColumnExistsInWhateverCaseItIsNamed() {
+    String sql = "ALTER TABLE events ADD card STRING; ALTER TABLE events ADD IF NOT EXISTS CARD ";
+
+    assertThat(apply(sql + "STRING").fields())
+        .containsExactly(new Field("card", Field.Type.STRING));
+    assertThatThrownBy(() -> apply(sql + "BIGINT")).hasMessageContaining("already");
+  }
+
+  @Test
   void aStringMayLookLikeAComment() {
     View view =
         apply(VIEW.replace("amount > 0", "key = '\uD83D\uDCB3/***/\r\n/* */'")).views().get(0);
