@@ -276,7 +276,7 @@ paths:
         An event of type `incomplete` names the window ends, `from` up to `until`, whose alerts may be missing or wrong after an accepted loss.
       parameters:
         - $ref: "#/components/parameters/view"
-        - {name: from, in: query, description: "Only windows that end at this time or later; by default, those that are still open.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: from, in: query, description: "Only windows that end at this time or later, also of replaced views of this name; by default, the present view's open ones.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: to, in: query, description: "Only windows that end before this time; by default, no end.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: Last-Event-ID, in: header, description: Wins over `from`., schema: {type: string}}
       responses:

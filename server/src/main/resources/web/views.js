@@ -56,17 +56,20 @@ function chooseView(view) {
 export async function refreshAlerts(frontier) {
   const asked = feed;
   if (!asked || !frontier) return;
-  const { name, step } = asked.view;
+  const { name, since, step, key } = asked.view;
   const to = frontier - (frontier % step) + 1;
   const from = Math.max(asked.next, frontier - Math.min(RECENT_MICROS, MOST_WINDOWS * step));
-  const events = from < to ? await getEvents(`/v1/views/${name}/alerts?from=${from}&to=${to}`) : [];
+  const first = Math.max(from, since + 1);
+  const events = first < to ? await getEvents(`/v1/views/${name}/alerts?from=${first}&to=${to}`) : [];
   if (asked !== feed) return;
   // A hidden tab asks nothing, and the list must have no gap.
   const skips = Math.ceil(asked.next / step) * step < from;
   if (skips) Object.assign(feed, { alerts: [], from });
-  const alerts = events.filter(({ type }) => type === "message").map(({ data }) => data);
+  const all = events.filter(({ type }) => type === "message").map(({ data }) => data);
+  // The last window of a view that it has replaced may have other keys.
+  const alerts = all.filter((alert) => alert.key.length === key.length);
   feed.next = Math.max(from, to);
-  feed.incomplete ||= alerts.length < events.length;
+  feed.incomplete ||= all.length < events.length;
   feed.alerts = [...alerts.reverse(), ...feed.alerts].slice(0, MOST_ALERTS);
   if (skips || alerts.length > 0) byId("alerts").replaceChildren(...feed.alerts.map(rowOf));
   const usual = feed.alerts.length > 0 ? "" : `No grade has changed since ${timeOfDay(feed.from)} UTC.`;

@@ -90,8 +90,9 @@ public final class AlertsTask extends SourceTask {
     }
     String name = options.getString(ConnectorOptions.VIEW);
     try {
-      List<ViewOutline> views = viewsNamed(name, client.fetchSchema().join());
-      Place from = alerts == null ? firstPlace(views) : placeAfter(alerts, views);
+      Schema schema = client.fetchSchema().join();
+      List<ViewOutline> views = viewsNamed(name, schema);
+      Place from = alerts == null ? firstPlace(views, schema) : placeAfter(alerts, views);
       alerts = AlertReader.subscribe(client, from.view(), from.position(), options);
     } catch (CompletionException e) {
       LOG.warn("The task waits for its cluster. {}", e.getMessage());
@@ -113,11 +114,18 @@ public final class AlertsTask extends SourceTask {
     return Stream.concat(replaced, Stream.of(newest)).toList();
   }
 
-  private Place firstPlace(List<ViewOutline> views) {
+  private Place firstPlace(List<ViewOutline> views, Schema schema) {
     Optional<Place> stored = AlertOffsets.read(context.offsetStorageReader(), views, this::startOf);
-    isNew = stored.isEmpty() && options.getLong(ConnectorOptions.FROM) == 0;
+    long from = options.getLong(ConnectorOptions.FROM);
+    isNew = stored.isEmpty() && from == 0;
     ViewOutline newest = views.get(views.size() - 1);
-    return stored.orElse(new Place(newest, startOf(newest)));
+    ViewOutline first =
+        from == 0
+            ? newest
+            : AlertPosition.before(from, schema, newest.name())
+                .nextView(schema, newest.name())
+                .orElse(newest);
+    return stored.orElse(new Place(first, startOf(first)));
   }
 
   /** A view's id is higher than that of any before it. */

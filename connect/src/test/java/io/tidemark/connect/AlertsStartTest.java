@@ -116,22 +116,55 @@ class AlertsStartTest {
       }
 
       AlertsTask source = alertSourceWith(cluster, offsets);
-      Set<String> written = new LinkedHashSet<>();
       try {
-        while (!written.contains("third")) {
-          send(client);
-          finalsIn(source.poll())
-              .forEach(
-                  alert ->
-                      written.add(
-                          alert.valueSchema().field("values").schema().fields().get(0).name()));
-        }
+        assertThat(viewsUpTo("third", source, client)).containsExactly("first", "second", "third");
       } finally {
         source.stop();
       }
-
-      assertThat(written).containsExactly("first", "second", "third");
     }
+  }
+
+  @Test
+  void aSourceThatStartsAtATimeWritesTheAlertsOfTheViewThatHadTheNameThen(@TempDir Path dir)
+      throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      makeView(cluster, "first");
+      long from = client.view("any_event").outline().firstEndMicros();
+      assertThat(client.send(Event.signal("early", "m42")).get()).isInstanceOf(Receipt.Saved.class);
+      makeView(cluster, "second");
+
+      AlertsTask source = new AlertsTask((reader, at, first) -> {});
+      source.initialize(stub(SourceTaskContext.class, stub(OffsetStorageReader.class, null)));
+      source.start(
+          Map.of(
+              "topic",
+              "finals",
+              "tidemark.view",
+              "any_event",
+              "tidemark.from",
+              String.valueOf(from),
+              "tidemark.nodes",
+              cluster.address(0)));
+      try {
+        assertThat(viewsUpTo("second", source, client)).containsExactly("first", "second");
+      } finally {
+        source.stop();
+      }
+    }
+  }
+
+  private static Set<String> viewsUpTo(String last, AlertsTask source, TidemarkClient client)
+      throws InterruptedException {
+    Set<String> written = new LinkedHashSet<>();
+    while (!written.contains(last)) {
+      send(client);
+      finalsIn(source.poll())
+          .forEach(
+              alert ->
+                  written.add(alert.valueSchema().field("values").schema().fields().get(0).name()));
+    }
+    return written;
   }
 
   @Test

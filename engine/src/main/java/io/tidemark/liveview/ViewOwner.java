@@ -189,7 +189,8 @@ public final class ViewOwner {
    */
   public long neededFromMicros(long timeMicros) {
     long marginMicros = host.layout().settings().recomputeMicros();
-    return plans.computed().values().stream()
+    return plans
+        .withWindowsFrom(timeMicros)
         .mapToLong(plan -> plan.neededFromMicros(timeMicros + marginMicros) - marginMicros)
         .reduce(timeMicros, Math::min);
   }

@@ -1,13 +1,17 @@
 package io.tidemark.liveview;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Schema;
 import io.tidemark.host.Host;
+import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Micros;
 import io.tidemark.views.LiveViews;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +60,17 @@ final class ViewPlans {
   /** By their ids. */
   Map<Long, ViewPlan> computed() {
     return computed;
+  }
+
+  /** Those that are computed, and the replaced ones that may have a window with so late an end. */
+  Stream<ViewPlan> withWindowsFrom(long endMicros) {
+    Schema schema = host.layout().schema();
+    Stream<ViewPlan> replaced =
+        schema.replaced().stream()
+            .filter(
+                old -> ViewOutline.of(schema, old.view()).endFrom(old.untilMicros()) >= endMicros)
+            .map(old -> requireNonNull(find(old.view().id())));
+    return Stream.concat(computed.values().stream(), replaced);
   }
 
   /** Null if the view is unknown, or has been dropped. */

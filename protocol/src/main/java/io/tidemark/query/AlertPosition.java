@@ -39,6 +39,21 @@ public record AlertPosition(long endMicros, @Nullable ViewKey after, long view)
     return new AlertPosition(endMicros, null);
   }
 
+  /** The same among all views that have had that name: in the first that has such a window. */
+  public static AlertPosition before(long endMicros, Schema schema, String name) {
+    return schema.replaced(name).stream()
+        .filter(old -> hasWindowFrom(endMicros, schema, old))
+        .findFirst()
+        .map(old -> before(endMicros).in(old.view().id()))
+        .orElse(before(endMicros));
+  }
+
+  private static boolean hasWindowFrom(long endMicros, Schema schema, Schema.ReplacedView old) {
+    // The first is cheap, and rules out nearly all.
+    return endMicros <= ViewOutline.of(schema, old.view()).endFrom(old.untilMicros())
+        && endMicros <= ViewOutline.lastEndMicros(schema, old);
+  }
+
   public static AlertPosition behind(ViewResult alert) {
     return new AlertPosition(alert.endMicros(), alert.key());
   }

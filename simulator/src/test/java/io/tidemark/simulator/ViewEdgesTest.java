@@ -86,6 +86,27 @@ class ViewEdgesTest {
   }
 
   @Test
+  void keepLeavesAReplacedViewTheEventsOfItsLastWindows() {
+    start(Map.of("horizon", "2s", "keep", "60s"));
+    cluster.agree(compile(SQL.formatted("total", 1, 100).replace("'60'", "'200'")));
+    ViewOutline old = view();
+    for (int second = 0; second < 250; second++) {
+      pay(
+          Event.authorization(
+              "a" + second, second == 245 ? "shop" : "other", second == 245 ? 900 : 0));
+      world.runFor(SECOND);
+    }
+    cluster.agree(compile(SQL.formatted("spent", 1, 100).replace("'60'", "'1'")));
+    long from = view().sinceMicros() - 10 * SECOND;
+    world.runFor(45 * SECOND);
+    Reader late = new Reader(old, from);
+    world.runFor(4 * SECOND);
+
+    assertThat(late.end).isEqualTo(ViewOwner.DROPPED);
+    assertThat(late.alerted).containsExactly("shop");
+  }
+
+  @Test
   void anAskThatWaitsLongKeepsAReplacedViewAlive() {
     start(Map.of("horizon", "60s", "grace", "40s"));
     ViewOutline old = define("total", 1, 100);
@@ -220,11 +241,12 @@ class ViewEdgesTest {
   }
 
   private MemberChange change(String name, int stepSeconds, long limit) {
+    return compile(SQL.formatted(name, stepSeconds, limit));
+  }
+
+  private MemberChange compile(String sql) {
     return SqlChange.compile(
-            SQL.formatted(name, stepSeconds, limit),
-            world.layout().schema(),
-            world.layout().settings(),
-            world.nowMicros())
+            sql, world.layout().schema(), world.layout().settings(), world.nowMicros())
         .orElseThrow();
   }
 
@@ -248,16 +270,20 @@ class ViewEdgesTest {
     return answers.get(0);
   }
 
-  /** Keeps up with a view's alerts from its start. */
+  /** Keeps up with a view's alerts. */
   private final class Reader {
     final List<Object> alerted = new ArrayList<>();
     final AlertSubscription subscription;
     Answer end;
 
     Reader(ViewOutline view) {
+      this(view, 0);
+    }
+
+    Reader(ViewOutline view, long fromMicros) {
       var host = world.machine(0).host();
       var reads = HedgedReads.at(0, host::layout, cluster.node(0).querySender(), host.loop());
-      subscription = new AlertSubscription(reads, view, AlertPosition.before(0));
+      subscription = new AlertSubscription(reads, view, AlertPosition.before(fromMicros));
       subscription.next(this::take);
     }
 

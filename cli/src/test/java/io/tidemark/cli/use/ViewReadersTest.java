@@ -19,7 +19,6 @@ import io.tidemark.server.http.HttpTestClient;
 import io.tidemark.server.http.OnCluster;
 import io.tidemark.server.http.SavedEventsFixture;
 import io.tidemark.server.http.SharedClusters;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -166,10 +165,14 @@ class ViewReadersTest {
     }
 
     assertThat(alerts).containsExactly("former2", "former3", "latter1", "latter2");
-    String byTime = run("alerts", "passed", "--from=" + last, "--to=" + (last + 1), "--json").out();
-    assertThat(byTime).contains("latter");
-    KnownBug.expectFailure(
-        "start-by-time-skips-replaced-views", () -> assertThat(byTime).contains("former"));
+    for (long from : List.of(last, 0L)) {
+      Run byTime = run("alerts", "passed", "--from=" + from, "--to=" + (last + 1), "--json");
+      assertThat(byTime.out().lines())
+          .map(line -> line.contains("former") ? "former" : "latter")
+          .containsExactly("former", "former", "latter", "latter");
+    }
+    assertThat(run("alerts", "passed", "--from=" + (last + 1), "--to=" + (last + 2)))
+        .matches(after -> after.exit() == 0 && after.out().isEmpty());
     sql("DROP VIEW passed");
   }
 

@@ -45,7 +45,7 @@ final class AlertEventStream implements HttpReply.Chunks {
   private final EngineGateway engine;
   private final HttpCall call;
 
-  /** The views that follow, for a reader that was away while its own was replaced. */
+  /** The views that follow, for a reader that begins in one that has been replaced. */
   private final Iterator<ViewPlan> later;
 
   private ViewJson json;
@@ -120,10 +120,12 @@ final class AlertEventStream implements HttpReply.Chunks {
         Optional.ofNullable(call.header("Last-Event-ID"))
             .filter(id -> !id.isEmpty())
             .map(AlertEventStream::parse);
-    Optional<AlertPosition> from = lastSeen.or(() -> call.time("from").map(AlertPosition::before));
+    Schema schema = engine.layout().schema();
+    String name = plan.outline().name();
+    Optional<AlertPosition> from =
+        lastSeen.or(() -> call.time("from").map(time -> AlertPosition.before(time, schema, name)));
     long to = call.time("to").orElse(Micros.NEVER);
-    if (lastSeen.isPresent()
-        && isPast(lastSeen.get(), to, plan.outline().name(), engine.layout().schema())) {
+    if (lastSeen.isPresent() && isPast(lastSeen.get(), to, name, schema)) {
       // Only this status keeps a browser's EventSource from connecting again.
       return HttpReply.NO_CONTENT.now();
     }
@@ -143,7 +145,7 @@ final class AlertEventStream implements HttpReply.Chunks {
                     .formatted(to, start.endMicros()));
           }
           List<ViewPlan> plans =
-              lastSeen.map(seen -> plansFrom(seen, plan, engine.layout())).orElse(List.of(plan));
+              from.map(place -> plansFrom(place, plan, engine.layout())).orElse(List.of(plan));
           AlertEventStream stream = new AlertEventStream(engine, call, plans, start, to);
           engine.cancelWith(call, () -> stream.subscription.cancel());
           engine.cancelWith(call, engine.loop().every(Timing.REFRESH_MICROS, stream::endIfCutOff));
