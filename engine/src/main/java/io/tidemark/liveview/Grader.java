@@ -268,7 +268,7 @@ final class Grader {
   }
 
   private KeyReader reader() {
-    return new KeyReader(store.covering(oldestStep(), openStep).orElseThrow());
+    return new KeyReader(store.covering(oldestStep(), openStep).orElseThrow(), store.scratch());
   }
 
   /** The first step of the window before the open step's. */
@@ -327,10 +327,7 @@ final class Grader {
         totals.enter(Entry.partial(entry, offset, length));
       } else if (fits) {
         totals.include(
-            Entry.partial(entry, offset, length),
-            step == oldestStep(),
-            step == openStep - 1,
-            ViewTotals.Slice.ALL);
+            Entry.partial(entry, offset, length), step == oldestStep(), step == openStep - 1);
         if (step == oldestStep()) {
           leaving.add(() -> totals.leave(Entry.partial(entry, offset, length)));
           leavingBytes += length;

@@ -7,17 +7,15 @@ import io.tidemark.views.ViewTotals;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Reads single keys from runs, for one job. It is quickest if their hashes rise. */
 final class KeyReader {
   private static final long BEFORE_ALL = -1;
 
   private final List<Run> runs;
+  private final ViewScratch.Share scratch;
   private final Run.Cursor[] cursors;
 
   /** The hash of the entry at each cursor, which has not been passed on. */
@@ -26,8 +24,9 @@ final class KeyReader {
   private long lastHash = Long.MAX_VALUE;
 
   /** {@code runs} are oldest first. */
-  KeyReader(List<Run> runs) {
+  KeyReader(List<Run> runs, ViewScratch.Share scratch) {
     this.runs = runs;
+    this.scratch = scratch;
     cursors = new Run.Cursor[runs.size()];
     hashes = new long[runs.size()];
   }
@@ -54,7 +53,7 @@ final class KeyReader {
 
   /**
    * A key's measures in the window that ends with that step. If its distinct values take more than
-   * {@code mostBytes}, it counts them in slices, each of which reads the key again.
+   * {@code mostBytes}, it sorts them on the disk, and counts some at a time.
    */
   ViewTotals count(ViewPlan plan, int hash, ViewKey key, long lastStep, long mostBytes)
       throws IOException {
@@ -67,45 +66,94 @@ final class KeyReader {
   ViewTotals count(
       ViewPlan plan, int hash, ViewKey key, long firstStep, long lastStep, long mostBytes)
       throws IOException {
-    ViewTotals sum = new ViewTotals(plan.aggregates());
-    Deque<ViewTotals.Slice> slices = new ArrayDeque<>(List.of(ViewTotals.Slice.ALL));
     long limitBytes = mostBytes + 2L * plan.aggregates() * Field.MAX_TEXT_BYTES;
-    long steps = lastStep - firstStep + 1;
-    boolean areFew =
-        steps < plan.stepsInWindow()
-            && steps <= plan.settings.maxUncertaintyMicros() / plan.outline.stepMicros();
-    while (!slices.isEmpty()) {
-      ViewTotals.Slice slice = slices.pop();
-      ViewTotals part = new ViewTotals(plan.aggregates());
-      boolean[] fits = {true};
-      read(
-          hash,
-          (same, step, entry, offset, length) -> {
-            if (fits[0]
-                && step >= firstStep
-                && step <= lastStep
-                && Entry.hasKey(entry, offset, key)) {
-              WireReader partial = Entry.partial(entry, offset, length);
-              if (areFew) {
-                part.includeAmongFew(partial, step == firstStep, slice);
-              } else {
-                part.include(partial, step == firstStep, step == lastStep, slice);
-              }
-              fits[0] = part.heapBytes() <= limitBytes;
+    Count whole = new Count(plan, firstStep, lastStep);
+    readKey(
+        hash,
+        key,
+        firstStep,
+        lastStep,
+        (step, partial) -> {
+          if (whole.part.heapBytes() <= limitBytes) {
+            whole.include(step, partial);
+          }
+        });
+    if (whole.part.heapBytes() <= limitBytes) {
+      return whole.finish();
+    }
+    // This frees its values.
+    whole.endPart();
+    Count inParts = new Count(plan, firstStep, lastStep);
+    try (ValueSorter sorter = new ValueSorter(scratch, limitBytes)) {
+      readKey(hash, key, firstStep, lastStep, sorter::add);
+      long[] lastValueHash = {0};
+      sorter.drain(
+          (valueHash, step, piece, offset, length) -> {
+            if (valueHash != lastValueHash[0] && inParts.part.heapBytes() > limitBytes / 2) {
+              inParts.endPart();
             }
+            lastValueHash[0] = valueHash;
+            inParts.include(step, new WireReader(piece, offset, length));
           });
-      if (fits[0]) {
-        WireWriter measures = new WireWriter();
-        part.writeMeasures(measures);
-        sum.addMeasures(new WireReader(measures.array()));
+    }
+    return inParts.finish();
+  }
+
+  private interface StepPartials {
+    void add(long step, WireReader partial) throws IOException;
+  }
+
+  private void readKey(int hash, ViewKey key, long firstStep, long lastStep, StepPartials partials)
+      throws IOException {
+    read(
+        hash,
+        (same, step, entry, offset, length) -> {
+          if (step >= firstStep && step <= lastStep && Entry.hasKey(entry, offset, key)) {
+            partials.add(step, Entry.partial(entry, offset, length));
+          }
+        });
+  }
+
+  /** Adds up a window from parts that share no distinct value. */
+  private static final class Count {
+    ViewTotals part;
+
+    private final ViewTotals sum;
+    private final int aggregates;
+    private final long firstStep;
+    private final long lastStep;
+    private final boolean areFew;
+
+    Count(ViewPlan plan, long firstStep, long lastStep) {
+      this.firstStep = firstStep;
+      this.lastStep = lastStep;
+      aggregates = plan.aggregates();
+      part = new ViewTotals(aggregates);
+      sum = new ViewTotals(aggregates);
+      long steps = lastStep - firstStep + 1;
+      areFew =
+          steps < plan.stepsInWindow()
+              && steps <= plan.settings.maxUncertaintyMicros() / plan.outline.stepMicros();
+    }
+
+    void include(long step, WireReader partial) {
+      if (areFew) {
+        part.includeAmongFew(partial, step == firstStep);
       } else {
-        IntStream.range(0, 4)
-            .forEach(
-                i ->
-                    slices.push(
-                        new ViewTotals.Slice(slice.number() + i * slice.of(), 4 * slice.of())));
+        part.include(partial, step == firstStep, step == lastStep);
       }
     }
-    return sum;
+
+    void endPart() {
+      WireWriter measures = new WireWriter();
+      part.writeMeasures(measures);
+      sum.addMeasures(new WireReader(measures.array()));
+      part = new ViewTotals(aggregates);
+    }
+
+    ViewTotals finish() {
+      endPart();
+      return sum;
+    }
   }
 }

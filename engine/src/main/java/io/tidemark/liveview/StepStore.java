@@ -92,6 +92,11 @@ final class StepStore {
         LongStream.of(widths).map(width -> Math.floorDiv(firstStep, width) * width).toArray();
   }
 
+  /** Where its runs lie. */
+  ViewScratch.Share scratch() {
+    return scratch;
+  }
+
   synchronized void add(long step, Run run) {
     if (step < closedBeforeStep) {
       throw new IllegalStateException(

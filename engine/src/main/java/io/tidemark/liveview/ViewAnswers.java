@@ -169,7 +169,7 @@ final class ViewAnswers {
         return Optional.empty();
       }
       ViewTotals totals =
-          new KeyReader(runs.get())
+          new KeyReader(runs.get(), store.scratch())
               .count(
                   plan,
                   context.order.of(key),

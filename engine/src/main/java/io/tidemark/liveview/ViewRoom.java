@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Stops the largest view on a node whose views take more of the disk than is free, or too much
  * memory to list what they have there. If it only waited, it would keep its room from events and
- * from the other views for good. Used on the node's loop.
+ * from the other views for good. Shards for old windows give way first. Used on the node's loop.
  */
 final class ViewRoom {
   private static final Logger LOG = LoggerFactory.getLogger(ViewRoom.class);
@@ -29,10 +30,13 @@ final class ViewRoom {
 
   private final ViewContext context;
   private final Map<Long, Stop> stopped = new HashMap<>();
+  private final BooleanSupplier closeOldShard;
   private boolean isMeasuring;
 
-  ViewRoom(ViewContext context) {
+  /** {@code closeOldShard} closes one shard for old windows, and returns false if there is none. */
+  ViewRoom(ViewContext context, BooleanSupplier closeOldShard) {
     this.context = context;
+    this.closeOldShard = closeOldShard;
   }
 
   Optional<String> whyStopped(long view) {
@@ -62,16 +66,30 @@ final class ViewRoom {
 
   private void judge(Collection<ViewShard> shards, long mostDiskBytes) {
     long now = context.host.loop().nowMicros();
-    long spareBytes = mostDiskBytes - shards.stream().mapToLong(ViewShard::diskBytes).sum();
+    long spareBytes = mostDiskBytes - sum(shards, ViewShard::diskBytes);
     stopped
         .values()
         .removeIf(stop -> now >= stop.untilMicros() || spareBytes / 2 > stop.diskBytes());
-    if (spareBytes < 0) {
+    if (!makeRoom(shards, ViewShard::diskBytes, mostDiskBytes)) {
       stopLargest(shards, ViewShard::diskBytes, true);
-    } else if (shards.stream().mapToLong(ViewShard::listingBytes).sum()
-        > context.memory.listingBytes()) {
+    } else if (!makeRoom(shards, ViewShard::listingBytes, context.memory.listingBytes())) {
       stopLargest(shards, ViewShard::listingBytes, false);
     }
+  }
+
+  /** Returns false if the live shards alone take too much. */
+  private boolean makeRoom(
+      Collection<ViewShard> shards, ToLongFunction<ViewShard> bytes, long mostBytes) {
+    while (sum(shards, bytes) > mostBytes) {
+      if (!closeOldShard.getAsBoolean()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static long sum(Collection<ViewShard> shards, ToLongFunction<ViewShard> bytes) {
+    return shards.stream().mapToLong(bytes).sum();
   }
 
   private void stopLargest(

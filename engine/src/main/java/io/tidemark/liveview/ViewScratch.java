@@ -117,6 +117,17 @@ final class ViewScratch {
       }
     }
 
+    /** Frees at once a run that only the calling job has seen. */
+    void discard(Run run) {
+      count(run, -1);
+      file.free(run.pieces());
+      heldBytes.addAndGet(-bytesOf(run.pieces()));
+      synchronized (ViewScratch.this) {
+        // The file shrinks then.
+        retired.add(new Retired(jobsBegun, file, List.of()));
+      }
+    }
+
     long diskBytes() {
       return diskBytes.get();
     }

@@ -59,9 +59,25 @@ final class ViewShards {
   private final List<Old> old = new ArrayList<>();
   private final Map<Long, ViewShard> byFeed = new LinkedHashMap<>();
 
+  /** For a while after room was short, there may be only as many old shards as were left then. */
+  private int mostOldWhileShort;
+
+  private long shortUntilMicros = Long.MIN_VALUE;
+
   ViewShards(ViewContext context) {
     this.context = context;
-    room = new ViewRoom(context);
+    room = new ViewRoom(context, this::closeNewestOld);
+  }
+
+  /** The others go on, so that readers who don't fit together are served in turn. */
+  private boolean closeNewestOld() {
+    if (old.isEmpty()) {
+      return false;
+    }
+    closeUnless(old.remove(old.size() - 1).shard, false);
+    mostOldWhileShort = old.size();
+    shortUntilMicros = context.host.loop().nowMicros() + Timing.GIVE_UP_MICROS;
+    return true;
   }
 
   @Nullable ViewShard live(ViewPlan plan, int partition) {
@@ -176,8 +192,11 @@ final class ViewShards {
             .findFirst()
             .orElse(null);
     if (found == null) {
-      if (old.size() >= LEAST_OLD_SHARDS + OLD_SHARDS_PER_LIVE * live.size()
-          && !old.removeIf(one -> closeUnless(one.shard, isInUse(one, now)))) {
+      int most =
+          now < shortUntilMicros
+              ? mostOldWhileShort
+              : LEAST_OLD_SHARDS + OLD_SHARDS_PER_LIVE * live.size();
+      if (old.size() >= most && !old.removeIf(one -> closeUnless(one.shard, isInUse(one, now)))) {
         return null;
       }
       found = new Old(open(plan, partition, key, endMicros, List.of()));

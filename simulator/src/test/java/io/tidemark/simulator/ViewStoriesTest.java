@@ -209,6 +209,48 @@ class ViewStoriesTest {
   }
 
   @Test
+  void aReaderOfOldAlertsGivesWayToThePresentOnAShortDisk() {
+    ViewOutline view = create("large", 600, ID, DEVICE, 1);
+    send(4, 1_000, 1_000_000);
+    world.runFor(15 * SECOND);
+    // Owners then have only the alerts of the last seconds at hand.
+    IntStream.range(0, nodes.size()).forEach(this::restart);
+    story.awaitWhole();
+    world.runFor(5 * SECOND);
+    SimulatedDisk disk = world.machine(0).disk();
+    AlertPosition start = AlertPosition.before(view.firstEndMicros() + 5 * SECOND);
+    for (int partition : view.partitions(world.layout().partitions())) {
+      nodes.querySender(0).ask(0, new Query.Alerts(partition, view.id(), start), 0, any -> {});
+    }
+    world.runFor(2 * SECOND);
+    // Half of that is for the reader.
+    nodes.call(0, node -> disk.fill(node.viewLoad().diskBytes() * 3 / 4));
+    world.runFor(4 * SECOND);
+
+    assertThat(statusAt(0, view, D1, view.endFrom(world.nowMicros() - 3 * SECOND)))
+        .isEqualTo(Status.FINAL);
+    disk.fill(1L << 40);
+    end(List.of(follow(view, 0)), 0);
+  }
+
+  @Test
+  void aKeyThatIsManyTimesTheMemoryIsCountedInFewCallsToTheDisk() {
+    world.machine(0).setMemoryBudget(256 << 10);
+    restart(0);
+    story.awaitWhole();
+    ViewOutline view = create("hot", 60, DEVICE, ID, 9_000);
+    List<AlertSubscriber> subscribers = List.of(follow(view, 0));
+    send(2, 10_000, 1);
+    world.runFor(5 * SECOND);
+    long end = view.endFrom(world.nowMicros() - 2 * SECOND);
+    world.machine(0).disk().refuseCall(2_000);
+
+    assertThat(statusAt(0, view, ViewKey.of(List.of("d0")), end)).isEqualTo(Status.FINAL);
+    world.machine(0).disk().refuseCall(0);
+    end(subscribers, 1);
+  }
+
+  @Test
   void twoKeysOfOneHashEachHaveTheirAlertsOnce() {
     long factor = world.machine(0).host().tableHash().of("views") | 1;
     ViewOutline view = create("twins", 1, DEVICE, ID, 2);

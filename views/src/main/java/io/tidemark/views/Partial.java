@@ -2,6 +2,7 @@ package io.tidemark.views;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.cluster.KeyHash;
 import io.tidemark.result.ViewKey;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -196,6 +197,11 @@ public final class Partial {
   /** Equal for all pieces, of any partials of this process, that have the same distinct value. */
   public int pieceHash(int piece) {
     return (int) DistinctValues.hash(values, startOf(piece), lengthOf(piece));
+  }
+
+  /** The same in every process, so that what is sorted by it can be replayed. */
+  public long fixedPieceHash(int piece) {
+    return KeyHash.hash(values, startOf(piece), lengthOf(piece));
   }
 
   /** Writes a piece as a partial of its own, of which {@link #hasFiled} is false. */

@@ -27,17 +27,6 @@ public final class ViewTotals implements AlertRule.Measures {
   private static final int OWN_BYTES = 80;
   private static final int AGGREGATE_BYTES = 28;
 
-  /** The distinct values whose hashes leave this rest. Sums belong to the first slice. */
-  public record Slice(int number, int of) {
-    public static final Slice ALL = new Slice(0, 1);
-
-    boolean has(byte[] value, int offset, int length) {
-      return (of == 1 || length == 0)
-          ? number == 0
-          : Math.floorMod(DistinctValues.hash(value, offset, length), of) == number;
-    }
-  }
-
   private final WideSums sums;
   private final @Nullable DistinctValues[] distinct;
 
@@ -69,11 +58,10 @@ public final class ViewTotals implements AlertRule.Measures {
    * @param isFirst whether the window begins with its step
    * @param isLast whether the window ends with it
    */
-  public void include(WireReader step, boolean isFirst, boolean isLast, Slice slice) {
+  public void include(WireReader step, boolean isFirst, boolean isLast) {
     include(
         step,
         isFirst,
-        slice,
         roles -> {
           long goesOn = isLast ? ifAll(roles ^ Hop.ENDS, Hop.ENDS | Hop.FITS, 1) : 0;
           return ifAll(roles, Hop.BEGINS | Hop.FITS, 1) - goesOn;
@@ -85,15 +73,14 @@ public final class ViewTotals implements AlertRule.Measures {
    * them. Its roles can't tell such a stamp from one that began within, so only one within a single
    * step counts as wholly inside.
    */
-  public void includeAmongFew(WireReader step, boolean isFirst, Slice slice) {
-    include(step, isFirst, slice, roles -> ifAll(roles, Hop.BEGINS | Hop.ENDS, 1));
+  public void includeAmongFew(WireReader step, boolean isFirst) {
+    include(step, isFirst, roles -> ifAll(roles, Hop.BEGINS | Hop.ENDS, 1));
   }
 
-  private void include(WireReader step, boolean isFirst, Slice slice, IntToLongFunction wholly) {
+  private void include(WireReader step, boolean isFirst, IntToLongFunction wholly) {
     Partial.read(
         step,
-        (aggregate, roles, weight, value, offset, length) -> {
-          if (slice.has(value, offset, length)) {
+        (aggregate, roles, weight, value, offset, length) ->
             add(
                 aggregate,
                 weight < 0,
@@ -102,9 +89,7 @@ public final class ViewTotals implements AlertRule.Measures {
                 isFirst ? weight : ifAll(roles, Hop.BEGINS, weight),
                 value,
                 offset,
-                length);
-          }
-        });
+                length));
   }
 
   public BigInteger get(int aggregate, Measure measure) {
