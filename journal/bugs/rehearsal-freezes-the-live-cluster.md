@@ -1,22 +1,21 @@
-# A rehearsal dials live members that only the store knows of
-
-**Open** for a rehearsal on a copy of the store.
+# A rehearsal reached live members that only its history knew of
 
 **Found by.** An independent tester of the fixes to restores, on real processes.
 
-**How it shows.** A rehearsal's cluster file lacks a member that was added after the backup. The store names it, with its real address. While the live twin of the rehearsal's coordinator is down, that member takes the rehearsal's node for it, and freezes. The live cluster then stands still until the rehearsal ends.
-With the live store's URL, that member also made the rehearsal pass for an ordinary loss, so no claim was placed. Two live nodes exited, and windows with receipts became incomplete.
+**How it showed.** A rehearsal's cluster file lacked a member that was added after the backup. The store named it, with its real address. While the live twin of the rehearsal's coordinator was down, that member took the rehearsal's node for it, and froze. The live cluster then stood still until the rehearsal ended.
+By reading, there was a second way: the rehearsal gave that member's address to its clients and commands, which could go on there.
 
-**Cause.** A real restore must reach such a member, and both clusters have the same id and identity.
+**Cause.** Both clusters have the same id and identity, and an address in the history belongs to only one of them. Yet a node took any caller at a new address for a peer that had moved.
 
-**Fixed.** The claim now comes before the nodes read the store's members. So a rehearsal on the live store is refused before it knows that address.
+**Fix.** A caller at a new address must list the receiver in its cluster file, which is an operator's word, or have met a process that the receiver has met too. A rehearsal's nodes have met only each other. Nothing is saved for this, so restarts change nothing.
+Clients get no address that a node knows only from history, while that node has no current copy, or the member is declared gone. They get port 1 of the node's own host, until the two have met.
 
-| What is left | Why it was not built |
+| Not chosen | Why |
 |---|---|
-| Dial such a member only once it has dialled | It must hold through restarts, and for members that come with the store's records or a peer's greeting. Without that state, two emptied nodes of a running cluster would wait for each other |
+| Dial such a member only once it has dialled | It needs saved state, or two emptied nodes of a running cluster would wait for each other |
 | A node whose finals flow refuses to freeze | The twin would still take the real node's place in that member's connections, and could later send it a record |
 | Demand such members in the cluster file | It breaks the documented restore with the old file |
 
-Until then, list every member in the rehearsal's file, with an address of its own.
+**Tests.** `PeerNetworkTest.aRehearsalIsNotTakenForNodesThatHaveMoved` and `aNodeThatHasMovedReachesAMemberThatItsFileLacks`. `ColdRestoreTest.aRehearsalOnACopyLeavesAMemberAloneThatOnlyTheStoreKnows` has both clusters on real processes.
 
-**Test.** `ColdRestoreTest.aNodeThatWasAddedAfterTheBackupsCanBeDeclaredGone` has an assertion that nobody dials that address, which is expected to fail.
+**Cost.** A greeting has 9 more bytes, and up to 513 more to a member that the caller's file lacks. If all other nodes have moved at once, and none lists an added member, that member turns them away until one does. Its log says so.

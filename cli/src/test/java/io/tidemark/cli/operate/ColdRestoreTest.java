@@ -11,18 +11,17 @@ import io.tidemark.server.cold.S3Server;
 import io.tidemark.server.local.Folders;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
-import io.tidemark.testkit.KnownBug;
+import io.tidemark.server.local.Ports;
 import io.tidemark.time.Micros;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -140,9 +139,6 @@ class ColdRestoreTest {
           calls.call("POST", first + "/v1/members/gone", "{\"nodes\": [], \"accept_loss\": true}");
           return calls.get(first + "/v1/members").path("nodes").size() == 4;
         });
-    boolean isDialled = isDialled(cluster.file().node(3).peer().port());
-    KnownBug.expectFailure(
-        "rehearsal-freezes-the-live-cluster", () -> assertThat(isDialled).isFalse());
 
     restored.kill(1);
     restored.startNode(1);
@@ -152,6 +148,42 @@ class ColdRestoreTest {
 
     succeed("members", "remove", "--gone", "--accept-loss", "--dir", dir, "frankfurt-0");
     saveAFinal(first, "after");
+  }
+
+  @Test
+  void aRehearsalOnACopyLeavesAMemberAloneThatOnlyTheStoreKnows() throws Exception {
+    LocalCluster live = start(3, "file:" + root.resolve("store"));
+    Path dir = root.resolve("new");
+    live.nodes().forEach(live::kill);
+    Folders.copy(live.dir(), dir);
+    live.nodes().forEach(live::startNode);
+    live.awaitReady();
+    succeed("members", "add", "--dir", live.dir());
+    live.reload();
+    uploadAll(live);
+    live.nodes().forEach(live::kill);
+    Folders.copy(root.resolve("store"), root.resolve("copy"));
+    live.nodes().forEach(live::startNode);
+    live.awaitReady().kill(0);
+    giveOtherPorts(dir);
+    var onCopy = Map.of("cold", "file:" + root.resolve("copy"));
+    String first = LocalCluster.start(new LocalSpec(dir).settings(onCopy)).address(0);
+    String added = live.address(3);
+
+    until(
+        () -> {
+          calls.call("POST", first + "/v1/members/gone", "{\"nodes\": [], \"accept_loss\": true}");
+          return calls.get(first + "/v1/members").path("nodes").size() == 4;
+        });
+    Thread.sleep(5_000);
+
+    assertThat(calls.get(added + "/v1/status").toString()).doesNotContain("stands still");
+    assertThat(calls.get(first + "/v1/members").findValuesAsText("http")).doesNotContain(added);
+    succeed("members", "remove", "--gone", "--accept-loss", "--dir", dir, "frankfurt-0");
+    saveAFinal(first, "rehearsed");
+    saveAFinal(added, "live");
+    assertThat(calls.get(added + "/v1/status").path("incomplete")).isEmpty();
+    assertThat(calls.get(added + "/v1/members").path("nodes")).hasSize(4);
   }
 
   @Test
@@ -195,15 +227,14 @@ class ColdRestoreTest {
     assertThatTheAuditPasses(cluster, url, 2);
   }
 
-  /** In a rehearsal, a live member would listen there. */
-  private static boolean isDialled(int port) throws IOException {
-    try (var listener = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      listener.setSoTimeout(60_000);
-      listener.accept().close();
-      return true;
-    } catch (SocketTimeoutException never) {
-      return false;
-    }
+  private static void giveOtherPorts(Path dir) throws IOException {
+    Path file = dir.resolve("cluster.toml");
+    var port = new AtomicInteger(Ports.findFree(6));
+    Files.writeString(
+        file,
+        Pattern.compile("127\\.0\\.0\\.1:\\d+")
+            .matcher(Files.readString(file))
+            .replaceAll(address -> "127.0.0.1:" + port.getAndIncrement()));
   }
 
   private LocalCluster start(int nodes, String url) {

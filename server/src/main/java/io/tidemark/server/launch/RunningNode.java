@@ -57,6 +57,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,9 @@ final class RunningNode implements NodeContext {
 
   /** A process that was just killed holds its lock and ports for a moment. */
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
+
+  /** It stands for an address to which no client may be sent. */
+  private static final int NOBODYS_PORT = 1;
 
   private final ProcessContext shared;
   private final ClusterFile file;
@@ -89,6 +93,7 @@ final class RunningNode implements NodeContext {
   private final Closeable folderLock;
 
   private volatile @Nullable Node engine;
+  private volatile IntPredicate mayRunElsewhere = node -> true;
   private volatile @Nullable Channel clientListener;
   private final ChannelGroup clients;
   private String followedCut = "";
@@ -300,7 +305,12 @@ final class RunningNode implements NodeContext {
 
   @Override
   public String clientAddress(int node) {
-    return setup.addresses().client(node).url(file.security() != null);
+    AddressBook addresses = setup.addresses();
+    HostPort address =
+        addresses.isUnconfirmed(node) && mayRunElsewhere.test(node)
+            ? new HostPort(entry.client().host(), NOBODYS_PORT)
+            : addresses.client(node);
+    return address.url(file.security() != null);
   }
 
   @Override
@@ -360,6 +370,8 @@ final class RunningNode implements NodeContext {
     long horizon = file.cluster().settings().horizonMicros();
     var guard = new PauseGuard(host.loop()::nowMicros, horizon);
     host.loop().every(guard.beatMicros(), guard::beat);
+    noteWhoMayRunElsewhere();
+    host.loop().every(Timing.RETRY_MICROS, this::noteWhoMayRunElsewhere);
     return Sockets.listen(
         setup.thread(),
         clientPort,
@@ -372,6 +384,16 @@ final class RunningNode implements NodeContext {
           setup.tls().acceptClient(channel);
           channel.pipeline().addLast(new ProtocolSniffer(this, shared.threads()::nextHttpLoop));
         });
+  }
+
+  /**
+   * This node may be part of a rehearsal. A member that takes no part in it then runs in the live
+   * cluster, before the restore and after it, and must get none of the rehearsal's clients.
+   */
+  private void noteWhoMayRunElsewhere() {
+    Node node = requireNonNull(engine);
+    mayRunElsewhere =
+        node.lanes().hasCurrentCopy() ? node.failureDetector().gone()::contains : any -> true;
   }
 
   private ClockSource clock(@Nullable ClockSpec simulated) {

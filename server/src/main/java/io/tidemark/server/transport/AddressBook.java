@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -40,6 +41,8 @@ public final class AddressBook {
 
   /** Where a node that has moved more than once was before its last move. */
   private final Map<Integer, HostPort> formerPeers = new ConcurrentHashMap<>();
+
+  private final Set<Integer> confirmed = ConcurrentHashMap.newKeySet();
 
   public AddressBook(ClusterFile file, CurrentLayout layout, int self, Executor blocking) {
     this.file = file;
@@ -75,6 +78,16 @@ public final class AddressBook {
 
   public HostPort client(int node) {
     return place(node).client();
+  }
+
+  /** That node has been admitted as a peer. */
+  void confirm(int node) {
+    confirmed.add(node);
+  }
+
+  /** Whether its address is known only from history, which a restored copy of a cluster has too. */
+  public boolean isUnconfirmed(int node) {
+    return node != self && !confirmed.contains(node) && file.entry(name(node)).isEmpty();
   }
 
   /** Returns whether this is news. A node's own address is always the one that it started with. */

@@ -13,6 +13,7 @@ import io.tidemark.server.runtime.Sockets;
 import io.tidemark.server.security.Tls;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,9 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
             theirs,
             theirs,
             PeerHello.NO_CONNECTION,
-            PeerHello.NO_CONNECTION);
+            PeerHello.NO_CONNECTION,
+            PeerHello.NO_PROCESS,
+            Optional.empty());
   }
 
   /**

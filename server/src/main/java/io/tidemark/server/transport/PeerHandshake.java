@@ -7,10 +7,13 @@ import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -30,12 +33,19 @@ final class PeerHandshake {
 
   private static final long ANNOUNCE_MICROS = 200 * Micros.MILLI;
 
+  /** A greeting names no more processes than these. */
+  private static final int MAX_NAMED_PROCESSES = 64;
+
   private final PeerNetwork network;
   private final PeerSetup setup;
 
   private final Map<String, String> terms;
 
-  private final BitSet met = new BitSet();
+  private final long process = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+
+  /** By peer, the process that was last admitted. The latest comes last. */
+  private final Map<Integer, Long> met = new LinkedHashMap<>();
+
   private final CompletableFuture<Void> cleared = new CompletableFuture<>();
   private boolean settled;
   private boolean announcing;
@@ -57,11 +67,17 @@ final class PeerHandshake {
 
   /** Whether the two have greeted each other since this node started. */
   private boolean met(int peer) {
-    return met.get(peer);
+    return met.containsKey(peer);
   }
 
   PeerHello hello(int to, long connection, long spareFor) {
-    return hello(setup.cluster().name(to), setup.addresses().peer(to), false, connection, spareFor);
+    String name = setup.cluster().name(to);
+    Optional<List<Long>> metProcesses =
+        setup.file().entry(name).isPresent()
+            ? Optional.empty()
+            : Optional.of(
+                met.values().stream().skip(Math.max(0, met.size() - MAX_NAMED_PROCESSES)).toList());
+    return hello(name, setup.addresses().peer(to), false, connection, spareFor, metProcesses);
   }
 
   /** The answer to a caller, which may have joined after this node last heard of a change. */
@@ -72,11 +88,17 @@ final class PeerHandshake {
         sender < 0 ? theirs.peer() : setup.addresses().peer(sender),
         hasDuplicateProcess(theirs),
         connection,
-        PeerHello.NO_CONNECTION);
+        PeerHello.NO_CONNECTION,
+        Optional.empty());
   }
 
   private PeerHello hello(
-      String to, HostPort theirAddress, boolean duplicateRuns, long connection, long spareFor) {
+      String to,
+      HostPort theirAddress,
+      boolean duplicateRuns,
+      long connection,
+      long spareFor,
+      Optional<List<Long>> metProcesses) {
     return new PeerHello(
         setup.file().id(),
         network.identity(),
@@ -91,7 +113,9 @@ final class PeerHandshake {
         setup.addresses().client(setup.self()),
         theirAddress,
         connection,
-        spareFor);
+        spareFor,
+        process,
+        metProcesses);
   }
 
   /** Whether the sender is who it says, in this cluster, and so is to be answered. */
@@ -106,8 +130,26 @@ final class PeerHandshake {
     } else if (!hello.to().equals(setup.name())
         || (expected != PeerConnection.UNKNOWN && sender != expected)) {
       return turnAway(hello, "an address in a cluster file leads to the wrong node");
+    } else if (mayBeOfACopy(hello, sender)) {
+      return turnAway(
+          hello,
+          "its address is new, and it may belong to a restored copy of this cluster. If it does not, list this node in its cluster file");
     }
     return true;
+  }
+
+  /**
+   * A restored copy has the cluster's id and identity, and its history has the addresses of added
+   * members. So a caller at a new address needs an operator's word, which is this node's entry in
+   * its cluster file, or must have met a process that this node has met too.
+   */
+  private boolean mayBeOfACopy(PeerHello hello, int sender) {
+    return (sender < 0 || !hello.peer().equals(setup.addresses().peer(sender)))
+        && hello
+            .metProcesses()
+            .filter(
+                theirs -> !theirs.contains(process) && Collections.disjoint(theirs, met.values()))
+            .isPresent();
   }
 
   /** Whether another process, at another address, is being heard under the sender's name. */
@@ -160,7 +202,9 @@ final class PeerHandshake {
       turnAway(hello, sender < 0 ? "no peer has that name" : "it has been removed");
       return PeerConnection.UNKNOWN;
     }
-    met.set(sender);
+    met.remove(sender);
+    met.put(sender, hello.process());
+    setup.addresses().confirm(sender);
     settled |= hello.settled();
     if (setup.addresses().move(sender, hello.peer(), hello.client())) {
       network.link(sender).disconnect();

@@ -16,6 +16,7 @@ import io.tidemark.wire.WireWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * @param connection a random number by which the sender knows this connection
  * @param spareFor the receiver's number for the connection whose {@linkplain Spares spare} this is,
  *     or {@link #NO_CONNECTION}
+ * @param process a random number by which peers know the sender until it restarts
+ * @param metProcesses some that the sender has met. It is given only by a caller whose cluster file
+ *     lacks the receiver
  */
 public record PeerHello(
     String clusterId,
@@ -48,7 +52,9 @@ public record PeerHello(
     HostPort client,
     HostPort yourAddress,
     long connection,
-    long spareFor) {
+    long spareFor,
+    long process,
+    Optional<List<Long>> metProcesses) {
   static final int MAX_BYTES = 8 << 10;
   static final int MAX_HISTORY_BYTES = 16 << 20;
 
@@ -56,6 +62,7 @@ public record PeerHello(
   static final int NO_LAYOUT = -1;
 
   static final long NO_CONNECTION = 0;
+  static final long NO_PROCESS = 0;
 
   /** "TMP1". The digit is the version of this greeting and of the frames. */
   private static final int MAGIC = 0x31504D54;
@@ -114,6 +121,11 @@ public record PeerHello(
     int losses = in.remaining() > 0 ? in.int32() : 0;
     long connection = in.remaining() > 0 ? in.int64() : NO_CONNECTION;
     long spareFor = in.remaining() > 0 ? in.int64() : NO_CONNECTION;
+    long process = in.remaining() > 0 ? in.int64() : NO_PROCESS;
+    Optional<List<Long>> metProcesses =
+        in.remaining() > 0 && in.bool()
+            ? Optional.of(in.list(WireReader::int64))
+            : Optional.empty();
     return new PeerHello(
         clusterId,
         identity,
@@ -128,7 +140,9 @@ public record PeerHello(
         client,
         yourAddress,
         connection,
-        spareFor);
+        spareFor,
+        process,
+        metProcesses);
   }
 
   public byte[] encode() {
@@ -140,7 +154,7 @@ public record PeerHello(
             .string(to)
             .varint(terms.size());
     terms.forEach((name, value) -> out.string(name).string(value));
-    return out.bool(settled)
+    out.bool(settled)
         .bool(duplicateRuns)
         .int32(layoutVersion)
         .string(peer.toString())
@@ -150,7 +164,10 @@ public record PeerHello(
         .int32(losses)
         .int64(connection)
         .int64(spareFor)
-        .toBytes();
+        .int64(process)
+        .bool(metProcesses.isPresent());
+    metProcesses.ifPresent(met -> out.list(met, WireWriter::int64));
+    return out.toBytes();
   }
 
   /** Whether both ends belong to a cluster, and not to the same one. */

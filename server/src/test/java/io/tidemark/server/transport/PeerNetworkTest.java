@@ -230,6 +230,38 @@ class PeerNetworkTest {
     connect(a, 2, replacement);
   }
 
+  /** Its file has other addresses for all founders, and its history the real one of node 3. */
+  @Test
+  void aRehearsalIsNotTakenForNodesThatHaveMoved() throws Exception {
+    Layout layout = withNewNode();
+    Peer live = fixture.start(file, layout, 3);
+    Peer founder = fixture.start(file, layout, 1);
+    connect(live, 1, founder);
+    ClusterFile elsewhere = fixture.file(3);
+    Peer twin = fixture.start(elsewhere, layout, 0);
+    connect(twin, 1, fixture.start(elsewhere, layout, 1));
+
+    for (int tries = 0; tries < 100; tries++) {
+      twin.send(3, "freeze");
+      Thread.sleep(20);
+    }
+
+    assertThat(live.received).isEmpty();
+    assertThat(live.addresses.peer(0)).isEqualTo(file.node(0).peer());
+  }
+
+  @Test
+  void aNodeThatHasMovedReachesAMemberThatItsFileLacks() throws Exception {
+    Layout layout = withNewNode();
+    Peer added = fixture.start(file, layout, 3);
+    connect(added, 1, fixture.start(file, layout, 1));
+    NodeEntry elsewhere = fixture.entry("new-disk");
+
+    connect(fixture.start(with(0, elsewhere), layout, 0), 3, added);
+
+    assertThat(added.addresses.peer(0)).isEqualTo(elsewhere.peer());
+  }
+
   @Test
   void aNodeThatMissedAChangeLearnsItFromTheNewNodeAlone() throws Exception {
     Peer old = fixture.start(file, 0);

@@ -31,6 +31,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -160,7 +161,9 @@ class UnauthenticatedPeerTest {
             claimed.client(),
             file.node(0).peer(),
             1,
-            PeerHello.NO_CONNECTION);
+            PeerHello.NO_CONNECTION,
+            1,
+            Optional.empty());
     ByteBuf frames = Unpooled.buffer();
     PeerFrameCodec.write(hello.encode(), frames);
     PeerFrameCodec.write("gossip".getBytes(StandardCharsets.US_ASCII), frames);
