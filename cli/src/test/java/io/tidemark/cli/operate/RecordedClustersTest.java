@@ -3,6 +3,8 @@ package io.tidemark.cli.operate;
 import static io.tidemark.cli.operate.OperatorCalls.JSON;
 import static io.tidemark.cli.operate.OperatorCalls.tidemark;
 import static io.tidemark.cli.operate.OperatorCalls.until;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,9 +49,10 @@ class RecordedClustersTest {
       assertThat(exported("records")).containsExactlyInAnyOrderElementsOf(facts.get("records"));
     } else {
       // That release's export lacked what only the archives have, but it served their finals.
-      assertThat(new RecordedAnswers(recorded).finalTotals())
+      assertThat(totalsOf(exported("results")))
           .isNotEmpty()
-          .allSatisfy(served -> assertThat(totalsOf(exported("results"))).contains(served));
+          .containsExactlyInAnyOrderElementsOf(new RecordedAnswers(recorded).finalTotals());
+      assertAddsOnlyWhatTheResultsNeed(facts.get("records"));
     }
     if (facts.get("lost").isEmpty()) {
       assertThat(exported("results")).containsExactlyInAnyOrderElementsOf(facts.get("results"));
@@ -129,6 +134,27 @@ class RecordedClustersTest {
     assertThat(report.get("incomplete").isEmpty())
         .as("%s", report)
         .isEqualTo(!RecordedAnswers.hasLostATail(facts));
+  }
+
+  /** Each further record comes once, and with those the records add up to the results. */
+  private void assertAddsOnlyWhatTheResultsNeed(JsonNode before) throws IOException {
+    List<JsonNode> further = new ArrayList<>(exported("records"));
+    before.forEach(record -> assertThat(further.remove(record)).as("%s", record).isTrue());
+    assertThat(further).doesNotHaveDuplicates().doesNotContainAnyElementsOf(before);
+
+    List<JsonNode> events = exported("records").stream().distinct().toList();
+    List<JsonNode> results = exported("results");
+    assertThat(sumsByKey(events, event -> 1))
+        .isEqualTo(
+            sumsByKey(
+                results,
+                one -> one.at("/totals/count").asLong() + one.at("/totals/signals").asLong()));
+    assertThat(sumsByKey(events, event -> event.path("amount").asLong()))
+        .isEqualTo(sumsByKey(results, one -> one.at("/totals/sum").asLong()));
+  }
+
+  private static Map<String, Long> sumsByKey(List<JsonNode> rows, ToLongFunction<JsonNode> value) {
+    return rows.stream().collect(groupingBy(row -> row.get("key").asText(), summingLong(value)));
   }
 
   private static List<String> totalsOf(List<JsonNode> results) {
