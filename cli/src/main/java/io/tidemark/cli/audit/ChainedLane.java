@@ -273,6 +273,12 @@ final class ChainedLane extends LaneEntries {
     }
 
     private void reportUnreadable(Range range, Exception why) {
+      Ranges accepted = MissingEntries.ranges(source.lostEntries(lane));
+      if (accepted.contains(range.from())) {
+        // A manifest still leads to objects that are lost. What follows them may be sound.
+        readable = readable.without(new Range(range.from(), accepted.skip(range.from())));
+        return;
+      }
       damaged = damaged.with(range);
       readable = readable.without(range);
       findings.damage(

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,6 +33,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A simulated cluster that has left its first minute to a cold store, which is then a folder. */
 @Tag("slow")
@@ -200,6 +203,35 @@ class ColdAuditTest {
     AuditReport report = kept.audit(data);
     assertThat(report.findings()).isEmpty();
     assertThat(report.finalsCompared()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/lane-1/", "/"})
+  void objectsWhoseLossWasAcceptedAreNoDamage(String series, @TempDir Path dir) throws IOException {
+    Path cold = dir.resolve("cold");
+    var harmed =
+        new BusyCluster(3, Map.of("horizon", "1s", "cold", "file:" + cold, "keep_local", "0"));
+    harmed.world.runFor(120 * SECOND);
+    var objects = harmed.world.store().objects();
+    assertThat(objects.keySet().removeIf(name -> name.contains(series + "data/0/3-"))).isTrue();
+    harmed.world.runFor(30 * SECOND);
+    harmed.acceptLoss(Set.of());
+    harmed.world.runFor(30 * SECOND);
+    harmed.await(harmed::allAreWhole);
+    harmed.idle.addAll(List.of(0, 1, 2));
+    harmed.world.runFor(25 * SECOND);
+
+    AuditReport report = audit(harmed.exportStore(cold), WindowSpan.ALL, AuditPart.WHOLE);
+
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.notes()).anyMatch(note -> note.contains("has accepted the loss"));
+    assertThat(report.finalsCompared()).isGreaterThan(100);
+    assertThat(harmed.audit(Files.createDirectory(dir.resolve("data"))).findings()).isEmpty();
+
+    objects.keySet().removeIf(name -> name.contains(series + "data/0/12-"));
+    assertThat(
+            audit(harmed.exportStore(dir.resolve("later")), WindowSpan.ALL, AuditPart.WHOLE).ok())
+        .isFalse();
   }
 
   @Test
