@@ -1,6 +1,8 @@
 package io.tidemark.cli.audit;
 
+import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
@@ -11,16 +13,21 @@ import io.tidemark.lane.store.GivenUpEntries;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.SavedLane;
 import io.tidemark.lane.store.StoredEntry;
+import io.tidemark.membership.SavedChanges;
 import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.sort.ExternalSorter;
 import io.tidemark.sort.SortKey;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -34,6 +41,9 @@ final class GivenUpEvents {
   private final ExternalSorter sorter;
   private final EntryDecoder decoder = new EntryDecoder(partition -> true);
   private final LongSummaryStatistics times = new LongSummaryStatistics();
+
+  /** What each folder that is behind a loss calls its fields. The last is being read. */
+  private final List<Schema> schemas = new ArrayList<>(List.of(Schema.EMPTY));
 
   /** All earlier windows are final, and so lack nothing. */
   private final long fromMicros;
@@ -56,6 +66,10 @@ final class GivenUpEvents {
       events.addSetAside(data);
     }
     for (Path data : folders.behindALoss()) {
+      events.schemas.add(
+          SavedChanges.read(FolderDisk.forReading(data))
+              .map(saved -> saved.layout().schema())
+              .orElse(Schema.EMPTY));
       events.addSetAside(data);
       events.addWhole(FolderDisk.forReading(data));
     }
@@ -146,30 +160,56 @@ final class GivenUpEvents {
         .run((round, partition) -> result -> {});
   }
 
-  /** The byte before the copy marks it. */
+  /** Before the copy come the number of its schema, and a byte that says whether it counts. */
   private synchronized void add(CopyRow copy, boolean counts) throws IOException {
     SortKey row = copy.sortAmongCopies(copy.sortById(copy.sortByKey(new SortKey())));
+    row.tail().int32(schemas.size() - 1);
     sorter.add(copy.attachTo(row.flag(counts)));
   }
 
   /** Copies are of one event as long as each is within two horizons of the one before. */
   private void writeTo(ExportFile out) throws IOException {
-    Ndjson lines = new Ndjson(folders::fieldsOf);
     ExternalSorter.Source rows = sorter.sorted();
     for (byte[] next = rows.next(); next != null; ) {
       CopyRow first = CopyRow.attachedTo(next);
       boolean counts = false;
+      Schema schema = Schema.EMPTY;
       for (CopyRow before = first; next != null; next = rows.next()) {
         CopyRow copy = CopyRow.attachedTo(next);
         if (!copy.repeats(before, settings)) {
           break;
         }
         counts |= next[copy.start() - 1] != 0;
+        Schema own =
+            schemas.get(
+                new WireReader(next, copy.start() - 1 - Integer.BYTES, Integer.BYTES).int32());
+        schema = own.fields().size() > schema.fields().size() ? own : schema;
         before = copy;
       }
       if (!counts) {
-        out.write(lines.record(first.toEvent()));
+        write(first.toEvent(), schema, out);
       }
     }
+  }
+
+  /**
+   * The statement that added a field may be lost too, and the cluster may have reused its place.
+   */
+  private void write(Event event, Schema ofItsFolder, ExportFile out) throws IOException {
+    out.write(
+        new Ndjson(ofItsFolder.covers(event) ? ofItsFolder::named : this::namedByCluster)
+            .record(event));
+  }
+
+  private Map<String, Object> namedByCluster(Event event) {
+    Event known = folders.withoutLostFields(event);
+    Map<String, Object> named = new LinkedHashMap<>(folders.fieldsOf(known));
+    for (int position = known.fields().size(); position < event.fields().size(); position++) {
+      Object value = event.fields().get(position);
+      if (value != null) {
+        named.put("unknown field " + position, value);
+      }
+    }
+    return named;
   }
 }

@@ -3,7 +3,9 @@ package io.tidemark.cli.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
@@ -15,10 +17,12 @@ import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
+import io.tidemark.views.sql.SqlChange;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -238,9 +242,58 @@ class IncompleteFoldersTest {
         .hasSize(1);
   }
 
-  private void pay(String id) {
+  /** The cluster goes on to give the card's place to the country. */
+  @Test
+  void theExportHasTheFieldsThatALostStatementHadAdded() throws IOException {
+    addField(0, "till");
+    var cut = world.network().isolate(2);
+    world.runFor(2 * Micros.SECOND);
+    addField(0, "card");
+    pay("the-last", "7", "4111");
+    world.runFor(12 * Micros.SECOND);
+    Path late = newer.resolve("late");
+    FileTamperer.export(world.machine(0).disk().snapshot(), late);
+    restore(world.machine(0), new SimulatedDisk(0));
+    restore(world.machine(1), new SimulatedDisk(0));
+    world.runFor(3 * Micros.SECOND);
+    cut.cancel();
+    for (int turn = 0; turn < 25; turn++) {
+      nodes[2].considerGone(Set.of(0, 1), Declaration.ACCEPT_LOSS, turn > 0, loss -> {});
+      world.runFor(Micros.SECOND);
+    }
+    addField(2, "country");
+    world.runFor(15 * Micros.SECOND);
+    assertThat(audit().findings()).isEmpty();
+
+    assertThat(givenUp(folder, late))
+        .singleElement()
+        .asString()
+        .contains("\"till\": \"7\", \"card\": \"4111\"");
+    Files.delete(late.resolve("members/layout"));
+    assertThat(givenUp(folder, late))
+        .singleElement()
+        .asString()
+        .contains("\"till\": \"7\", \"unknown field 1\": \"4111\"");
+  }
+
+  private void addField(int node, String name) {
+    Layout layout = world.machine(node).host().layout();
+    String text = "ALTER TABLE events ADD %s STRING".formatted(name);
+    List<ChangeOutcome> outcomes = new ArrayList<>();
+    nodes[node].propose(
+        SqlChange.compile(text, layout.schema(), layout.settings(), world.nowMicros())
+            .orElseThrow(),
+        outcomes::add);
+    world.runFor(5 * Micros.SECOND);
+    assertThat(outcomes).singleElement().isInstanceOf(ChangeOutcome.Accepted.class);
+  }
+
+  private void pay(String id, Object... fields) {
     EventWriter events = new EventWriter(64);
-    events.add(Event.authorization(id, "shop", 1_200).withSent(world.nowMicros()));
+    events.add(
+        Event.authorization(id, "shop", 1_200)
+            .withFields(List.of(fields))
+            .withSent(world.nowMicros()));
     boolean[] answered = {false};
     nodes[0].submit(events.batch(), all -> answered[0] = true);
     assertThat(world.runUntil(() -> answered[0], Micros.SECOND)).isTrue();
