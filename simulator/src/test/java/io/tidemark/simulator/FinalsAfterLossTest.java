@@ -208,7 +208,7 @@ class FinalsAfterLossTest {
     story.world.runFor(2 * SECOND);
     Inventory.takeAll(story.nodes, 20 * MILLI);
 
-    story.nodes.losses().revert();
+    reverted.forEach(node -> story.nodes.losses().revert(snapshots.get(node)));
     story.harm(reverted, (node, disk) -> disk.rollBackTo(snapshots.get(node)));
     story.world.network().heal();
     story.world.runFor(8 * SECOND);

@@ -34,7 +34,7 @@ public final class FaultAllowances {
   private final Map<Integer, Long> liedUntil = new HashMap<>();
   private final Map<Integer, Long> falsifiedDigests = new HashMap<>();
   private boolean lossAccepted;
-  private boolean entriesLost;
+  private int losses;
   private final Map<Integer, ShortKeep> shortKeeps = new HashMap<>();
   private boolean membersMayChange;
   private Liars liars = Liars.NONE;
@@ -152,11 +152,16 @@ public final class FaultAllowances {
 
   /** Whether committed entries may be gone, or given up, so that others take their numbers. */
   public boolean mayHaveLostEntries() {
-    return entriesLost;
+    return losses > 0;
+  }
+
+  /** Rises whenever entries may have been lost. */
+  int losses() {
+    return losses;
   }
 
   public void entriesMayBeLost() {
-    entriesLost = true;
+    losses++;
   }
 
   /** Whether its damage may be flipped bytes, which even an old backup can bring back. */

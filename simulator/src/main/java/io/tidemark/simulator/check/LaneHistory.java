@@ -180,22 +180,32 @@ final class LaneHistory {
     return largestEntryBytes;
   }
 
-  private void add(LaneEntry entry) {
-    largestEntryBytes = Math.max(largestEntryBytes, entry.sizeBytes());
-    entries.add(new LaneEntry(entry.bytes().clone()));
+  /** Takes the lane's frontier and reach before that entry, and returns its reach with it. */
+  static long requireFrontierKept(
+      int lane, long number, LaneEntry entry, long frontier, long reachBeforeMicros) {
+    long reachMicros = reachBeforeMicros;
     for (Event event : eventsOf(entry)) {
       long earliest = event.savedStamp().earliest();
       Promise.FRONTIER_KEPT.require(
           earliest >= frontier, "lane %d saved %s behind %d", lane, event, frontier);
       reachMicros = Math.max(reachMicros, earliest);
-      events.add(event);
-      entryNumbers.putIfAbsent(event, entries.size());
     }
     Promise.FRONTIER_KEPT.require(
         entry.frontier() >= frontier && entry.reachMicros() >= reachMicros,
         "entry %d of lane %d lowers its frontier or reach",
-        entries.size(),
+        number,
         lane);
+    return reachMicros;
+  }
+
+  private void add(LaneEntry entry) {
+    largestEntryBytes = Math.max(largestEntryBytes, entry.sizeBytes());
+    entries.add(new LaneEntry(entry.bytes().clone()));
+    reachMicros = requireFrontierKept(lane, entries.size(), entry, frontier, reachMicros);
+    for (Event event : eventsOf(entry)) {
+      events.add(event);
+      entryNumbers.putIfAbsent(event, entries.size());
+    }
     frontier = entry.frontier();
     rewritten.promised(frontier);
   }

@@ -4,8 +4,12 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.history.Ranges;
+import io.tidemark.lane.store.JournalReader;
+import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -26,9 +30,15 @@ public final class LossChecker {
   /** Lanes go on from a time that no lost frontier can have reached, so a little ahead. */
   private static final long AHEAD_MICROS = 2 * Micros.SECOND;
 
+  /** A lane that has gone back is in doubt for this long before its cut. */
+  private static final long BEFORE_SNAPSHOT_MICROS = 10 * Micros.SECOND;
+
   private final World world;
   private final ReplicationChecker replication;
-  private boolean anyReverted;
+
+  /** For each lane, the lowest frontier to which a disk has been reverted. */
+  private final Map<Integer, Long> revertedToMicros = new TreeMap<>();
+
   private Ranges mayBeIncomplete = Ranges.NONE;
   private Ranges mayLackStatements = Ranges.NONE;
 
@@ -50,10 +60,22 @@ public final class LossChecker {
 
   /**
    * A disk goes back to a block snapshot. If its node does not notice, a lane may go back, and what
-   * that lane shows afterwards proves no window whole.
+   * that lane shows afterwards proves only the windows before the snapshot whole.
    */
-  public void revert() {
-    anyReverted = true;
+  public void revert(SimulatedDisk snapshot) {
+    if (!snapshot.paths().contains("lanes/cluster")) {
+      return;
+    }
+    try {
+      JournalReader journal = JournalReader.open(snapshot.snapshot());
+      for (int lane : journal.lanes()) {
+        if (journal.lane(lane).committed() > 0) {
+          revertedToMicros.merge(lane, journal.lane(lane).committedFrontier(), Math::min);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**
@@ -89,15 +111,17 @@ public final class LossChecker {
 
   /** No earlier event is lost, since every lane or every partition is whole up to this time. */
   private long provenUntilMicros(List<Inventory> survivors) {
-    if (anyReverted && replication.hasAnyLaneGoneBack()) {
-      return Micros.BEGINNING;
-    }
     Layout layout = world.layout();
-
-    return Math.max(
-        leastOfTheBest(countedLanes(), survivors, Inventory::loggedUntilMicros),
-        leastOfTheBest(
-            IntStream.range(0, layout.partitions()), survivors, Inventory::finalUntilMicros));
+    long shownMicros =
+        Math.max(
+            leastOfTheBest(countedLanes(), survivors, Inventory::loggedUntilMicros),
+            leastOfTheBest(
+                IntStream.range(0, layout.partitions()), survivors, Inventory::finalUntilMicros));
+    return replication
+        .lanesGoneBack()
+        .mapToLong(
+            lane -> revertedToMicros.getOrDefault(lane, Micros.NEVER) - BEFORE_SNAPSHOT_MICROS)
+        .reduce(shownMicros, Math::min);
   }
 
   private IntStream countedLanes() {

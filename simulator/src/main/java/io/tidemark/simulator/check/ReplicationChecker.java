@@ -26,11 +26,13 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
@@ -57,7 +59,12 @@ public final class ReplicationChecker {
   private final Map<Long, Long> closedAt = new HashMap<>();
   private final Map<SimulatedDisk, SyncedJournal> journals = new HashMap<>();
 
-  private boolean anyLaneHasGoneBack;
+  private final BitSet lanesGoneBack = new BitSet();
+
+  /** What has been committed since entries may last have been lost, and which loss that was. */
+  private final Map<EntryId, LaneEntry> sinceLoss = new LinkedHashMap<>();
+
+  private int lastLoss;
 
   /** The smallest majority that any layout has given a lane. */
   private int leastMajority = Integer.MAX_VALUE;
@@ -268,8 +275,11 @@ public final class ReplicationChecker {
    * files. One that {@code keep} has removed must have been in those files when it was committed.
    */
   void requireSynced(int lane, long number, LaneEntry entry) {
+    requireSynced(lane, number, entry, histories.get(lane).votersOf(number));
+  }
+
+  private void requireSynced(int lane, long number, LaneEntry entry, int[] voters) {
     Map<SimulatedDisk, SimulatedDisk> then = syncedAtCommit.remove(new EntryId(lane, number));
-    int[] voters = histories.get(lane).votersOf(number);
     requireSynced(
         lane,
         voters,
@@ -293,12 +303,10 @@ public final class ReplicationChecker {
   /**
    * Requires every committed entry of the lanes that this node has held to be still synced on a
    * majority, or else in the cold store. A disk that has lost data counts as having it. Runs in
-   * which entries are rightly removed or destroyed are left out.
+   * which entries are rightly removed are left out, and so are the entries from before a loss.
    */
   public void requireStillSynced(int node) {
-    if (world.layout().settings().keepMicros() != 0
-        || allowances.membersMayChange()
-        || allowances.mayHaveLostEntries()) {
+    if (world.layout().settings().keepMicros() != 0 || allowances.membersMayChange()) {
       return;
     }
     for (int lane = 0; lane < histories.size(); lane++) {
@@ -309,19 +317,31 @@ public final class ReplicationChecker {
   }
 
   private void requireStillSynced(int lane, int[] holders) {
-    LaneHistory history = histories.get(lane);
+    Map<Integer, LaneEntry> entries = new TreeMap<>();
+    if (allowances.mayHaveLostEntries()) {
+      sinceLoss()
+          .forEach(
+              (id, entry) -> {
+                if (id.lane() == lane) {
+                  entries.put((int) id.number(), entry);
+                }
+              });
+    } else {
+      LaneHistory history = histories.get(lane);
+      IntStream.rangeClosed(1, history.size())
+          .forEach(number -> entries.put(number, history.entry(number)));
+    }
     List<BitSet> intact =
         IntStream.of(holders)
             .filter(holder -> !allowances.wasDamaged(holder, lane))
-            .mapToObj(holder -> journal(world.machine(holder).disk()).entriesOf(lane, history))
+            .mapToObj(holder -> journal(world.machine(holder).disk()).entriesOf(lane, entries))
             .toList();
     int needed = world.layout().holdersPerLane() / 2 + 1 - (holders.length - intact.size());
     Ranges stored = inColdStore(lane);
-    for (int number = 1; number <= history.size(); number++) {
-      int entry = number;
+    for (int number : entries.keySet()) {
       Promise.SAVED_IS_SYNCED.require(
-          stored.contains(entry - 1)
-              || intact.stream().filter(has -> has.get(entry)).count() >= needed,
+          stored.contains(number - 1)
+              || intact.stream().filter(has -> has.get(number)).count() >= needed,
           "entry %d of lane %d is no longer synced on a majority of %s",
           number,
           lane,
@@ -433,8 +453,8 @@ public final class ReplicationChecker {
     histories.forEach(history -> history.rewritten.requireNoConflict());
   }
 
-  boolean hasAnyLaneGoneBack() {
-    return anyLaneHasGoneBack;
+  IntStream lanesGoneBack() {
+    return lanesGoneBack.stream();
   }
 
   FaultAllowances allowances() {
@@ -533,6 +553,7 @@ public final class ReplicationChecker {
             if (allowances.mayHaveLostEntries()) {
               history.rewritten.read(
                   lane, number, entry, () -> mayBeginAgain(lane), world.nowMicros());
+              checkAfterLoss(lane, number, entry);
             } else if (history.read(host.self(), number, entry)) {
               history.rewritten.readBeforeLoss(lane, number, entry);
               requireSynced(lane.id(), number, entry);
@@ -541,6 +562,27 @@ public final class ReplicationChecker {
           }
           reached.accept(number);
         });
+  }
+
+  private void checkAfterLoss(Lane lane, long number, LaneEntry entry) {
+    RewrittenHistory history = histories.get(lane.id()).rewritten;
+    history
+        .takeVoters(lane, number)
+        .ifPresent(
+            voters -> {
+              requireSynced(lane.id(), number, entry, voters);
+              history.requireFrontierKept(lane, number, entry);
+              requireTimely(lane, entry);
+              sinceLoss().put(new EntryId(lane.id(), number), new LaneEntry(entry.bytes().clone()));
+            });
+  }
+
+  private Map<EntryId, LaneEntry> sinceLoss() {
+    if (lastLoss != allowances.losses()) {
+      lastLoss = allowances.losses();
+      sinceLoss.clear();
+    }
+    return sinceLoss;
   }
 
   private void noteCommitted(Lane lane) {
@@ -571,17 +613,19 @@ public final class ReplicationChecker {
     private final Lane lane;
     private final LaneHistory history;
     private long after;
+    private long committed;
     private boolean reading;
 
     HolderReader(Host host, Lane lane, long after) {
       this.host = host;
       this.lane = lane;
       this.after = after;
+      committed = lane.committed();
       history = histories.get(lane.id());
     }
 
     void noteHolders() {
-      anyLaneHasGoneBack |= lane.rolledBackToMicros().isPresent();
+      lane.rolledBackToMicros().ifPresent(any -> lanesGoneBack.set(lane.id()));
       if (lane.leads()) {
         history.heldBy(lane.holders());
       }
@@ -594,6 +638,10 @@ public final class ReplicationChecker {
 
       int committedBefore = history.lastCommitted();
       noteCommitted(lane);
+      if (allowances.mayHaveLostEntries()) {
+        history.rewritten.noteVoters(lane, committed);
+      }
+      committed = lane.committed();
       while (allowances.mayHaveLostEntries()
           && !reading
           && after < lane.committed()

@@ -12,9 +12,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a lane has committed since it may have lost entries. Its log may be cut and written anew
@@ -36,6 +38,9 @@ final class RewrittenHistory {
   /** When each frontier was committed that was higher than all before it. */
   private final NavigableMap<Long, Long> passedAt = new TreeMap<>();
 
+  /** The voters of the entries that a process has been seen to commit, and that nobody has read. */
+  private final Map<EntryId, int[]> unreadVoters = new HashMap<>();
+
   private final List<String> conflicts = new ArrayList<>();
   private final Set<Event> behindFrontier = new HashSet<>();
   private long highestFrontier = Micros.BEGINNING;
@@ -45,6 +50,39 @@ final class RewrittenHistory {
     if (passedAt.ceilingKey(frontier) == null) {
       passedAt.put(frontier, nowMicros);
     }
+  }
+
+  /**
+   * A running copy has just committed the entries after that one. Those that it was opened with, or
+   * has skipped, may be a salvage, which no majority has synced.
+   */
+  void noteVoters(Lane copy, long after) {
+    for (long number = after + 1; number <= copy.committed(); number++) {
+      EntryId id = new EntryId(copy.termAt(number), number);
+      if (copy.has(number) && id.term() != Lane.NO_TERM && known(id) == null) {
+        unreadVoters.putIfAbsent(id, copy.holders());
+      }
+    }
+  }
+
+  /** Gives what {@link #noteVoters} has noted, once. */
+  Optional<int[]> takeVoters(Lane copy, long number) {
+    return Optional.ofNullable(unreadVoters.remove(new EntryId(copy.termAt(number), number)));
+  }
+
+  /** Holds an entry to the promise of the one that is before it in that copy, if that is known. */
+  void requireFrontierKept(Lane copy, long number, LaneEntry entry) {
+    long term = number > 1 ? copy.termAt(number - 1) : Lane.NO_TERM;
+    byte[] bytes = term == Lane.NO_TERM ? null : known(new EntryId(term, number - 1));
+    if (bytes != null) {
+      LaneEntry before = new LaneEntry(bytes);
+      LaneHistory.requireFrontierKept(
+          copy.id(), number, entry, before.frontier(), before.reachMicros());
+    }
+  }
+
+  private byte @Nullable [] known(EntryId id) {
+    return entries.containsKey(id) ? entries.get(id) : beforeLoss.get(id);
   }
 
   void readBeforeLoss(Lane copy, long number, LaneEntry entry) {

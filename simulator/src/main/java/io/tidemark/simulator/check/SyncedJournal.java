@@ -47,13 +47,17 @@ final class SyncedJournal {
     }
   }
 
-  /** Which of a lane's committed entries it has, by number. */
-  BitSet entriesOf(int lane, LaneHistory history) {
+  /** Which of those entries of a lane it has, by number. */
+  BitSet entriesOf(int lane, Map<Integer, LaneEntry> entries) {
     try {
       BitSet found = new BitSet();
       Optional<SavedLane> saved = read(lane);
-      for (int number = 1; saved.isPresent() && number <= history.size(); number++) {
-        byte[] bytes = history.entry(number).bytes();
+      if (saved.isEmpty()) {
+        return found;
+      }
+      for (Map.Entry<Integer, LaneEntry> wanted : entries.entrySet()) {
+        int number = wanted.getKey();
+        byte[] bytes = wanted.getValue().bytes();
         found.set(
             number,
             saved

@@ -330,7 +330,7 @@ final class Disasters {
             case RESTORED -> disk.restoreFiles(backup.of(node));
             case REVERTED -> {
               disk.rollBackTo(backup.of(node));
-              nodes.losses().revert();
+              nodes.losses().revert(backup.of(node));
             }
             case MOVED -> disk.restoreFiles(disk.snapshot());
             case DAMAGED -> damageJournal(node, disk);
