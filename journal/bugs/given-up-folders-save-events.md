@@ -37,8 +37,11 @@ We first asked for a strict majority. `HolderChangesTest.standInsGoOnAfterAPower
 Taken plainly, that is the table's third row, and it stalls every power cut that follows two failures, however long ago. So a member does not count if a stand-in had taken its place in its own lane: the given-up folders never saw the survivors fail.
 The price is that a power cut from which more machines than `survive` names do not return, in more regions than it names, needs `--gone`. `norIfTheyAreMostMembersAndTheSurvivorsAreMoreThanMayFail` failed before, and `nodesThatHadStandInsBeforeAPowerCutAreNotWaitedFor` guards the exception.
 
+**The cold store** may be in reach when no survivor is. A restarted quorum now [asks it first](reverted-snapshots-give-wrong-finals.md), and needs every member if the lane's newest upload is from after a loss that it has not heard of (`theColdStoreTellsFoldersThatAreMostMembers`).
+It does not take the record from there, since a rehearsal may have made that.
+
 **Why some remainder is impossible to remove.** Take folders G that never heard of the loss, and the other members S. In one run, G loses power and S dies. In another, G loses power, S accepts its loss and goes on,
-and G is started where nothing from S arrives. G has the same disks, clocks and messages in both, so it acts alike. If S is one node or one region, Progress demands receipts in the first run, and so they are given in the second.
+and G is started where nothing from S arrives, not even through a cold store. G has the same disks, clocks and messages in both, so it acts alike. If S is one node or one region, Progress demands receipts in the first run, and so they are given in the second.
 S can't count those events later: its finals for their windows are out. If S is empty, no rule at all helps. The same goes for survivors that G had seen fail.
 Nothing is deleted even then: such a folder moves its entries to `given-up/` when it meets the cluster, or is left as it is.
 

@@ -14,6 +14,6 @@ In the second, only one node is away and no disk is old, so finals must go on (P
 A longer `away_after` makes the wait longer.
 
 **Fix.** The two runs have the same bytes, but not the same files. [The restored holders know that they are copies](../copied-folders.md), so the lane waits with no witness at all.
-The argument above still holds for block snapshots without `mark_dir`.
+So do holders whose snapshots were restored to new volumes. The argument above still holds for [a revert in place](reverted-snapshots-give-wrong-finals.md) without `mark_dir` that takes the notes back too.
 
 **Test.** `CopiedFoldersTest.noFinalIsWrongWhileTheOnlyNodeThatKnowsOfLostEntriesIsAway`.

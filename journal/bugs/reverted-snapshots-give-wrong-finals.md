@@ -1,26 +1,51 @@
 # Disks that are reverted to block snapshots can give a wrong final
 
+**Open** for a revert in place that takes the note back too, while nothing that answers knows better.
+
 **How it shows.** Two of a lane's three holders save an event of 1,200 cents while the third is cut off. Both disks are then reverted to earlier block snapshots, and `mark_dir` is unset.
 If no other running node has heard of the event, its window is final with 0. The same happens if one disk is reverted, and the event's bytes are damaged on the other.
-It was also seen on three real nodes whose folders were copied and adopted, and which later started on the untouched originals.
 
 **Found by.** It is what [the seal](../copied-folders.md) has left of [two-rolled-back-drops-new-events](two-rolled-back-drops-new-events.md),
 [only-witness-of-rollback-is-away](only-witness-of-rollback-is-away.md) and [rot-and-backup-lose-event](rot-and-backup-lose-event.md). All are beyond assumption 1 of the guarantees.
 
-**Cause.** A block snapshot brings back the files' change times too. So every node that can be heard has the very disk that it would have if the event had never been sent, and then finals must go on.
+**Cause.** A block snapshot brings back the files' change times too. Only something that was not reverted can tell it from a power cut.
 
-**Fix.** Only something that was not reverted can tell the two cases apart. By default that is [a note outside the folder](../copied-folders.md#a-note-outside-the-folder), and `adopt` marks an original that it can see.
-The note [follows each receipt](unseen-rollback.md). If it goes back too, only `mark_dir` helps. [The guarantees](../../docs/reference/guarantees.md#what-remains-impossible) say so.
-
-We looked again for a default that would catch the rest:
+**Fix.** We went through all that is not reverted.
 
 | Witness | Verdict |
 |---|---|
-| Other members | Used. A restarted quorum now [hears most of them first](given-up-folders-save-events.md). In the failing cases none that answers knows, and waiting for the last breaks Progress |
-| The time since the last write, or a new boot id | The same after a power cut |
-| The hypervisor's generation id, or the volume's serial number | Not built or tried. Neither need change when a volume is reverted in place, and a false alarm on most machines stops the cluster. They might catch a restore to new volumes |
-| The generation id, looked at again | Linux uses it to seed its random numbers, and a proposal on QEMU's list calls it unfit to show to programs. We had no virtual machine to try it on |
-| The cold store | It is unset by default, and minutes behind |
+| Other members | Used. A restarted quorum [hears most of them first](given-up-folders-save-events.md), and the rest until they are away |
+| [A note outside the folder](../copied-folders.md#a-note-outside-the-folder), and `mark_dir` | Used. The note [follows each receipt](unseen-rollback.md) |
+| **The ids of the drives** | Built (`Drives`, `DriveStamps`). A snapshot that is restored to a new volume is a copy. We had feared false alarms, but one drive in common will do, a drive without an id says nothing, and the ids are noted every 10 s |
+| **The cold store** | Built (`ColdWitness`). We had dismissed it as minutes behind, but most snapshots are hours old. A restarted quorum asks it like a member, and stops the lane if it has a later frontier |
+| The ids of partitions, logical volumes and file systems | They are in the snapshot |
+| The boot id, or the time since the last write | They are the same after a power cut |
+| The hypervisor's generation id | Linux does not give it out. Its driver (`drivers/virt/vmgenid.c`) feeds it to the random pool, and sends a `uevent` if it changes while the kernel runs. So nothing shows a change across a boot. On a Firecracker guest that has the device, no file in its two folders in sysfs has the id. No virtual machine was reverted |
+| Clients | They need not be there, and their word could stop a sound cluster |
 
-**Tests.** `CopiedFoldersTest.adoptedNodesThatStartOnTheirOriginalsGiveNoFinalZeros`, `FolderGuardTest`, and `BackupsTest` on real processes.
-These revert whole machines, and are expected to fail: the two `BARE_SNAPSHOT` cases in `CopiedFoldersTest`, and `JournalDamageTest.norToSuchASnapshotWithoutMarkDir`.
+Three real processes had their folders and notes on one ext4 image, which was frozen and copied. They gave a final of 1,200, were killed, and started on the copy.
+A loop device has no id, so one was put in its place in sysfs.
+
+| The copy has | 0.2.0 | Now |
+|---|---|---|
+| another id | final 0 | All wait as copies. After `restore`, the window is `incomplete` |
+| the same id, and a cold store has the event | final 0 | The lanes stop. After the loss is accepted, the window is `incomplete`, with its 1,200 |
+| the same id, and there is no store | final 0 | final 0 |
+
+**Why no fix is possible for the rest.** Take two runs that are the same up to a moment t, after which the members W are silent. W is one node, or none.
+
+- In the first, the machines of the holders H lose power at t, and come back at T.
+- In the second, their storage takes snapshots at t. They save an event that only they and W hear of, stop, are reverted in place by the storage, and come back at T.
+
+From T on, every node that can be heard has the same blocks, drives, clocks and messages in both runs, and a boot id that is new in both. A hypervisor was told of no revert, and the store has no later upload, or does not answer.
+So they act alike. The first run has only a power cut and one silent node, so its windows from t to T must become final (Progress), and they have no event. The second gives the same finals.
+Only a write outside H and W before each receipt makes the runs differ. That is `mark_dir`, or one more holder, to which the same argument then applies.
+
+If one holder is reverted and the other's copy is damaged, the first run has that same damage in an entry that never left its leader. For a snapshot of a running machine's memory, the first run has a pause in place of the power cut.
+There the `uevent` could tell, on a hypervisor that changes the id. It was not built: Java has no way to receive it, and the resumed node runs before it arrives.
+
+**Cost.** Most holders of a lane that all get other drive ids while they are stopped need `adopt`, as after a move with `cp`. Each new seal reads the ids once.
+When most holders of a lane restart together, it makes two requests of the cold store. If that does not answer, its receipts and finals wait for 3 s.
+
+**Tests.** In `CopiedFoldersTest`, the cases `SNAPSHOT_ON_A_NEW_VOLUME` and `theColdStoreShowsThatEveryMachineHasGoneBack`. `FolderGuardTest`, `DrivesTest`, and `BackupsTest` on real processes.
+These show the rest, and are expected to fail: the two `BARE_SNAPSHOT` cases in `CopiedFoldersTest`, and `JournalDamageTest.norToSuchASnapshotWithoutMarkDir`.

@@ -81,6 +81,7 @@ public final class ColdStore {
   private volatile String root = "";
   private volatile ClusterTimes clusterTimes = ClusterTimes.UNKNOWN;
   private volatile boolean honoursConditions;
+  private volatile boolean hasShownUnknownLoss;
 
   /** It is of no use before {@link #enter}. */
   public ColdStore(ObjectStore objects, Counters counters, long cacheBytes) {
@@ -174,6 +175,15 @@ public final class ColdStore {
 
   ClusterTimes clusterTimes() {
     return clusterTimes;
+  }
+
+  /** A manifest was written after a loss that its reader has not heard of. */
+  void noteUnknownLoss() {
+    hasShownUnknownLoss = true;
+  }
+
+  boolean hasShownUnknownLoss() {
+    return hasShownUnknownLoss;
   }
 
   boolean isEntered() {

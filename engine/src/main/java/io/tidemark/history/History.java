@@ -25,6 +25,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -305,6 +306,13 @@ public final class History {
   public Supplier<ColdCopy> coldCopy(SeriesId id) {
     ColdSeries stored = coldSeries(id).orElseThrow();
     return () -> new ColdCopy(stored);
+  }
+
+  /** Empty without a cold store. Each has a worker of its own. */
+  public Optional<ColdWitness> newColdWitness(IntSupplier identity) {
+    return context
+        .cold()
+        .map(cold -> new ColdWitness(cold, host.worker("cold-witness", host.loop()), identity));
   }
 
   /** Uploads what the cold store lacks now, and not at the end of the period. */

@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A node's data folder. Every call may block, so it belongs in a {@link Worker}'s job. The one
@@ -47,6 +48,11 @@ public interface Disk {
    * may be read-only, or empty at any start.
    */
   Optional<Disk> noteFolder();
+
+  /** The ids of the drives that a folder is on, which no snapshot has. None if unknown. */
+  default Set<String> drives(String folder) {
+    return Set.of();
+  }
 
   /** Folders that this leaves empty go too. */
   void delete(String path) throws IOException;

@@ -1,9 +1,11 @@
 package io.tidemark.simulator;
 
+import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
@@ -17,6 +19,7 @@ import io.tidemark.result.Status;
 import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.SimulatedStore;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import java.util.ArrayList;
@@ -40,6 +43,7 @@ class CopiedFoldersTest {
   enum Restore {
     FILE_COPY,
     BLOCK_SNAPSHOT_WITH_MARK_DIR,
+    SNAPSHOT_ON_A_NEW_VOLUME,
     BARE_SNAPSHOT
   }
 
@@ -218,6 +222,45 @@ class CopiedFoldersTest {
     assertIncomplete("paid", window);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2_500})
+  void theColdStoreShowsThatEveryMachineHasGoneBack(long delayMillis) {
+    bootWithAStore();
+    Map<Integer, SimulatedDisk> backups = backUp(0, 1, 2);
+    world.runFor(2 * SECOND);
+    long window = save(0, "paid");
+    world.runFor(60 * SECOND);
+    var stalls = IntStream.range(0, 3).mapToObj(node -> disk(node).stall("cold-witness")).toList();
+    restore(backups);
+    world.runFor(delayMillis * MILLI);
+    stalls.forEach(Runnable::run);
+
+    assertWaitsAcrossRestarts(0, "gone back");
+    assertThat(finals("paid", window)).isSubsetOf(1_200L);
+    acceptLoss();
+    assertThat(results("paid", window)).extracting(one -> one.totals().sum()).containsOnly(1_200L);
+  }
+
+  @Test
+  void aColdStoreThatIsDownDelaysARestartOnlyAsADeadMemberDoes() {
+    bootWithAStore();
+    world.runFor(60 * SECOND);
+    world.store().suffer(SimulatedStore.Trouble.DOWN);
+    restartAll();
+    long since = world.nowMicros();
+
+    world.runFor(8 * SECOND);
+
+    assertThat(cluster.running()).allMatch(node -> status(node).frontier() > since);
+  }
+
+  private void bootWithAStore() {
+    way = Restore.BARE_SNAPSHOT;
+    cluster =
+        new BareCluster(Settings.of(Map.of("horizon", "2s", "cold", "file:/simulated")), 0, 1, 2);
+    world = cluster.world;
+  }
+
   @Test
   void nodesWithoutABackupStartEmptyAndOneThatKeptItsDiskKeepsItsEvents() {
     boot(3, Restore.FILE_COPY);
@@ -272,6 +315,10 @@ class CopiedFoldersTest {
       world.machines().forEach(machine -> machine.disk().addMarkDevice());
       restartAll();
       assertFinalsFlow();
+    } else if (how == Restore.SNAPSHOT_ON_A_NEW_VOLUME) {
+      world.machines().forEach(machine -> machine.disk().setDrives("first"));
+      restartAll();
+      assertFinalsFlow();
     }
   }
 
@@ -290,6 +337,10 @@ class CopiedFoldersTest {
           switch (way) {
             case FILE_COPY -> disk(node).restoreFiles(backup);
             case BLOCK_SNAPSHOT_WITH_MARK_DIR, BARE_SNAPSHOT -> disk(node).rollBackTo(backup);
+            case SNAPSHOT_ON_A_NEW_VOLUME -> {
+              disk(node).rollBackTo(backup);
+              disk(node).setDrives("made-at-" + world.nowMicros());
+            }
           }
         });
     world.machines().forEach(SimulatedMachine::start);

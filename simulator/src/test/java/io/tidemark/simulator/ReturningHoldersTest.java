@@ -9,6 +9,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
+import io.tidemark.history.ColdStore;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.node.DiskLoss.Declaration;
 import io.tidemark.query.Answer;
@@ -177,6 +178,30 @@ class ReturningHoldersTest {
   }
 
   @Test
+  void theColdStoreTellsFoldersThatAreMostMembers() {
+    bootWithAStore(0, 1, 2, 3);
+    List<SimulatedDisk> givenUp = loseTheDisks();
+    world.runFor(5 * SECOND);
+    acceptTheLoss();
+    world.runFor(2 * ColdStore.periodMicros(world.layout().settings()));
+    world.network().isolate(survivors);
+    world.runFor(SECOND);
+    bringBack(lost, givenUp);
+
+    assertAllRefused(receiptsOfTheLost());
+  }
+
+  @Test
+  void theColdStoreTellsNodesThatWereOnlyCutOff() {
+    bootWithAStore(0, 1, 2, 0, 1, 2);
+    giveUpWhileTheyRun();
+    world.runFor(3 * ColdStore.periodMicros(world.layout().settings()));
+
+    assertAllRefused(receiptsOfTheLost());
+    assertThat(cluster.node(0).status().notReady().toString()).contains("may have given it up");
+  }
+
+  @Test
   void halfOfTheMembersGoOnAfterARestartOnceTheRestAreDeclaredGone() {
     boot(0, 1, 2, 0, 1, 2);
     for (int node : survivors) {
@@ -237,7 +262,16 @@ class ReturningHoldersTest {
   }
 
   private void boot(int... regions) {
-    cluster = new BareCluster(Settings.of(Map.of("horizon", "5s")), regions);
+    boot(Map.of("horizon", "5s"), regions);
+  }
+
+  private void bootWithAStore(int... regions) {
+    boot(Map.of("horizon", "2s", "cold", "file:/simulated"), regions);
+    world.runFor(2 * ColdStore.periodMicros(world.layout().settings()));
+  }
+
+  private void boot(Map<String, String> settings, int... regions) {
+    cluster = new BareCluster(Settings.of(settings), regions);
     world = cluster.world;
     lost = IntStream.of(world.layout().holders(0)).boxed().toList();
     survivors = IntStream.range(0, regions.length).filter(node -> !lost.contains(node)).toArray();

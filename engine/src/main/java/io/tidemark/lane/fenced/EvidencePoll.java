@@ -2,18 +2,21 @@ package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.history.ColdWitness;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
  * Asks every member which committed entries of a lane it knows of. Any one of them may be the only
  * one that knows, but finals must go on without a dead node. So each is waited for until it counts
  * as away. But most must answer, or the few that do may all be folders that the cluster has gone on
- * without.
+ * without. The cold store is asked too, and counts as away after the least wait.
  */
 final class EvidencePoll {
   /** So many members are asked in each round trip, since each costs a connection. */
@@ -34,7 +37,16 @@ final class EvidencePoll {
   private int nextNode;
   private long askedAtMicros = Micros.BEGINNING;
 
-  EvidencePoll(FencedLane.Shared shared, LaneHolders holders, List<Incarnation> voters) {
+  private final LongConsumer onStoredFrontier;
+  private boolean isAskingStore;
+  private boolean hasHeardStore;
+
+  EvidencePoll(
+      FencedLane.Shared shared,
+      LaneHolders holders,
+      List<Incarnation> voters,
+      LongConsumer onStoredFrontier) {
+    this.onStoredFrontier = onStoredFrontier;
     this.shared = shared;
     this.holders = holders;
     this.voters = voters;
@@ -63,6 +75,22 @@ final class EvidencePoll {
         .limit(MEMBERS_PER_PERIOD)
         .forEach(node -> host.network().send(node, question, 0));
     nextNode = left.length > MEMBERS_PER_PERIOD ? left[MEMBERS_PER_PERIOD] : 0;
+    if (awaitsStore() && !isAskingStore) {
+      isAskingStore = true;
+      shared.coldWitness().get().orElseThrow().askFrontier(holders.lane, this::takeFromStore);
+    }
+  }
+
+  private void takeFromStore(OptionalLong frontierMicros) {
+    isAskingStore = false;
+    hasHeardStore = frontierMicros.isPresent();
+    frontierMicros.ifPresent(onStoredFrontier);
+  }
+
+  boolean awaitsStore() {
+    return shared.coldWitness().get().isPresent()
+        && !hasHeardStore
+        && ageMicros() < LEAST_WAIT_MICROS;
   }
 
   void take(int sender, NamedEntries answer) {
@@ -82,11 +110,14 @@ final class EvidencePoll {
    * Most members have answered, and no more have fallen silent at this start than the cluster must
    * survive. Or all have but for as many regions as it must survive, which are never half of them.
    * Half of the members will do if the lane had replaced a silent one, since they were failing
-   * before this start.
+   * before this start. But if the cold store shows an unknown loss, any member may have its record.
    */
   boolean hasHeardMost() {
     Layout layout = host.layout();
     int[] silent = unheard().filter(this::counts).toArray();
+    if (shared.coldWitness().get().filter(ColdWitness::hasShownUnknownLoss).isPresent()) {
+      return silent.length == 0;
+    }
     long heard = IntStream.of(layout.members()).filter(this::counts).count() - silent.length;
     boolean hasReplacedOne =
         IntStream.of(layout.holders(holders.lane))

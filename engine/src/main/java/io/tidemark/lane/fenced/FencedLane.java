@@ -2,6 +2,7 @@ package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.history.ColdWitness;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.CommitPoint;
@@ -20,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +51,8 @@ final class FencedLane implements Lane {
       BooleanSupplier sawFounding,
       MembershipPolls polls,
       LaneDirectory directory,
-      LongSupplier archivedBeforeMicros) {
+      LongSupplier archivedBeforeMicros,
+      Supplier<Optional<ColdWitness>> coldWitness) {
 
     LaneHello.Copy blankCopy() {
       if (directory.wasDamaged()) {

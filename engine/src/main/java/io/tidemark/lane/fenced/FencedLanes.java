@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
+import io.tidemark.history.ColdWitness;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
@@ -59,6 +60,7 @@ public final class FencedLanes {
   private BooleanSupplier tooManyDisksAreFull = () -> false;
 
   private LongSupplier archivedBeforeMicros = () -> Micros.BEGINNING;
+  private Optional<ColdWitness> coldWitness = Optional.empty();
 
   /**
    * Reads the disk.
@@ -95,7 +97,8 @@ public final class FencedLanes {
             () -> sawFounding.getAsBoolean(),
             polls,
             directory,
-            () -> archivedBeforeMicros.getAsLong());
+            () -> archivedBeforeMicros.getAsLong(),
+            () -> coldWitness);
     store.folder().takeTrustedTime(passedMicros);
     folder = new CopiedFolder(host, store.folder(), byNumber.values());
     home = open(host.self());
@@ -124,6 +127,11 @@ public final class FencedLanes {
   /** Says where this node's stored finals end, for a lane that may have gone back. */
   public void takeArchivedBefore(LongSupplier micros) {
     archivedBeforeMicros = micros;
+  }
+
+  /** Has such a lane ask the cold store too. */
+  public void takeColdWitness(ColdWitness witness) {
+    coldWitness = Optional.of(witness);
   }
 
   /** From now on, a lane is stopped if it lacks one of those entries. */

@@ -22,7 +22,10 @@ final class RollbackCheck {
   /** The furthest entry that this node has been told was committed. */
   private Optional<CommitPoint> furthest = Optional.empty();
 
-  /** The end of the newest final that a poll has shown. Every lane that counted had come so far. */
+  /**
+   * The end of the newest final that a poll has shown, or the lane's frontier in the cold store. If
+   * the lane counted, it had come so far.
+   */
   private long finalBeforeMicros = Micros.BEGINNING;
 
   /** The clock's stamp when it was first told of those. */
@@ -135,11 +138,13 @@ final class RollbackCheck {
 
   /**
    * For a node that has been elected. If the lane may have gone back, only other nodes can tell. So
-   * nothing is committed before most have answered, and the others have had a moment.
+   * nothing is committed before most have answered, and the others and the cold store have had a
+   * moment.
    */
   boolean awaitsEvidence() {
     return mayHaveGoneBack()
         && ((!hasHeardAll() && poll.orElseThrow().ageMicros() < PATIENCE_MICROS)
+            || poll.orElseThrow().awaitsStore()
             || !poll.orElseThrow().hasHeardMost());
   }
 
@@ -168,11 +173,12 @@ final class RollbackCheck {
             .map(lane.replica.membership()::incarnationOf)
             .toList();
     if (poll.filter(open -> open.voters.equals(voters)).isEmpty()) {
-      poll = Optional.of(new EvidencePoll(lane.shared, lane.holders, voters));
+      poll =
+          Optional.of(new EvidencePoll(lane.shared, lane.holders, voters, this::noteFinalsBefore));
       noteFinalsBefore(lane.shared.archivedBeforeMicros().getAsLong());
     }
     poll.get().ask();
-    return poll.get().awaited().findAny().isEmpty();
+    return poll.get().awaited().findAny().isEmpty() && !poll.get().awaitsStore();
   }
 
   /** Whom the frontier waits for, in words for an operator. */

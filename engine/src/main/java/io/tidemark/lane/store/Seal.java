@@ -14,7 +14,7 @@ import java.util.Optional;
  * Ties a data folder to the place where it was written. The file {@code lanes/seal} holds the ctime
  * of an empty file, {@code lanes/seal-SERIAL}, and no program that copies files can give them their
  * old ctime. Each new seal has a new empty file, so even a restore that skips unchanged files must
- * make the old one again. Its calls block.
+ * make the old one again. {@link DriveStamps} tie it to its drives too. Its calls block.
  */
 record Seal(long serial, long changedNanos, Seal.Facts facts) {
   private static final String STAMP = "seal-";
@@ -66,13 +66,14 @@ record Seal(long serial, long changedNanos, Seal.Facts facts) {
     boolean neverSealed =
         found.isEmpty()
             && !disk.exists(FILE.path())
-            && stamps(disk).stream().allMatch(stampPath(1)::equals);
+            && stamps(disk.list(JournalSegment.FOLDER)).stream().allMatch(stampPath(1)::equals);
     return neverSealed ? Optional.of(NONE) : found;
   }
 
   boolean isBroken(Disk disk) throws IOException {
     return serial > 0
-        && disk.times(stampPath(serial)).filter(t -> t.changedNanos() == changedNanos).isEmpty();
+        && (disk.times(stampPath(serial)).filter(t -> t.changedNanos() == changedNanos).isEmpty()
+            || DriveStamps.areOfOtherDrives(disk));
   }
 
   /**
@@ -122,11 +123,13 @@ record Seal(long serial, long changedNanos, Seal.Facts facts) {
     long changed = disk.times(stamp).map(Disk.FileTimes::changedNanos).orElse(0L);
     Seal next = new Seal(serial, changed, facts);
     FILE.write(disk, next);
-    for (String other : stamps(disk)) {
+    List<String> names = disk.list(JournalSegment.FOLDER);
+    for (String other : stamps(names)) {
       if (!other.equals(stamp)) {
         disk.delete(other);
       }
     }
+    DriveStamps.renew(disk, names);
     return next;
   }
 
@@ -134,8 +137,8 @@ record Seal(long serial, long changedNanos, Seal.Facts facts) {
     return JournalSegment.FOLDER + "/" + STAMP + serial;
   }
 
-  private static List<String> stamps(Disk disk) throws IOException {
-    return disk.list(JournalSegment.FOLDER).stream()
+  private static List<String> stamps(List<String> names) {
+    return names.stream()
         .filter(name -> name.startsWith(STAMP))
         .map(name -> JournalSegment.FOLDER + "/" + name)
         .toList();

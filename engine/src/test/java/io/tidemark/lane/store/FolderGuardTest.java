@@ -14,6 +14,7 @@ import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -89,6 +90,49 @@ class FolderGuardTest {
     assertThat(FolderCheck.adopt(disk, false)).get().asString().contains("not only moved");
     assertStartFinds(FolderFinding.OLD_COPY);
     assertStartFinds(FolderFinding.OLD_COPY);
+  }
+
+  @Test
+  void aBlockSnapshotOnANewVolumeIsACopyThatCanBeAdopted() throws IOException {
+    disk.setDrives("first");
+    begin();
+    revertOneEntry();
+    disk.setDrives("second");
+
+    assertStartFinds(FolderFinding.COPY);
+    assertStartFinds(FolderFinding.COPY);
+    machine.crash();
+    assertThat(FolderCheck.adopt(disk, false)).isEmpty();
+    assertStartFinds(FolderFinding.ADOPTED);
+  }
+
+  @Test
+  void drivesThatChangeInTurnOrUnderARunningNodeOrShowNoIdsMakeNoCopy() {
+    begin();
+    for (String drives : List.of("a b", "b c", "", "d")) {
+      machine.crash();
+      disk.setDrives(drives.isEmpty() ? new String[0] : drives.split(" ", -1));
+      assertStartFinds(FolderFinding.NONE);
+    }
+    disk.setDrives("e");
+    world.runFor(11 * SECOND);
+    assertStartFinds(FolderFinding.NONE);
+  }
+
+  @Test
+  void noPowerCutMakesANewVolumeCurrentOrAnOldOneACopy() {
+    for (int change = 1; change <= 30; change++) {
+      machine.crash();
+      disk.wipe();
+      disk.setDrives("first");
+      begin();
+      cutPowerAt(change);
+      assertStartFinds(FolderFinding.NONE);
+      machine.crash();
+      disk.setDrives("second");
+      cutPowerAt(change);
+      assertStartFinds(FolderFinding.COPY);
+    }
   }
 
   @Test

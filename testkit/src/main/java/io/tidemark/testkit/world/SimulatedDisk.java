@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -76,6 +77,7 @@ public final class SimulatedDisk implements Disk {
   private Predicate<String> unreadable = path -> false;
   private @Nullable SimulatedDisk markDevice;
   private @Nullable SimulatedDisk noteDevice;
+  private Set<String> drives = Set.of();
 
   /** The file system's clock. It moves a second with each change, and never goes back. */
   private long fileTimeNanos;
@@ -176,6 +178,16 @@ public final class SimulatedDisk implements Disk {
       noteDevice = new SimulatedDisk(0);
     }
     return noteDevice;
+  }
+
+  @Override
+  public Set<String> drives(String folder) {
+    return drives;
+  }
+
+  /** Puts it on those drives, block for block. By default they show no ids. */
+  public void setDrives(String... ids) {
+    drives = Set.of(ids);
   }
 
   @Override
