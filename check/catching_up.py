@@ -70,12 +70,13 @@ def repeat_after_snapshot(faults):
     time.sleep(2 * faults.rules.window / SECOND)
     cluster.start([node])
     check(name, first, 0)
-    installed = snapshots(faults, node)
-    with faults.paused([node]):
-        time.sleep(5)
-        first = save_copies(faults, "starts from a snapshot", other, keys, name := f"paused{next(faults.probes)}", amount=1)
-        time.sleep(IN_SOCKETS + BACKLOG)
-    check(name, first, installed)
+    # After the shorter pause it may catch up either way, and must give the same finals.
+    for seconds, installed in ((IN_SOCKETS + BACKLOG, snapshots(faults, node)), (BACKLOG, -1)):
+        with faults.paused([node]):
+            time.sleep(5)
+            first = save_copies(faults, "starts from a snapshot", other, keys, name := f"paused{next(faults.probes)}", amount=1)
+            time.sleep(seconds)
+        check(name, first, installed)
 
 
 def restart_under_a_hold(faults):

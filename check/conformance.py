@@ -3,6 +3,7 @@ import random
 import subprocess
 import traceback
 
+import bucket
 import contract_attacks as attacks
 import contract_changes as changes
 import contract_cli as cli
@@ -13,6 +14,8 @@ import contract_limits as limits
 import contract_refusals as refusals
 import contract_security as security
 import contract_settings as settings
+import contract_store as store
+import contract_strains as strains
 import contract_views as views
 import deployment
 import operations
@@ -22,6 +25,7 @@ from cluster import Cluster, Trouble
 from visitor import Visitor
 
 PARTS = 4  # so many processes share the clauses of a full run
+MOUNTS = 153  # the clause that needs the right to mount
 SIX = 6, (), ("--per-process", 6)  # one process starts fastest
 
 # (number, title, its function, the cluster that it needs: nodes, settings, flags and environment variables)
@@ -94,6 +98,17 @@ LONG = [
     (142, "A lost field's values never get another field's name", views.lost_field, (3, ("horizon=5s",))),
     (143, "Views that cost too much stop no node and no final", views.too_costly, (3, (), (), security.SMALL_HEAP)),
     (144, "The last of 64 full fields breaks a tie, also after a spill or a snapshot", views.widest_events, (3, ("horizon=300s",), (), security.SMALL_HEAP)),
+    (145, "A view that is replaced under load misses no alert", views.replaced_under_load, (4, ("grace=5s",))),
+    (150, "Objects that the cold store loses cost nothing while nodes have their files", store.loses_objects, (3, store.QUICK)),
+    (151, "A write that the cold store garbles is made again", store.garbles_writes, (3, store.QUICK, (), bucket.CREDENTIALS)),
+    (152, "A restore gives up nothing because one node lacks the cold store", store.missing_in_a_restore, (3, ("horizon=2s", "partitions=1"))),
+    (152, "A node that has another cold store than the rest deletes no files", store.one_keeps_the_old_url, (3, ("window=100ms", "horizon=1s", "partitions=3"))),
+    (MOUNTS, "Finals go on through restarts beside a disk that events have filled", strains.full_disk_and_restarts, (3,)),
+    (154, "A connection between peers that goes silent is replaced", strains.silent_connections, (3,)),
+    (155, "A query with a key or an id that no event can have is invalid, and stops no node", strains.impossible_names, (4,)),
+    (156, "The largest requests of the widest events fit in a small heap", strains.wide_requests, (3, (), (), strains.TINY_HEAP)),
+    (157, "A flip in a journal's last block is undone, and costs nothing in a power cut", strains.last_block_rots, (3,)),
+    (158, "Harm to open chunks fails the audit, or else costs no event", strains.open_chunks_rot, (3,)),
 ]
 
 
@@ -109,6 +124,9 @@ def clauses(folder, port, seed, short, only, part):
     groups = [CLAUSES] + ([] if short else [[clause] for clause in LONG])
     groups = [[clause for clause in group if not only or clause[0] in only] for group in groups]
     for at, group in list(enumerate(filter(None, groups)))[part]:
+        if group[0][0] == MOUNTS and not strains.may_mount():
+            print(f"Not run here: {MOUNTS} needs the right to mount", flush=True)
+            continue
         nodes, *rest = group[0][3]
         try:
             with Cluster(folder / f"contract-{at}" / "cluster", nodes, port, *rest) as cluster:

@@ -48,7 +48,7 @@ def lifecycle(v):
     yield same("not ready after up", cluster.unready(), [])
     yield same("--port", nodes[0]["http"].endswith(f":{v.port}") or not v.port, True)
     for node in cluster.names:
-        began, stamp = now(), v.send(v.event(), node)
+        began, (stamp,) = now(), v.save([v.event()], node)
         yield began - 200 * MS <= stamp["earliest"] and stamp["latest"] <= now() + 200 * MS, f"a clock beyond 100 ms: {stamp}"
     results = save_everywhere(v)
     cluster.command("start", v.node)

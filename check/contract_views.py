@@ -225,6 +225,40 @@ def one_name(v: Visitor) -> Evidence:
     yield same("the keys with alerts", {alert["key"][0] for alert in subscriber.alerts}, {"after"})
 
 
+def replaced_under_load(v: Visitor) -> Evidence:
+    """A view gets a new column again and again, while keys pass its limit, and nodes are killed. Each must alert."""
+
+    def define(version: int) -> None:
+        total = f"total{version}"
+        run_sql(cluster, view("v", f"SUM(amount) AS {total}", 1, 60, "key", f"{total} > 500000", "amount > 0"))
+
+    def pay() -> None:
+        large = v.event(f"shop{next(v.ids)}", amount=900_000)
+        reply = v.post([large, *(v.event(f"m{n}", amount=1) for n in range(100))], next(v.turns), timeout=3)
+        sent.add(large["key"])
+        if reply.status in (200, 207) and reply.body[0]["status"] == "saved":
+            saved.add(large["key"])
+
+    cluster, sent, saved = v.cluster, set[str](), set[str]()
+    define(0)
+    subscriber = Subscriber(cluster, "v")
+    with repeating(subscriber.listen):
+        with repeating(pay):
+            for version, killed in enumerate(([], cluster.names[1:2], []), 1):
+                time.sleep(v.rules.grace / SECOND + 3)
+                cluster.kill(killed)
+                define(version)
+                cluster.start(killed)
+            time.sleep(3)
+        yield web.eventually(partial(subscriber.has_passed, now() + 2 * SECOND)), "alerts stall"
+    raised = [(*alert["key"], *alert["values"], alert["window_end"]) for alert in subscriber.alerts]
+    yield same("alerts that came twice", len(raised) - len(set(raised)), 0)
+    yield same("the views that gave alerts", {total for _, total, _ in raised}, {f"total{n}" for n in range(4)})
+    yield same("keys that alerted without cause", {key for key, _, _ in raised} - sent, set())
+    alerted = {alert["key"][0] for alert in subscriber.alerts if alert["grade"] in ("likely", "certain")}
+    yield from ((key in alerted, f"{key} passed the limit of every view, and had no alert") for key in sorted(saved))
+
+
 def lost_field(v: Visitor) -> Evidence:
     """All folders are restored from before an ALTER TABLE, while `send` keeps running."""
 

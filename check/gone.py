@@ -8,7 +8,7 @@ from datetime import datetime
 
 import members
 import web
-from cluster import Trouble
+from cluster import Trouble, piped, tidemark
 from faults import PATIENCE, STALL
 from rules import is_named
 
@@ -16,6 +16,7 @@ LONGEST = 3 * PATIENCE  # seconds for one command
 BETWEEN_LOSSES = 2  # seconds; long enough for the third holder to have all that was saved, and too short for a stand-in to be called
 RECENT = 109  # seconds of a lane's past that stand-ins copy at once with the default settings, by docs/internals/storage.md
 BEYOND_RECENT = 45  # seconds; that span ends at the stored windows, which lag, and stand-ins round it up to whole files
+ON_THE_EDGE = 120  # seconds; stand-ins may or may not have copied an event of this age
 MARGIN = 5  # seconds; how far a frontier lags, and a stamp, its pairs and a clock's error reach, in whole windows
 TIME = r"\d{4}-\d\d-\d\dT[\d:.]+Z"
 
@@ -141,18 +142,30 @@ def note_incomplete(faults, what, failed_at, accepted_at):
     faults.cluster.outlast_incomplete()
 
 
+def is_logged(faults, nodes, key):
+    """Whether these nodes' folders have an event of that key, whatever else they lack."""
+    with piped(["grep", f'"{key}"'], found := faults.cluster.folder / "found.ndjson") as records:
+        tidemark("audit", "--data", *map(faults.cluster.data, nodes), "--records", records)
+    return bool(found.read_text())
+
+
 def only_copies(faults):
     """All three holders of a lane die in turn. Their stand-ins run it, but have not copied its past."""
     cluster, (home,) = faults.cluster, faults.one()
     victims = faults.holders()[home]
     if not (saved := faults.save([home])):
         raise Trouble(f"{home} saves nothing, so its lane has no past to lose.")
-    time.sleep(RECENT + BEYOND_RECENT)  # from this event on, since the home may have just been added
+    aged = web.now() + (RECENT + BEYOND_RECENT) * web.SECOND  # from this event on, since the home may have just been added
+    web.sleep_until(aged - ON_THE_EDGE * web.SECOND)
+    later = faults.save([home])
+    web.sleep_until(aged)
     kill_in_turn(faults, victims)
     code, said = declare(faults, victims)
     faults.saw("guards history", code == 1 and names_as_at_risk(said, home, saved[1], faults.rules.window), [home, saved, victims, code, said[-600:]])
     if code != 1:
         raise Trouble(f"{victims} were declared gone with the only copies of a lane's past.")
+    faults.saw("guards history", later and (names_as_at_risk(said, home, later[1], faults.rules.window) or is_logged(faults, faults.others(victims), later[0])),
+               [home, later, "is neither named nor on another disk", said[-600:]])
     cluster.start(victims)
     all_serve(faults, "guards history", victims, "is still a member")
 

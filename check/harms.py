@@ -4,12 +4,14 @@ import os
 import shutil
 import threading
 import time
+from dataclasses import dataclass
+from pathlib import Path
 
 import files
 import load
 import web
 from catching_up import computed_keys
-from cluster import Trouble
+from cluster import Cluster, Trouble
 from faults import PATIENCE, STALL, UNTIL_REPLACED
 from gone import all_serve
 from processes import exit_code
@@ -35,11 +37,36 @@ def flip_in_journal(cluster, node, word):
     with open(segment, "r+b", buffering=0) as file:
         content = file.read().rstrip(b"\0")
         at = content.find(word) if word in content else len(content) // 2
-        # Each write repeats the journal's last block from memory, and so would undo a flip there.
+        # Each write repeats the journal's last block from memory, and so would undo a flip there. Clause 157 flips that block.
         web.eventually(lambda: any(os.pread(file.fileno(), BLOCK, at + BLOCK)), STALL)
         os.pwrite(file.fileno(), bytes([content[at] ^ 0x55]), at)
         os.fsync(file.fileno())
     return segment
+
+
+@dataclass
+class Flip:
+    segment: Path
+    at: int
+    sound: bytes
+
+    def is_undone(self):
+        """Whether a write has put the byte back, or the journal has been written anew."""
+        try:
+            with open(self.segment, "rb") as file:
+                return os.pread(file.fileno(), 1, self.at) == self.sound
+        except FileNotFoundError:
+            return True
+
+
+def flip_last_block(cluster: Cluster, node: str) -> Flip:
+    """Flips the last byte that the journal has, but for zeros."""
+    segment = max((file for file in sizes(cluster, node) if any(file.read_bytes())), key=lambda file: int(file.stem))
+    with open(segment, "r+b", buffering=0) as file:
+        content = file.read().rstrip(b"\0")
+        os.pwrite(file.fileno(), bytes([content[-1] ^ 0x55]), len(content) - 1)
+        os.fsync(file.fileno())
+    return Flip(segment, len(content) - 1, content[-1:])
 
 
 def rot_in_turn(faults):

@@ -54,6 +54,9 @@ def promised_holders(settings, nodes):
 
 
 class Rules:
+    window: int
+    grace: int
+
     def __init__(self, settings):
         setting = {"window": "1s", "within": "10ms", "horizon": "30s", "max_uncertainty": "500ms", "grace": "0", **settings}
         for name in ("window", "within", "horizon", "max_uncertainty", "grace"):
