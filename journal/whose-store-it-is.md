@@ -26,4 +26,15 @@ A listing has the newest manifest's number for up to 32 series, and the nodes th
 Only a restore asks, in which no participant has a current copy of a lane. Other losses go on beside nodes that were given up and still run, as they must.
 
 **Two wrong guesses.** The refused nodes were first meant to ask again until the cluster was gone. A forgotten rehearsal would then have taken over at the next planned stop.
-And nodes that could not write their claim [went on without it](bugs/rehearsal-takes-store-if-its-claim-fails.md), so that a full store would do.
+And nodes that could not write their claim [went on without it](bugs/rehearsal-takes-store-if-its-claim-fails.md), so that a full store would do. They now go on, and [only read](bugs/restore-waits-for-a-full-store.md).
+
+## A cluster that gives no answer
+
+These were thought through for [a cluster that is only stopped](bugs/rehearsal-shuts-out-the-live-cluster.md). None was built.
+
+| Option | Against |
+|---|---|
+| Each restore begins its own chain of manifests, whose first leads to the old objects | Both clusters could upload. But either one's `keep`, cuts and mending delete objects that the other reads, and old machines would no longer be fenced after a real restore. The next restore would have to choose a history |
+| A returning cluster claims the store back | Old machines that boot while the restored cluster is stopped would supersede the only copy of its history. That turns a stall into a loss |
+| A restored cluster only reads until a further command | After a real restore by the steps of 0.2.0, nothing would be uploaded. A rehearsal of those steps would include that command |
+| Only nodes at the old addresses take the store | A rehearsal in a network of its own has those, and a real restore may not |

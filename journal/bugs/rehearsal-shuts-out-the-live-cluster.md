@@ -1,5 +1,7 @@
 # A rehearsal that was given the live store shut the running cluster out
 
+**Open** for a cluster that is stopped, can't reach its store, or runs 0.2.0.
+
 **Found by.** Reading the manual, which only warned of it.
 
 **How it showed.** `restore --cold` into a new folder, with the URL of a cluster that ran, recorded a loss and wrote it into the store. The running cluster could upload no more.
@@ -12,5 +14,15 @@
 
 **Cost.** A restore with a store takes 7 s longer. A cluster with a store makes three listings every 2 s.
 
-**Still open.** A cluster that is stopped, or can't reach its store, gives no answer. The store and the command are then the same as after a real disaster, in which the restore must go on.
+## What stays open
+
+A stopped cluster gives no answer. The restored nodes then see the same store, command and settings as after a real disaster, so they act alike in both.
+After a disaster they must upload, their `keep` must delete in the store, and the next restore must give their history. Beside a stopped cluster the last two are harm.
+So no rule removes all of it and keeps those promises. [The designs that would remove some](../whose-store-it-is.md#a-cluster-that-gives-no-answer) were not built.
 `StoreInLossTest.norDoesItHarmAClusterThatIsOnlyStopped` is expected to fail.
+
+The cluster now has a way out, which its status points to. Of two histories the store follows the one with the later cut, so the cluster is restored from its own folders, once the rehearsal's descriptions are out of the way.
+That costs the windows of the outage. It can't bring back what the rehearsal's `keep` has deleted. `StoreInLossTest.aClusterTakesItsStoreBackFromARehearsal` follows the steps, and then restores both old and new finals from the store alone.
+By reading, any other accepted loss before that would adopt the rehearsal's record from the store, and give up the cluster's own later events.
+
+A rehearsal whose credentials only read can do no harm, and [now runs to its end](restore-waits-for-a-full-store.md).

@@ -6,9 +6,7 @@
 
 **Cause.** We took nodes that can't write for harmless, so that a full store would not stop a restore. They are harmless only until they can.
 
-**Fix.** The restore waits, and says why. Each look writes the claim again, and counts only if that works, since the running cluster could not have written its refusal either.
-At first a failure began the 7 s anew. The seeds 43, 58 and 60 of `--cold --disasters` then waited over 30 s for finals.
+**Fix.** No node writes to the store until the claim has been granted. Each look writes the claim again, since the running cluster could not have written its refusal either.
+At first the whole restore waited for that, which was [a bug of its own](restore-waits-for-a-full-store.md).
 
-**Test.** `StoreInLossTest.aRestoreThatCanNotAskWaits`.
-
-**Cost.** A restore from backups or empty disks needs a store that takes writes. Other losses still only read it.
+**Test.** `StoreInLossTest.aRestoreThatCanNotAskWritesNothingUntilItHas`.

@@ -1,14 +1,14 @@
-# A restore waits while the cold store is full or read-only
-
-**Open.** Nothing is lost. Once the store takes writes, the nodes finish by themselves.
+# A restore waited while the cold store was full or read-only
 
 **Found by.** An independent tester of the cold store, on real processes.
 
-**How it shows.** All disks are lost, and the store can be read but refuses writes. The restore waits, and no stored window can be read meanwhile. Release 0.2.0 went on.
+**How it showed.** All disks were lost, and the store could be read but refused writes. The restore waited, and no stored window could be read meanwhile. Release 0.2.0 went on.
 
-**Cause.** A restore now waits until it has written its claim. That is [the fix for a worse bug](rehearsal-takes-store-if-its-claim-fails.md), in which a rehearsal shut a running cluster out of its history.
+**Cause.** The record waited until its claim was written, which was [the fix for a worse bug](rehearsal-takes-store-if-its-claim-fails.md). But only the first write to the store needs that claim.
 
-**What a fix takes.** The record could be made without the claim, if the nodes then wrote nothing to the store until a claim had gone unrefused, also after a restart. That was not built.
-The message now asks for room or for the right to write. Its only advice had been to go on without the store, which would have given up a sound history.
+**Fix.** If a write fails while the nodes ask, the record is made all the same, and says that its claim is open. Its nodes only read the store until the claim has gone unrefused for 7 s, or the store's description has that record (`ColdTakeover`).
+The mark is in the record, so it holds for a node that is restarted, emptied or added. If the old cluster refuses later, the restored one goes on reading. Status names the object to delete once the old machines are off.
 
-**Test.** `StoreInLossTest.aRestoreNeedsNoRoomInTheStore` is expected to fail at that point, and then takes the way out.
+**Tests.** `StoreInLossTest.aRestoreNeedsNoRoomInTheStore` and `aRestoreThatCanNotAskWritesNothingUntilItHas`.
+
+**Cost.** Uploads begin up to 19 s after the store takes writes again. The mark is a value of the record's `run` that no command gives, so no byte moves. 0.2.0 ignores it, and takes the store without asking, as after any restore.

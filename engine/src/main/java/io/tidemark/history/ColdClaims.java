@@ -24,7 +24,12 @@ public record ColdClaims(ColdStore store) {
   }
 
   public boolean isRefused(long claim) {
-    return !store.list(nameOf(claim) + REFUSED, 1).isEmpty();
+    return !store.list(refusalOf(claim), 1).isEmpty();
+  }
+
+  /** The refusal's name within the cluster's folder. */
+  public static String refusalOf(long claim) {
+    return nameOf(claim) + REFUSED;
   }
 
   /** Returns whether there was any to refuse. */

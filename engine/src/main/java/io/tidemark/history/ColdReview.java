@@ -31,7 +31,7 @@ record ColdReview(
   Head fit(Head found) throws IOException {
     if (!series.epoch().follows(found.stored().epoch())) {
       throw new MalformedException(
-          "The cold store's %s was written after a loss that this node has not heard of."
+          "The cold store's %s was written after a loss that this node has not heard of. If a rehearsal has taken the store, accept no loss before you have taken it back: see docs/reference/recovery.md."
               .formatted(catalog.id()));
     }
     Head head =

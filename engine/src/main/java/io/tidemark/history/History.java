@@ -50,6 +50,7 @@ public final class History {
 
   private final Host host;
   private final Context context;
+  private Supplier<Optional<String>> whyColdIsOnlyRead = Optional::empty;
   private final Worker reader;
   private final Scrubber scrubber;
   private final SortedMap<SeriesId, Catalog> catalogs = new TreeMap<>();
@@ -289,7 +290,13 @@ public final class History {
 
   /** At other times the node only reads the cold store, and leaves no file to it. */
   public void writeColdOnlyWhile(BooleanSupplier condition) {
-    context.cold().ifPresent(cold -> cold.mayWrite().set(condition));
+    BooleanSupplier both = () -> condition.getAsBoolean() && whyColdIsOnlyRead.get().isEmpty();
+    context.cold().ifPresent(cold -> cold.mayWrite().set(both));
+  }
+
+  /** The same while there is a reason that an operator should know. */
+  public void onlyReadColdWhile(Supplier<Optional<String>> reason) {
+    whyColdIsOnlyRead = reason;
   }
 
   public Optional<ColdStore> coldStore() {
@@ -327,13 +334,10 @@ public final class History {
             .mapToLong(one -> one.coverage().end().latestMicros())
             .max()
             .orElse(Micros.BEGINNING);
+    var own = new ColdStatus(latestMicros, 0, whyColdIsOnlyRead.get().stream().toList());
     return context
         .cold()
-        .map(
-            cold ->
-                coldSyncs()
-                    .map(ColdSync::status)
-                    .reduce(new ColdStatus(latestMicros, 0, List.of()), ColdStatus::and));
+        .map(cold -> coldSyncs().map(ColdSync::status).reduce(own, ColdStatus::and));
   }
 
   private Stream<ColdSync> coldSyncs() {

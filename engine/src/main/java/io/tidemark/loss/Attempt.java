@@ -61,8 +61,8 @@ final class Attempt {
   private final Set<Integer> asked = new HashSet<>();
   private Step step = Step.FREEZING;
 
-  /** Whether this restore's claim has gone unrefused. */
-  private boolean isGranted;
+  /** What has come of the claim. Only a restore makes one. */
+  private Optional<ColdClaimant.Outcome> claim = Optional.empty();
 
   /** Why it does not go on with the cold store yet, in words for an operator. */
   private Optional<String> doubt = Optional.empty();
@@ -294,26 +294,26 @@ final class Attempt {
   }
 
   /**
-   * Every node asks, since a fresh copy of a store can't be told from the store itself. It comes
-   * before they learn of later members from the store, whose addresses may be the live cluster's.
+   * Every node asks, since a fresh copy of a store can't be told from the store itself. What a full
+   * store leaves undecided is left to the {@link ColdTakeover}.
    */
-  private void claimStoreIfRestore(Runnable granted) {
-    if (isGranted || !isRestore() || node.history().coldStore().isEmpty()) {
-      granted.run();
+  private void claimStoreIfRestore(Runnable unrefused) {
+    if (claim.isPresent() || !isRestore() || node.history().coldStore().isEmpty()) {
+      unrefused.run();
       return;
     }
     doubt = Optional.of("Making sure that no running cluster uses the cold store.");
     askAll(
         Calls.Kind.CLAIM_STORE,
         out -> {},
-        WireReader::bool,
-        refusals -> {
+        in -> in.oneOf(ColdClaimant.Outcome.values()),
+        outcomes -> {
           doubt = Optional.empty();
-          if (refusals.containsValue(true)) {
+          claim = outcomes.values().stream().reduce(ColdClaimant.Outcome::and);
+          if (outcomes.containsValue(ColdClaimant.Outcome.REFUSED)) {
             step = Step.REFUSED;
           } else {
-            isGranted = true;
-            granted.run();
+            unrefused.run();
           }
         });
   }
@@ -333,7 +333,9 @@ final class Attempt {
     Runnable saveIfComplete =
         () -> {
           if (gathered.size() == plan.endings().size()) {
-            save(plan.record(gathered));
+            LossRecord record = plan.record(gathered);
+            boolean isOpen = claim.equals(Optional.of(ColdClaimant.Outcome.UNDECIDED));
+            save(isOpen ? record.withOpenClaim() : record);
           }
         };
     for (LossPlan.Ending ending : plan.endings()) {

@@ -1,25 +1,37 @@
 package io.tidemark.loss;
 
 import io.tidemark.history.ColdClaims;
+import io.tidemark.host.ColdStoreException;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Loop;
 import java.util.function.Consumer;
 
-/** Places a restore's claim in one participant's cold store, and waits for a refusal. */
+/** Places a restore's claim in one node's cold store, and waits for a refusal. */
 final class ColdClaimant {
   private static final long PAUSE_MICROS = Timing.REFRESH_MICROS;
 
   /** Each {@link ColdGuard} has three chances. */
   private static final long LOOKS = 3 * ColdGuard.PERIOD_MICROS / PAUSE_MICROS + 1;
 
+  /** Of several looks or nodes, the one that comes last here counts. */
+  enum Outcome {
+    GRANTED,
+    /** The store has refused a write, so a guard may have been unable to answer. */
+    UNDECIDED,
+    REFUSED;
+
+    Outcome and(Outcome other) {
+      return compareTo(other) >= 0 ? this : other;
+    }
+  }
+
   private final Loop loop;
   private final ColdReads reads;
   private final ColdClaims claims;
   private final long claim;
-  private final Consumer<Boolean> done;
+  private final Consumer<Outcome> done;
 
-  /** {@code done} is told whether the claim was refused. */
-  ColdClaimant(Loop loop, ColdReads reads, ColdClaims claims, long claim, Consumer<Boolean> done) {
+  ColdClaimant(Loop loop, ColdReads reads, ColdClaims claims, long claim, Consumer<Outcome> done) {
     this.loop = loop;
     this.reads = reads;
     this.claims = claims;
@@ -28,25 +40,28 @@ final class ColdClaimant {
   }
 
   void start() {
-    look(LOOKS);
+    look(LOOKS, Outcome.GRANTED);
   }
 
-  /**
-   * A look that fails is repeated, and does not count. Each writes, since a guard can't refuse
-   * either while the store takes no writes.
-   */
-  private void look(long left) {
+  /** A look that can't read is repeated, and does not count. */
+  private void look(long left, Outcome before) {
     reads.read(
-        () -> {
-          claims.place(claim);
-          return claims.isRefused(claim);
-        },
-        isRefused -> {
-          if (isRefused || left == 1) {
-            done.accept(isRefused);
+        () -> place().and(claims.isRefused(claim) ? Outcome.REFUSED : before),
+        outcome -> {
+          if (outcome == Outcome.REFUSED || left == 1) {
+            done.accept(outcome);
           } else {
-            loop.schedule(PAUSE_MICROS, () -> look(left - 1));
+            loop.schedule(PAUSE_MICROS, () -> look(left - 1, outcome));
           }
         });
+  }
+
+  private Outcome place() {
+    try {
+      claims.place(claim);
+      return Outcome.GRANTED;
+    } catch (ColdStoreException full) {
+      return Outcome.UNDECIDED;
+    }
   }
 }

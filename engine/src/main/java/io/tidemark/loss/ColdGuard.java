@@ -38,8 +38,9 @@ public final class ColdGuard {
     worker = host.worker("cold-guard", host.loop());
   }
 
-  /** It does nothing without a cold store. */
-  public static void start(NodeParts node, LossStore store, IntPredicate isAway) {
+  /** It does nothing without a cold store, or in a cluster that the store is not for. */
+  public static void start(
+      NodeParts node, LossStore store, ColdTakeover takeover, IntPredicate isAway) {
     node.history()
         .coldStore()
         .map(cold -> new ColdGuard(node, store.records(), isAway, new ColdClaims(cold)))
@@ -47,7 +48,9 @@ public final class ColdGuard {
             guard ->
                 node.host()
                     .loop()
-                    .every(PERIOD_MICROS, () -> guard.look(store.missed().isPresent())));
+                    .every(
+                        PERIOD_MICROS,
+                        () -> guard.look(store.missed().isPresent() || takeover.isRefused())));
   }
 
   private void look(boolean wasGivenUp) {

@@ -45,7 +45,7 @@ final class ColdReads {
         .findFirst()
         .map(
             why ->
-                "The cold store may have what the disks have lost, so the record waits until %s can use it. %s If it refuses writes, make room or allow them. Only if the store is lost too, restart the nodes without the setting cold, which gives up all that it had."
+                "The cold store may have what the disks have lost, so the record waits until %s can read it. %s Only if the store is lost too, restart the nodes without the setting cold, which gives up all that it had."
                     .formatted(host.layout().cluster().name(host.self()), why));
   }
 

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * One accepted loss. Every remaining member saves it before any acts on it.
  *
  * @param id a random number, which also names the files of its salvage
- * @param run as {@link Word#run}
+ * @param run as {@link Word#run}, plus {@link #OPEN_CLAIM} if that applies
  * @param participants the nodes from whose disks it was made, each with its {@link
  *     LossState.Frozen#disk}
  * @param endings the lanes that go on in a new generation
@@ -42,6 +42,9 @@ public record LossRecord(
     KnownChanges changes,
     Ranges lostStatements,
     ColdWindows cold) {
+
+  /** It marks a restore that may not have the cold store yet. No word's run comes near it. */
+  private static final long OPEN_CLAIM = 1L << 40;
 
   static final LossRecord NOTHING = inherited(Stream.of(), Stream.of(), IncompleteWindows.NONE);
 
@@ -87,6 +90,35 @@ public record LossRecord(
       disks.put(in.natural(), in.int64());
     }
     return disks;
+  }
+
+  LossRecord withOpenClaim() {
+    return new LossRecord(
+        id,
+        runOfWord() + OPEN_CLAIM,
+        participants,
+        endings,
+        lost,
+        incomplete,
+        unknownFromMicros,
+        storedBeforeMicros,
+        changes,
+        lostStatements,
+        cold);
+  }
+
+  /** Whether it was made while the store took no writes, so that no cluster could refuse it. */
+  boolean hasOpenClaim() {
+    return run > OPEN_CLAIM / 2;
+  }
+
+  long runOfWord() {
+    return hasOpenClaim() ? run - OPEN_CLAIM : run;
+  }
+
+  /** As {@link Ballot#claim}. */
+  long claim() {
+    return runOfWord() != 0 ? runOfWord() : id;
   }
 
   boolean wasMadeFrom(int node, long disk) {

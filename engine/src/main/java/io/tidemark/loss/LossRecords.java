@@ -122,12 +122,12 @@ public record LossRecords(LossRecord inherited, List<LossRecord> agreed) {
 
   /** The record that one run of the operator's command has made. Run 0 is like no other. */
   public Optional<LossRecord> madeBy(long run) {
-    return agreed.stream().filter(record -> run != 0 && record.run() == run).findFirst();
+    return agreed.stream().filter(record -> run != 0 && record.runOfWord() == run).findFirst();
   }
 
   /** Whether a record came of that {@link Ballot#claim}. */
   boolean wasClaimedAs(long claim) {
-    return agreed.stream().anyMatch(record -> record.id() == claim || record.run() == claim);
+    return agreed.stream().anyMatch(record -> record.claim() == claim);
   }
 
   /** Leaves out those whose numbers a later generation has used again. */

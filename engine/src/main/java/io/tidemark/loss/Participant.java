@@ -230,7 +230,7 @@ final class Participant {
               promise.coldReads,
               claims.get(),
               promise.ballot.claim(),
-              isRefused -> reply.accept(out -> out.bool(isRefused)))
+              outcome -> reply.accept(out -> out.varint(outcome.ordinal())))
           .start();
     }
   }

@@ -135,18 +135,44 @@ class StoreInLossTest extends LossStories {
     assertThatUploadsGoOn();
   }
 
+  /** A refusal outlasts both clusters' processes, until an operator deletes it. */
   @Test
-  void aRestoreThatCanNotAskWaits() {
+  void aRestoreThatCanNotAskWritesNothingUntilItHas() {
+    long window = save(0, "stored", 7);
     uploadAll();
     World live = world;
+    Node[] liveNodes = nodes;
     startEmptyNodesOnTheSameStore();
     live.store().suffer(SimulatedStore.Trouble.FULL);
+    tellWhileRunning(live, 9);
+    runBeside(live, 20 * SECOND);
+    assertThat(records().list()).hasSize(1);
+    assertThat(finalSum(window)).isEqualTo(7);
+    live.runFor(world.nowMicros() - live.nowMicros());
 
-    assertThat(tellWhileRunning(live, 9).blocker().orElseThrow()).contains("is full");
-    assertThat(records().list()).isEmpty();
     live.store().suffer(SimulatedStore.Trouble.NONE);
+    long mendedAtMicros = live.nowMicros();
+    runBeside(live, 40 * SECOND);
 
-    assertThat(tellWhileRunning(live, 9).refusal().orElseThrow()).contains("still runs");
+    for (Node node : liveNodes) {
+      assertThat(node.status().cold().orElseThrow().problems()).isEmpty();
+      assertThat(node.status().cold().orElseThrow().storedBeforeMicros())
+          .isGreaterThan(mendedAtMicros);
+    }
+    live.machines().forEach(SimulatedMachine::crash);
+    Set<String> objects = Set.copyOf(live.store().objects().keySet());
+    restartAll();
+    empty(1);
+    world.runFor(60 * SECOND);
+    assertThat(live.store().objects().keySet()).isEqualTo(objects);
+
+    String refusal = objects.stream().filter(name -> name.endsWith(".refused")).findAny().get();
+    assertThat(nodes[1].status().cold().orElseThrow().problems())
+        .anyMatch(problem -> problem.contains(refusal.substring(refusal.indexOf('/'))));
+    live.store().objects().remove(refusal);
+    world.runFor(15 * SECOND);
+    assertThatUploadsGoOn();
+    assertThat(finalSum(window)).isEqualTo(7);
   }
 
   @Test
@@ -157,11 +183,13 @@ class StoreInLossTest extends LossStories {
 
     runTheCommand(Set.of(), 9);
 
-    KnownBug.expectFailure(
-        "restore-waits-for-a-full-store", () -> assertThat(records().list()).isNotEmpty());
-    world.store().suffer(SimulatedStore.Trouble.NONE);
+    assertThat(records().list()).isNotEmpty();
     awaitWhole();
     assertThat(finalSum(window)).isEqualTo(7);
+    assertThatNewEventsBecomeFinal(0);
+    world.store().suffer(SimulatedStore.Trouble.NONE);
+    world.runFor(20 * SECOND);
+    assertThatUploadsGoOn();
   }
 
   /** To the restore, that is the same as a cluster whose disks are lost. */
@@ -182,6 +210,51 @@ class StoreInLossTest extends LossStories {
     restartAll();
 
     KnownBug.expectFailure("rehearsal-shuts-out-the-live-cluster", this::assertThatUploadsGoOn);
+  }
+
+  /** The manual's steps. The cluster has saved an event since, in a window of the rehearsal's. */
+  @Test
+  void aClusterTakesItsStoreBackFromARehearsal() {
+    long before = save(0, "before", 7);
+    uploadAll();
+    World own = world;
+    Node[] ownNodes = nodes;
+    startEmptyNodesOnTheSameStore();
+    own.machines().forEach(SimulatedMachine::crash);
+    runTheCommand(Set.of(), 9);
+    awaitWhole();
+    own.runFor(world.nowMicros() + 10 * SECOND - own.nowMicros());
+    world.runFor(40 * SECOND);
+    uploadAll();
+    hostOf = host -> host;
+    world = own;
+    nodes = ownNodes;
+    restartAll();
+    world.runFor(10 * SECOND);
+    long since = save(0, "since", 5);
+    world.runFor(40 * SECOND);
+    assertThat(nodes[0].status().cold().orElseThrow().problems().get(0)).contains("rehearsal");
+
+    world.machines().forEach(SimulatedMachine::crash);
+    world.store().objects().keySet().removeIf(name -> name.contains("/cluster/"));
+    world.machines().forEach(one -> one.disk().restoreFiles(one.disk().snapshot()));
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(5 * SECOND);
+    runTheCommand(Set.of(), 10);
+    awaitWhole();
+
+    assertThatNewEventsBecomeFinal(0);
+    assertThatUploadsGoOn();
+    int identity = nodes[0].identity();
+    IntStream.range(0, nodes.length).forEach(this::empty);
+    world.runFor(3 * SECOND);
+    nodes[1].foundAgain(nodes[2].status().foundCode(), NamedStore.anyWith(identity), any -> {});
+    world.runFor(3 * SECOND);
+    runTheCommand(Set.of(), 11);
+    runTheCommand(Set.of(), 11);
+    awaitWhole();
+    assertThat(finalSum(before)).isEqualTo(7);
+    assertThat(finalSum(since)).isEqualTo(5);
   }
 
   private void restartAll() {
