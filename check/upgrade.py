@@ -4,10 +4,12 @@
 Usage: check/upgrade.py CHECKOUT
 
 CHECKOUT is a checkout of the earlier release.
-It takes about three minutes, and exits with 1 at the first broken promise.
+It takes about five minutes, and exits with 1 at the first broken promise.
 """
 
 import os
+import re
+import shutil
 import signal
 import sys
 import tempfile
@@ -70,6 +72,46 @@ def expect_refusal(promise: str, cluster: Cluster, name: str, words: str) -> Non
     expect("and leaves its folder as it was", contents(folder) == before)
 
 
+def has_risen(old: Cluster, name: str) -> bool:
+    """Whether that format has a higher version now. 926ea8bf has no list of them."""
+    files = [one / "protocol/src/main/java/io/tidemark/wire/Format.java" for one in (old.checkout, ROOT)]
+    return not files[0].exists() or len({re.findall(rf" {name}\(.*\)", one.read_text())[0] for one in files}) > 1
+
+
+def way_back(old: Cluster, new: Cluster) -> None:
+    """The upgrade is taken back before producers have started again, and is then repeated."""
+    has_adopt = old.run("adopt", "--help", check=False).stdout.startswith("Usage: tidemark adopt")
+    marks, copies = old.folder / "marks", old.folder / "copies"
+    settings = [f"--set=mark_dir={marks}", f"--set=cold=file:{old.store}"] if has_adopt else []
+    old.run("up", "--detach", "--nodes=4", *settings)
+    saved = post(old, [event(serial) for serial in range(1, 101)])
+    expect_counted(old, saved)
+    old.run("down")
+    copied = [folder for folder in (old.folder / "data", old.store) if folder.exists()]
+    cluster_file = (old.folder / "cluster.toml").read_text()
+    for folder in copied:
+        shutil.copytree(folder, copies / folder.name)
+    new.run("up", "--detach")
+    time.sleep(12)
+    new.run("down")
+
+    for folder in copied:
+        shutil.rmtree(folder)
+        (copies / folder.name).rename(folder)
+    (old.folder / "cluster.toml").write_text(cluster_file)
+    for file in [*contents(old.folder / "notes"), *contents(marks)]:
+        file.unlink()
+    if has_adopt:
+        old.run("adopt", *old.nodes())
+    old.run("up", "--detach")
+    old.await_whole()
+    saved += post(old, [event(serial) for serial in range(101, 201)])
+    expect_counted(old, saved)
+    old.run("down")
+    new.run("up", "--detach")
+    expect_counted(new, saved)
+
+
 def short_outage(old: Cluster, new: Cluster) -> None:
     """A producer of events with their own stamps goes on, and resends what has no receipt."""
     old.run("up", "--detach", "--nodes=4", f"--set=grace={HORIZON_SECONDS}s")
@@ -129,19 +171,22 @@ def long_outage(old: Cluster, new: Cluster) -> None:
     expect_counted(new, saved)
 
     sent = old.run("send", ROOT / "examples/events.csv", check=False)
-    expect(
-        "the older Java client is told to upgrade", sent.returncode != 0 and "Upgrade the client" in sent.stderr, sent
-    )
+    if has_risen(old, "CLIENT_PROTOCOL"):
+        is_told = sent.returncode != 0 and "Upgrade the client" in sent.stderr
+        expect("the older Java client is told to upgrade", is_told, sent)
+    else:
+        expect("the older Java client still sends", sent.returncode == 0, sent)
     read = json_lines(old.run("get", "shop", "--event=a1", f"--sent={saved[0]['sent']}", "--json").stdout)
     expect("the older `get` still reads, by HTTP", read[0]["amount"] == 1, read)
     new.run("down")
-    expect_refusal("the older release refuses an upgraded folder", old, "london-0", "The data folder's format is")
+    if has_risen(old, "FOLDER"):
+        expect_refusal("the older release refuses an upgraded folder", old, "london-0", "The data folder's format is")
 
 
 def main() -> None:
     if len(sys.argv) != 2:
         sys.exit(__doc__)
-    stories: list[Callable[[Cluster, Cluster], None]] = [short_outage, long_outage]
+    stories: list[Callable[[Cluster, Cluster], None]] = [way_back, short_outage, long_outage]
     for story in stories:
         print(story.__doc__)
         with tempfile.TemporaryDirectory() as folder:
