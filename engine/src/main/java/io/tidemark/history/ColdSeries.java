@@ -2,6 +2,7 @@ package io.tidemark.history;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
 import java.util.Comparator;
 import java.util.List;
@@ -267,6 +268,7 @@ final class ColdSeries implements RemoteSeries {
   private Manifest manifest(long sequence) {
     return store.document(
         manifestName(sequence),
+        Format.SUPERSEDING_MANIFEST,
         in -> {
           Manifest found = Manifest.read(in);
           if (!found.series().equals(id) || found.sequence() != sequence) {

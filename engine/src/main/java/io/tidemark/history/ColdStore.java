@@ -305,22 +305,30 @@ public final class ColdStore {
 
   /** A small object to which no hash leads. It has a checksum, and its format's version. */
   static byte[] sealed(byte[] body) {
+    return sealed(Format.COLD_STORE, body);
+  }
+
+  static byte[] sealed(Format format, byte[] body) {
     byte[] versioned = new byte[body.length + 1];
-    versioned[0] = (byte) Format.COLD_STORE.version();
+    versioned[0] = (byte) format.version();
     System.arraycopy(body, 0, versioned, 1, body.length);
     return Checksums.prefixed(versioned).toBytes();
   }
 
   /** Reads what {@link #sealed} made. */
   <T> T document(String name, Function<WireReader, T> decoder) {
+    return document(name, Format.COLD_STORE, decoder);
+  }
+
+  <T> T document(String name, Format format, Function<WireReader, T> decoder) {
     byte[] bytes = read(name, 0, MAX_DOCUMENT_BYTES);
     try {
       WireReader in = Checksums.verified(bytes);
       int version = in.int8();
-      if (!Format.COLD_STORE.reads(version)) {
+      if (!format.reads(version)) {
         throw failed(
             "The object %s has format %d, and this program reads only format %s. Run the release that wrote it."
-                .formatted(root + name, version, Format.COLD_STORE.readableVersions()));
+                .formatted(root + name, version, format.readableVersions()));
       }
       return decoder.apply(in);
     } catch (MalformedException | IllegalArgumentException e) {

@@ -1,5 +1,6 @@
 package io.tidemark.history;
 
+import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -86,6 +87,11 @@ record Manifest(
     removed.writeTo(epoch.writeTo(out.list(uploads, WireWriter::int64)));
     out.list(refs, (to, ref) -> ref.writeTo(to)).list(superseded, (to, ref) -> ref.writeTo(to));
     return times.writeTo(out.list(garbage, WireWriter::string)).toBytes();
+  }
+
+  /** A program that reads only version 1 would delete a piece with the first of its references. */
+  Format format() {
+    return superseded.isEmpty() ? Format.COLD_STORE : Format.SUPERSEDING_MANIFEST;
   }
 
   /** The folder of the series' objects. */

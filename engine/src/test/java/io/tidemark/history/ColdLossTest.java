@@ -11,6 +11,7 @@ import io.tidemark.history.HistoryCluster.TestNode;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
 import io.tidemark.testkit.world.SimulatedStore.Trouble;
+import io.tidemark.wire.Checksums;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
@@ -101,6 +102,24 @@ class ColdLossTest extends ColdFixture {
 
     assertThat(holders()).allMatch(node -> node.lane().coverage().cold().size() == 140);
     assertAllIsReadableEverywhere();
+  }
+
+  /** The {@code keep} of 0.2.0 would delete the rest of such a piece with its head. */
+  @Test
+  void aManifestThatWasMendedHasAVersionThatEarlierReleasesRefuse() throws IOException {
+    storeAll();
+    assertThat(versionOfNewestManifest()).isEqualTo(1);
+
+    under(DATA + "0/1-").keySet().removeIf(name -> name.contains(".part1."));
+    keepLocalFrom(150);
+    cluster.runSeconds(40);
+
+    assertThat(versionOfNewestManifest()).isEqualTo(2);
+    assertAllIsReadableEverywhere();
+  }
+
+  private int versionOfNewestManifest() {
+    return Checksums.verified(under(MANIFESTS).firstEntry().getValue()).int8();
   }
 
   @Test

@@ -30,6 +30,11 @@ public enum Format {
   LOSSES_FILE(Scope.STORED, 1, 1),
   /** The cold store's manifests, indexes and descriptions of its cluster. */
   COLD_STORE(Scope.STORED, 1, 1),
+  /**
+   * A manifest has this version in place of {@link #COLD_STORE}'s while it has superseded pieces.
+   * Since version 2, several references may lead to one of those.
+   */
+  SUPERSEDING_MANIFEST(Scope.COLD, 1, 2),
 
   /** The hash chain covers an entry's bytes, so a saved entry is never encoded again. */
   LANE_ENTRY(Scope.REPLICATED, 1, 2),
@@ -70,6 +75,8 @@ public enum Format {
     EVERYWHERE,
     /** Folders of earlier releases. It is read, and no longer written. */
     RETIRED,
+    /** Objects in the cold store alone, each of which has its version. No other rises. */
+    COLD,
     PEERS,
     CLIENTS,
     /** Text that users keep and hand back. */
