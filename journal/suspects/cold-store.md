@@ -13,3 +13,11 @@
 | `stored_before` stands still after all objects are deleted under running nodes | As meant: a manifest is missing, and status says so. The manual now has the way out |
 | Recent gaps are left to the store while peers are silent, and never copied back | Still so. No copy is deleted on that claim, and a read of it may be slow |
 | One worker uploads all series in turn; no credentials by web identity | Not tried. Neither loses data: files stay, and status says why |
+| `audit --cold` fails for objects whose loss was accepted | Shown in a test, and [fixed](../bugs/audit-fails-for-an-accepted-loss-in-the-store.md) |
+| 0.2.0 on a store that this release has mended; changes to the store without a new version | Shown on the code of 0.2.0, and [fixed](../bugs/mended-manifest-has-no-version.md) |
+| Damage within an object is found only when it is read | Still so, and no read gives wrong bytes (`ColdLossTest`, `ColdAuditTest`). The audit finds it. A patrol that read as fast as the cluster uploads would take 13 months for 13 months, so none was built |
+| `cold-store-only-copy` | [Fixed](../bugs/cold-store-only-copy.md) as far as another copy exists |
+| `whole` with damage that no read has found | By reading, still so: no node can know it sooner than it reads, and `history_scrub` says how far that has come. That a disk without a free block forgets found damage at a restart was not tried |
+| `keep` is late by two horizons | By reading, [as before](../bugs/keep-late-by-two-horizons.md). It keeps data longer, and gives no wrong answer |
+| A long history over a far link is copied one request at a time | Not tried. It costs time only |
+| Reads of old view windows are slow with `keep` | Not tried. It costs time only |

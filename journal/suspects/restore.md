@@ -10,3 +10,11 @@
 | Not whole beside a gone member, after an upgrade | not tried | Seen once, with no control |
 | For some seconds after a record, a survey misses the windows that only the store has | harmless | A word without a run then makes a further record, which ends no lane. The command always gives a run |
 | A rehearsal from backups shares `mark_dir` with the live nodes | open | A folder has no identity that a move keeps and a copy lacks. The manual gives a rehearsal its own |
+| A restore on a store that only reads, beside the running cluster | held | Real processes, and a bucket that gave 403 to writes. The stored final was read, the live cluster's uploads went on once writes worked, and the restored nodes wrote nothing in 20 s after it had stopped |
+| A cluster can't get its store back from a rehearsal | fixed | [The steps](../bugs/rehearsal-shuts-out-the-live-cluster.md) took 11 s on real processes, and left 22 s of windows incomplete. The audit passed, and a further restore gave the finals from before and after the rehearsal |
+| A checkpoint passes a rejected statement as accepted | held, but for a moment | By reading. Reading the list of changes applies the rules again, so one that was stale is refused. What is left is the loser of two rival statements, if the checkpoint counts neither |
+| A wrong final that is lost with its owner raises no alarm; a snapshot without a checker is trusted | still so | By reading. Both need another bug to give a wrong answer first |
+| An interrupted `send` does not print its `--sent` | as documented | By reading: the time at which it began serves too, and `--help` says so |
+| `replay` takes a pipe that was cut in its last cell | as documented | By reading. Only `send` promises to refuse that |
+| An audit that can't write its own files exits with 1, as for damage | still so | One run under a limit on the size of files. It does not pass |
+| `send` needs more scratch than twice a file of short rows | not tried | It fails before it has sent anything, by reading |
