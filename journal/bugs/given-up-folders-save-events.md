@@ -33,16 +33,18 @@ We first asked for a strict majority. `HolderChangesTest.standInsGoOnAfterAPower
 - Such folders could not be emptied one at a time, as the manual has operators do. An emptied node is in their epoch until it hears of the record. It took the lost statement from them, and asked to be emptied again.
   A node that has missed a record now sends no changes, and no peer takes the layout in its greeting. A process that is just starting still offers that, which costs one more emptying.
 
-**The part that was our choice.** Folders that were most members could still confirm events, however many survivors were silent. A restarted quorum now also needs the silent ones to be no more than `survive` names.
-Taken plainly, that is the table's third row, and it stalls every power cut that follows two failures, however long ago. So a member does not count if a stand-in had taken its place in its own lane: the given-up folders never saw the survivors fail.
-The price is that a power cut from which more machines than `survive` names do not return, in more regions than it names, needs `--gone`. `norIfTheyAreMostMembersAndTheSurvivorsAreMoreThanMayFail` failed before, and `nodesThatHadStandInsBeforeAPowerCutAreNotWaitedFor` guards the exception.
+**A stricter rule, built and undone.** Folders that are most members can confirm events, however many survivors are silent. So we had a restarted quorum also need the silent ones to be no more than `survive` names,
+not counting one whose own lane was known to have replaced it. That fixed `norIfTheyAreMostMembersAndTheSurvivorsAreMoreThanMayFail`, and stalled three stories of `ReplayStallsTest`, in which no disk is given up.
+In two, three of nine nodes fail in turn, and the rest restart. In the third, two die at once, which stalls a lane, and three others restart. The guarantees promise receipts or finals in each.
+An ordinary outage is far more common than folders that are started against the manual, so the rule went.
 
 **The cold store** may be in reach when no survivor is. A restarted quorum now [asks it first](reverted-snapshots-give-wrong-finals.md), and needs every member if the lane's newest upload is from after a loss that it has not heard of (`theColdStoreTellsFoldersThatAreMostMembers`).
 It does not take the record from there, since a rehearsal may have made that.
 
 **Why some remainder is impossible to remove.** Take folders G that never heard of the loss, and the other members S. In one run, G loses power and S dies. In another, G loses power, S accepts its loss and goes on,
 and G is started where nothing from S arrives, not even through a cold store. G has the same disks, clocks and messages in both, so it acts alike. If S is one node or one region, Progress demands receipts in the first run, and so they are given in the second.
-S can't count those events later: its finals for their windows are out. If S is empty, no rule at all helps. The same goes for survivors that G had seen fail.
+If S is any other minority, so does the promise that other lanes still save in a stall.
+S can't count those events later: its finals for their windows are out. If S is empty, no rule at all helps.
 Nothing is deleted even then: such a folder moves its entries to `given-up/` when it meets the cluster, or is left as it is.
 
-**Tests.** `ReturningHoldersTest`. Its `norIfTheyAreMostMembers` is the remainder, and is expected to fail.
+**Tests.** `ReturningHoldersTest`. Its two tests `norIfTheyAreMostMembers...` are the remainder, and are expected to fail. `model/poll.pml` has the rules.

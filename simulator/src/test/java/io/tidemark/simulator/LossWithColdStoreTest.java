@@ -21,6 +21,7 @@ import io.tidemark.result.Result;
 import io.tidemark.result.Status;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.SimulatedStore;
 import io.tidemark.testkit.world.SimulatedStore.Trouble;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
@@ -237,15 +238,18 @@ class LossWithColdStoreTest extends LossStories {
   }
 
   /**
-   * Reverted snapshots look like current disks, so the lanes go on with other entries than the
-   * store has.
+   * Reverted snapshots look like current disks, and the store is down when they start. So the lanes
+   * go on with other entries than it has.
    */
   @Test
   void aStoreWithOtherEntriesThanTheDisksDoesNotLengthenTheirLanes() throws IOException {
     saveAndRevertAllDisks();
     long storedEntries = storedEnd(SeriesId.lane(0)).position();
     world.runFor(3 * SECOND);
+    world.store().suffer(SimulatedStore.Trouble.DOWN);
     world.machines().forEach(SimulatedMachine::start);
+    world.runFor(6 * SECOND);
+    world.store().suffer(SimulatedStore.Trouble.NONE);
     awaitWhole();
     long later = save(0, "second life", 8);
     assertThat(finalSum(later)).isEqualTo(8);

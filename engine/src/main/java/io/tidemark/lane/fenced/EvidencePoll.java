@@ -107,10 +107,10 @@ final class EvidencePoll {
   }
 
   /**
-   * Most members have answered, and no more have fallen silent at this start than the cluster must
-   * survive. Or all have but for as many regions as it must survive, which are never half of them.
-   * Half of the members will do if the lane had replaced a silent one, since they were failing
-   * before this start. But if the cold store shows an unknown loss, any member may have its record.
+   * Most members have answered, or all but as many regions as the cluster must survive, which are
+   * never half of them. Half of the members will do if the lane had replaced a silent one, since
+   * they were failing before this start. But if the cold store shows an unknown loss, any member
+   * may have its record.
    */
   boolean hasHeardMost() {
     Layout layout = host.layout();
@@ -122,17 +122,10 @@ final class EvidencePoll {
     boolean hasReplacedOne =
         IntStream.of(layout.holders(holders.lane))
             .anyMatch(node -> !answered.get(node) && !holders.configuration().hasVoter(node));
-    long sudden = IntStream.of(silent).filter(this::holdsItsOwnLane).count();
-    return (heard > silent.length && sudden <= layout.placement().survive().nodes())
-        || (heard >= silent.length && hasReplacedOne)
+    return heard > silent.length
+        || (heard == silent.length && hasReplacedOne)
         || (regionsOf(silent) <= layout.placement().survive().regions()
             && 2 * regionsOf(silent) < regionsOf(layout.members()));
-  }
-
-  /** If not, it had failed before this start, and a stand-in has taken its place. */
-  private boolean holdsItsOwnLane(int node) {
-    LaneConfiguration known = shared.directory().get(node).configuration();
-    return !known.exists() || known.hasVoter(node);
   }
 
   private long regionsOf(int[] nodes) {
