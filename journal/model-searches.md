@@ -28,6 +28,9 @@ One follower counts notices, except in the rows marked †. The counts of states
 | swap | 1 | 1 | spare emptied; leader from the oldest backup | 905,794 |
 | swap | 1 | 1 | leaving holder emptied; leader from a backup | 1,596,638 |
 | swap | 1 | 1 | leaving holder gone; leader from the oldest backup | 822,416 |
+| swap | 1 | 1 | the same, and the gone one comes back empty after its removal | 856,815 |
+| 3 | 2 | 1 | two backups that know that they are copies, overlapping | 652,746 |
+| 3 | 1 | 1 | three such oldest backups, overlapping | 65,710 |
 | 5 holders | 2 | 1 | none | 91,014 |
 | 5 holders | 1 | 1 | emptied | 61,693 |
 | 5 holders | 1 | 1 | replaced, from the oldest backup | 188,690 |
@@ -76,6 +79,7 @@ split or lost entries. The two marked *long* are part of `model/run --long`.
 | `FLOOR` | 4, 7 | It backs no log below its floor |
 | `SPENT_TERM` | 4 | It does not lead in the term that it finds |
 | `STRANDING` | 5 | A blank majority stays out |
+| `BLANK_COPIES` | 5 | A folder that is found to be a copy is blank |
 | `LOG_CHECK` | 7 | The leader's log covers its voters' |
 | `STAMP` and `LEAST_SIZE` | 7 | A new leader stamps the configuration |
 | `OWN_ENTRY` | 10 | Inherited entries are committed only under a new one |
@@ -88,12 +92,38 @@ split or lost entries. The two marked *long* are part of `model/run --long`.
 | `BARRIER` | 12 | A quorum of it has all earlier entries |
 | `ONE_QUORUM` and `FENCING` | 12, 19 | Those are the same quorum. Either rule is enough against an emptied learner |
 | `FULL_SEATS` | 16 | No holder is whole while a voter is gone |
+| `EMPTY_SEAT` | 16 | No node is whole while it takes one that is leaving for a voter. Otherwise a removed node that returns helps to admit a backup |
 | `FENCING` | 19 | A node that is no voter fences its earlier process |
 | `HOME_POLL` | 20 | A replaced process is not admitted as a learner |
 | `NEW_CLAIM` (long) | 19, 20 | A learner that becomes a voter before it is admitted fences its claim, and starts again |
 
 Four more rules have a switch, but no search has yet shown that they are needed: `NOTICES_CONFIGURATION` (step 11), `CONFIRMED_SEAT` (step 1), `HEARING_SOME` (step 4, which `BackupWithGoneMarksTest` shows)
 and `FORGETTING_REPLIES` (step 18).
+
+We had thought that only the transport's refusal of removed nodes kept them harmless. With that rule alone, the search still broke, and with `EMPTY_SEAT` alone it holds.
+
+## The poll after a restart
+
+All disks of three holders are out of date, and look current. Each search has two restarts and three elections.
+
+| Members | The holders | Who can tell | States |
+|---|---|---|---|
+| 5 | were reverted | a slow member | 809,809 |
+| 5 | were reverted | the cold store | 163,841 |
+| 6 | were given up | the other three, who may be silent | 1,537 |
+| 5 | were given up, with a fourth | the cold store | 98,305 |
+| 5 | were given up, with a fourth | a notice that two have saved | 13 |
+
+| `WITHOUT_` | The rule |
+|---|---|
+| `ASKING`, `STORE` | A restarted quorum asks the members, and the cold store |
+| `DOUBT`, `INHERITED_DOUBT` | Its frontier stands still until all have answered, also under later leaders |
+| `NEW_TERM` | It does not follow a leader that has slept through it all |
+| `HEARING_MOST`, `LOSS_IN_STORE` | It needs most members, and all if the store shows an unknown loss |
+| `SAVED_NOTICE` | The notice of a record outlasts a restart |
+| `WITNESS` | No rule, but the assumption that whoever can tell is not away. Its two violations are [the reverted machines](bugs/reverted-snapshots-give-wrong-finals.md) and [the given-up folders](bugs/given-up-folders-save-events.md) |
+
+The model has no regions and no stand-ins.
 
 ## The record of a loss
 

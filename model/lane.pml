@@ -60,6 +60,12 @@
 #ifndef RESTORED /* the disk is put back to any earlier moment, even one before other losses */
 #define RESTORED 0
 #endif
+#ifndef COPIED /* those of the RESTORED disks that know that they are copies, by a seal, a note, a mark or their drives */
+#define COPIED 0
+#endif
+#ifndef RETURNS /* 1: a node that was GONE may come back empty even after its removal, and is heard */
+#define RETURNS 0
+#endif
 #ifndef OLDEST /* 1: every backup is from the lane's first moment, which makes a search far smaller */
 #define OLDEST 0
 #endif
@@ -737,6 +743,9 @@ inline loseDisk(p) {
 #endif
   :: else -> emptyDisk(P[p].disk)
   fi;
+#ifndef WITHOUT_BLANK_COPIES
+  P[p].disk.blank = P[p].disk.blank || has(COPIED, losses);
+#endif
   awaited = (losses + 1 < LOSSES && !OVERLAP -> EVERY_NODE : 0);
   if :: !has(GONE, losses) -> start(p) :: else fi;
   losses++;
@@ -863,8 +872,8 @@ proctype Node(byte p) {
   /* A mark may be all that a start was waiting for. */
   :: d_step { P[p].role == STARTING -> admitIfHeard(p); noteWhole(p) }
 
-  /* An absent node comes back empty, unless it has been removed. */
-  :: d_step { p < NODES && !alive(p) && isMember(p) -> start(p) }
+  /* An absent node comes back empty. */
+  :: d_step { p < NODES && !alive(p) && (isMember(p) || RETURNS) -> start(p) }
 
   /* An absent node is removed, once it has no seat and every other node is whole. */
   :: d_step {
@@ -872,6 +881,10 @@ proctype Node(byte p) {
        findNewestConfiguration();
        n = !has(voters(newest), p);
        for (i : 0 .. NODES - 1) { n = n && (!alive(i) || isWhole(i)) }
+#if RETURNS && !defined(WITHOUT_EMPTY_SEAT)
+       /* No node is whole while it takes one that is leaving for a voter. Searches without RETURNS allow more. */
+       for (i : 0 .. NODES - 1) { n = n && !(takesPart(i) && has(voters(i), p)) }
+#endif
        awaited = (n -> 0 : awaited)
      }
 #endif
