@@ -70,5 +70,5 @@ Other work shared the machine, so these figures are rough.
 - Machines that were given up and go on running, and block snapshots without `mark_dir`. Nothing is promised of the first, and only stories have the second.
 - Wrong clocks during a disaster, but for one story.
 - A change of members that only lost nodes had accepted, or a restore of all nodes to other members.
-- After a run's first loss, single entries are no longer checked to be synced and to keep their lane's frontier. Receipts still are.
-- Events that only a relay's backlog has. They are not salvaged, and no rule asks for that.
+- Whether a salvage's entries are synced and keep their lane's frontier. All that is committed after them is checked.
+- Events that only a relay's backlog has. They are [kept if an owner can be fed](suspects/losses.md), and no rule asks for that.

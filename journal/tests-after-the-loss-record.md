@@ -22,7 +22,7 @@ It covered `check/`, the simulator's checks, the plants, the model's searches an
 |---|---|
 | Promise 2 allows exact duplicates from 5 s before a failure until the command has ended | The salvage makes them. A copy that differs in any field or in its stamp still needs a receipt, and an equal one changes no result |
 | Clause 110 requires a failed audit and a named time only for events that no log has | Restored folders now stall the lane even where a stand-in has everything. Then nothing is lost |
-| After a disaster, the simulator knows an entry by term and number, and no longer checks its sync and frontier | Numbers are used again, and salvaged events lie behind old frontiers. Receipts are still checked against disks, and finals against each other and the oracle. **It is weaker** in the older seeds that accept a loss |
+| After a disaster, the simulator knows an entry by term and number, and no longer checks its sync and frontier | Numbers are used again, and salvaged events lie behind old frontiers. Receipts are still checked against disks, and finals against each other and the oracle. It was weaker in the older seeds that accept a loss, and [both checks are back](suspects/losses.md) |
 | After a disaster, a joining node's lane may use a term and number twice | It has no events, and no final waits for it. The excuse ends when the node is active |
 | A copy with tiny replies may overrun 30 s while it gets further | [The old limit asked the impossible](bugs/logs-not-whole-after-faults.md). A copier that is needlessly slow only with tiny replies would pass |
 | Two given-up disks that are both put back need a second record. The lane used to go on | They replace two of the new holders, which is a second loss |

@@ -4,13 +4,19 @@ import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.PartitionSet;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.simulator.check.Inventory;
 import io.tidemark.simulator.fault.GoneCommand;
 import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.time.Cancellable;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What readers are told once saved events have really been lost. All times are simulated. */
 @Tag("slow")
@@ -192,6 +198,54 @@ class FinalsAfterLossTest {
 
     story.world.machine(mislaid).start();
 
+    story.end();
+  }
+
+  /** No owner hears a relay until the lane's disks are lost, or until the loss is recorded. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEventThatOnlyARelayHasIsKeptIfAnOwnerCanBeFedAndIsNeverAFinalZero(boolean isFed) {
+    var story = new LossStory(18, "2s");
+    Layout layout = story.world.layout();
+    List<Integer> lost = story.holders(0);
+    int row = layout.rowOf(0);
+    String key =
+        IntStream.range(0, 1_000)
+            .mapToObj(n -> "m" + n)
+            .filter(
+                one -> {
+                  int relay =
+                      layout
+                          .relays(
+                              story.owners(one).get(0),
+                              row,
+                              PartitionSet.of(IntStream.of(layout.partitionOf(one))))[0];
+                  return !lost.contains(relay) && !story.owners(one).contains(relay);
+                })
+            .findFirst()
+            .orElseThrow();
+    Cancellable deaf =
+        story
+            .world
+            .network()
+            .drop(
+                (from, to, message) ->
+                    story.owners(key).contains(to) && message[0] == MessageTopic.ROUTE.code());
+    long window = story.save(0, "payment", key, 1200);
+    story.world.runFor(200 * MILLI);
+    story.empty(lost);
+    if (isFed) {
+      deaf.cancel();
+      story.world.runFor(2 * SECOND);
+    }
+    GoneCommand command = story.beginToAccept(lost);
+    story.world.runFor(3 * SECOND);
+    deaf.cancel();
+    story.finish(command);
+    story.awaitWhole();
+
+    assertThat(story.readOnAllOwners(key, window))
+        .allMatch(answer -> answer.endsWith(" 1200") || (!isFed && answer.equals("INCOMPLETE 0")));
     story.end();
   }
 
