@@ -1,0 +1,15 @@
+# Suspects: views
+
+Runs on real processes had four cores of a busy machine. Each is one run.
+
+| What was suspected | Verdict | Evidence |
+|---|---|---|
+| Views stand still after faults. | open | [views-never-catch-up](../bugs/views-never-catch-up.md) |
+| Views never catch up after a restart of all owners. | held, without readers | Three nodes, three views, a minute at 8,000 events a second: caught up 14 s after `whole`. Long windows and a slow cold store were not tried. `ready` still does not wait for views |
+| The pacer starves late views. | shown, and open with no test | One node, 20 views, 10,000 events a second, stopped for 25 ms in about every 100: the lag fell only from 50 to 28 s in a minute, with most cores idle. Without the stops it was gone in 15 s. Six views on three nodes caught up in 21 s despite them |
+| Many costly views delay totals, and get events refused. | not tried | It stays a known issue, with no test |
+| A hot key stalls a view. | fixed | [hot-key-stalls-a-view](../bugs/hot-key-stalls-a-view.md) |
+| Reads of old alerts stop the live view. | fixed | [old-alerts-stop-the-live-view](../bugs/old-alerts-stop-the-live-view.md) |
+| A new aggregate in `HAVING` drops the state on all owners. | true, by reading | They compute it again, as after a restart of all, so alerts come late. It was not timed |
+| Owners differ in incomplete windows, so half a straddler enters a view. | held in the simulation | In 60 seeds with disasters, all with views, a patched build counted the events and straddlers of incomplete stretches that were made again, by any owner: 62,072 comparisons, and no difference. By reading, a difference could still halt a node or leave bounds wrong |
+| `IF NOT EXISTS` minds case. | fixed | [add-if-not-exists-minds-case](../bugs/add-if-not-exists-minds-case.md) |
