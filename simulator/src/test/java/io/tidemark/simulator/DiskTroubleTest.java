@@ -219,6 +219,44 @@ class DiskTroubleTest {
   }
 
   @Test
+  void aFullDiskThatIsNeededAgainIsNotSentWhatItHasDeclined() {
+    boot(Map.of());
+    disk(0).fill(100 << 20);
+    world.runFor(2 * Micros.SECOND);
+    long takenBefore = nodes[0].lanes().get(1).last();
+    send(1, 2000, 2 * Micros.SECOND);
+    assertThat(nodes[1].lanes().get(1).last() - takenBefore)
+        .isBetween(20L, (long) SizeLimit.CATCH_UP_ENTRIES.usual());
+    // The 40,000 events would not fit, but votes and frontiers do.
+    disk(0).fill(400 << 10);
+
+    world.machine(2).kill();
+    world.runFor(3 * Micros.SECOND);
+    world.machine(2).start();
+    world.runFor(15 * Micros.SECOND);
+
+    assertThat(nodes[1].status().frontier()).isGreaterThan(world.nowMicros() - Micros.SECOND);
+    send(1, 10, Micros.SECOND);
+    assertThat(saved).isEqualTo(sent);
+    disk(0).repair();
+    assertThat(world.runUntil(() -> nodes[0].status().whole(), 30 * Micros.SECOND)).isTrue();
+  }
+
+  @Test
+  void noEventIsTakenWhileAFullDiskStandsInForAHolderThatStopsOrStarts() {
+    boot(Map.of());
+    disk(0).fill(100 << 20);
+    world.runFor(2 * Micros.SECOND);
+    world.machine(2).host().loop().execute(() -> nodes[2].lanes().handOver(() -> {}));
+    world.runFor(Micros.SECOND / 2);
+
+    send(1, 500, 2 * Micros.SECOND);
+
+    assertThat(saved).isZero();
+    assertThat(nodes[1].status().frontier()).isGreaterThan(world.nowMicros() - Micros.SECOND);
+  }
+
+  @Test
   void aNodeRestartsThoughAnotherProgramHasTakenTheLastBytesOfOneDisk() {
     boot(Map.of());
     disk(0).fill(0);
@@ -277,6 +315,27 @@ class DiskTroubleTest {
     respond.run();
     awaitReady();
     assertThat(world.runUntil(() -> nodes[0].status().whole(), 10 * Micros.SECOND)).isTrue();
+  }
+
+  @Test
+  void aJournalGoesOnToNewSegmentsWhileReadsHang() {
+    world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
+    world
+        .machine(0)
+        .setTuning(size -> size == SizeLimit.JOURNAL_OVERRUN_BYTES ? 64 << 10 : size.usual());
+    start();
+    disk(0).stall("journal-upkeep");
+    send(1, 500, 25 * Micros.SECOND);
+
+    world.machine(1).kill();
+    world.runFor(3 * Micros.SECOND);
+    world.machine(1).start();
+    world.runFor(15 * Micros.SECOND);
+
+    assertThat(nodes[2].status().frontier()).isGreaterThan(world.nowMicros() - Micros.SECOND);
+    assertThat(nodes[0].status().whole()).isFalse();
+    send(2, 10, Micros.SECOND);
+    assertThat(saved).isEqualTo(sent);
   }
 
   /** Elections in quick succession stretch a leader's time limits to eight times their length. */

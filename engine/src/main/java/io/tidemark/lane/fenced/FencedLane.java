@@ -328,10 +328,11 @@ final class FencedLane implements Lane {
   boolean needsFullDisk() {
     IntPredicate heard =
         node -> node == holders.self || holders.peer(node).inTouch(timeouts.contactTimeoutMicros());
-    IntPredicate full =
-        node -> node != holders.self && holders.peer(node).current().is(HolderReport.DISK_FULL);
-    return holders.configuration().isQuorum(heard)
-        && !holders.configuration().isQuorum(heard.and(full.negate()));
+    IntPredicate takes = node -> node == holders.self || takesEntries(holders.peer(node));
+    return holders.otherVoters().stream()
+            .anyMatch(peer -> heard.test(peer.node) && peer.current().is(HolderReport.DISK_FULL))
+        && holders.configuration().isQuorum(heard)
+        && !holders.configuration().isQuorum(takes);
   }
 
   /**

@@ -101,8 +101,13 @@ final class FollowerReplicator {
     boolean nearlyAll =
         end.number() > log.base()
             && end.number() < log.last()
-            && log.committed() - end.number() <= tuning.get(SizeLimit.CATCH_UP_ENTRIES);
+            && log.committed() - end.number() <= catchUpEntries(peer.current());
     return nearlyAll && log.termAt(end.number()) == end.term() ? end.number() : log.last();
+  }
+
+  /** A follower that lacks more committed entries than this skips them. */
+  private int catchUpEntries(HolderReport report) {
+    return report.is(HolderReport.OUT_OF_ROOM) ? 0 : tuning.get(SizeLimit.CATCH_UP_ENTRIES);
   }
 
   /**
@@ -213,7 +218,7 @@ final class FollowerReplicator {
       sent = Math.min(report.received(), log.last());
       inFlight.clear();
       inFlightBytes = 0;
-      if (log.committed() - sent > (sent == 0 ? 0 : tuning.get(SizeLimit.CATCH_UP_ENTRIES))) {
+      if (log.committed() - sent > (sent == 0 ? 0 : catchUpEntries(report))) {
         skip();
         send(List.of());
       }

@@ -53,6 +53,9 @@ record HolderReport(
   /** Relays read from it, so it wants {@link SyncNotices} at every step. */
   static final int FEEDS = 1024;
 
+  /** Its disk has no room for entries that were committed without it, so it skips them all. */
+  static final int OUT_OF_ROOM = 2048;
+
   /** Flags that can wait for the next report that is sent anyway. */
   private static final int QUIET = GAP | RESPONSIVE | NO_TRUSTED_TIME | DEFERS;
 

@@ -48,7 +48,8 @@ final class HolderReporter {
         (saved.term() == replica.log.term() && replica.hasGap() ? HolderReport.GAP : 0)
             | (saved.blank() ? HolderReport.BLANK : 0)
             | (lane.recovery.isSetAside(floor) ? HolderReport.SET_ASIDE : 0)
-            | (lane.shared.store().diskFull() ? HolderReport.DISK_FULL : 0);
+            | (lane.shared.store().diskFull() ? HolderReport.DISK_FULL : 0)
+            | (lane.shared.store().isNearlyOutOfRoom() ? HolderReport.OUT_OF_ROOM : 0);
     return new HolderReport(
         saved.term(),
         flags | roleFlags | hints,

@@ -76,6 +76,10 @@ public final class Journal {
   private final History history;
   private final long segmentBytes;
   private final ReadBatcher maintenance;
+
+  /** Makes and deletes segments, and looks at the free space. No read may hold that up. */
+  private final Worker housekeeping;
+
   private final JournalAppender appender;
   private final JournalScrubber scrubber;
   private final StallDetector writeStalls;
@@ -98,6 +102,7 @@ public final class Journal {
   private long bytesAtLastLook;
   private boolean checkpointing;
   private boolean looking;
+  private boolean awaitsReads;
   private boolean diskFull;
   private boolean isNearlyOutOfRoom;
 
@@ -150,6 +155,7 @@ public final class Journal {
     writeStalls = new StallDetector(host, "write", Timing.EXPIRY_MICROS);
     readStalls = new StallDetector(host, "read", READ_STALL_MICROS);
     maintenance = new ReadBatcher(host.worker("journal-upkeep", host.loop()));
+    housekeeping = host.worker("journal-files", host.loop());
     tornPaths = QuarantinedSegments.tornPaths(host.disk());
     HeldFile clusterFile = HeldFile.open(host.disk(), SavedCluster.PATH);
     Optional<OuterMark> outerMark = Optional.empty();
@@ -165,7 +171,7 @@ public final class Journal {
             clusterFile,
             replay,
             outerMark,
-            maintenance,
+            housekeeping,
             this::afterBatch,
             this::replaceIfUnsound);
     scrubber = new JournalScrubber(host, clusterFile, appender, maintenance);
@@ -498,8 +504,7 @@ public final class Journal {
 
   private void maintain() {
     writeStalls.check(appender.isBusy());
-    // The look at the free space waits behind all reads, and so does the next segment.
-    readStalls.check(looking);
+    watchReads();
     shareCache();
     logs.values().forEach(LaneLog::trim);
     chargeMemory();
@@ -516,6 +521,20 @@ public final class Journal {
     }
     addedAtLastMaintenance = appender.added();
     lookAtFreeSpace();
+  }
+
+  /** An empty job waits behind all reads. */
+  private void watchReads() {
+    readStalls.check(awaitsReads);
+    if (!awaitsReads) {
+      awaitsReads = true;
+      maintenance.submit(
+          () -> true,
+          finished -> {
+            awaitsReads = false;
+            readStalls.finished();
+          });
+    }
   }
 
   private void shareCache() {
@@ -548,13 +567,12 @@ public final class Journal {
     if (!looking) {
       looking = true;
       bytesAtLastLook = appender.syncedBytes();
-      maintenance.submit(host.disk()::freeBytes, this::noteFreeBytes);
+      housekeeping.submit(host.disk()::freeBytes, this::noteFreeBytes);
     }
   }
 
   private void noteFreeBytes(long freeBytes) {
     looking = false;
-    readStalls.finished();
     boolean full = freeBytes < (diskFull ? RESUME_ABOVE_FREE_BYTES : FULL_BELOW_BYTES);
     if (full && !diskFull) {
       LOG.warn(

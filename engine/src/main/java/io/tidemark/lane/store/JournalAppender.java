@@ -32,7 +32,7 @@ final class JournalAppender {
 
   private final Host host;
   private final Worker writing;
-  private final Worker maintenance;
+  private final Worker housekeeping;
   private final SegmentWriter writer;
   private final HeldFile clusterFile;
   private final int salt;
@@ -81,13 +81,13 @@ final class JournalAppender {
       HeldFile clusterFile,
       JournalReplay replay,
       Optional<OuterMark> outerMark,
-      Worker maintenance,
+      Worker housekeeping,
       Runnable onBatch,
       Runnable onCheckpointNeeded)
       throws IOException {
     this.host = host;
     this.clusterFile = clusterFile;
-    this.maintenance = maintenance;
+    this.housekeeping = housekeeping;
     this.onBatch = onBatch;
     this.onCheckpointNeeded = onCheckpointNeeded;
     alarm = new Alarm(host.loop(), this::flushSoon);
@@ -349,7 +349,7 @@ final class JournalAppender {
 
   /** What can't be deleted now goes with the next checkpoint, or at the next start. */
   private void deleteBefore(long first) {
-    maintenance.attempt(
+    housekeeping.attempt(
         () -> {
           clusterFile.requireFolder();
           JournalSegment.deleteBefore(host.disk(), first);
@@ -362,7 +362,7 @@ final class JournalAppender {
   /** Creating a file syncs its folder, which no receipt should wait for. */
   private void createNext() {
     long next = segment + 1;
-    maintenance.attempt(
+    housekeeping.attempt(
         () -> {
           clusterFile.requireFolder();
           host.disk().open(JournalSegment.path(next)).close();

@@ -77,7 +77,14 @@ final class DiskTrouble {
    */
   Runnable stallWorker(SimulatedMachine machine) {
     String worker =
-        draws.pick(List.of("journal", "journal", "chunks", "journal-upkeep", "history-writes"));
+        draws.pick(
+            List.of(
+                "journal",
+                "journal",
+                "chunks",
+                "journal-upkeep",
+                "journal-files",
+                "history-writes"));
     boolean kills = draws.oneIn(2);
     LOG.info("Its worker {} stalls. It ends with a kill: {}", worker, kills);
     Runnable goOn = machine.disk().stall(worker);
