@@ -8,6 +8,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.query.Answer;
@@ -16,6 +17,7 @@ import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Pair;
 import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
@@ -30,6 +32,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What reads make an owner hold and do is bounded, and ends when their readers have gone. */
 class CostlyReadsTest {
@@ -64,6 +68,42 @@ class CostlyReadsTest {
     assertThat(answers)
         .hasSize(12)
         .allSatisfy(answer -> assertThat(blocksOf(answer).get(0).toList()).hasSize(keys));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"list", "page", "stream"})
+  void readsOfALargeStoredWindowMakeTheirAnswersOneAtATimeWithinTheBudget(String kind) {
+    int keys = 20_000;
+    List<Event> events =
+        IntStream.range(0, keys)
+            .mapToObj(n -> at(ms(1), Event.signal("s", "m".repeat(40) + n)))
+            .toList();
+    OwnerFixture fixture = new OwnerFixture(1, ONE_PARTITION, 8 << 20, events);
+    fixture.settle(ms(60_000));
+    fixture.settle(ms(120_000));
+    Runnable goOn = fixture.machine.disk().stall("owner-long_query-0");
+    Query query =
+        switch (kind) {
+          case "list" -> new Query.Window(0, ms(0));
+          case "page" -> new Query.Page(0, ms(0), KeyFilter.ALL, "");
+          default -> new Query.Finals(0, ms(0), Stage.FINAL, KeyFilter.ALL);
+        };
+
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      fixture.owner.ask(query, "token" + i % 3, 0, answers::add);
+    }
+    fixture.world.runFor(Micros.SECOND);
+    MemoryBudget memory = fixture.machine.host().memory();
+    assertThat(answers.size()).as("answers for which nothing was claimed").isZero();
+    assertThat(memory.heldBytes(MemoryBudget.Use.WORK)).isBetween(keys * 40L, keys * 40L * 6);
+
+    goOn.run();
+    fixture.world.runFor(5 * Micros.SECOND);
+    assertThat(answers)
+        .hasSize(12)
+        .allSatisfy(answer -> assertThat(blocksOf(answer).get(0).toList()).hasSize(keys));
+    assertThat(memory.heldBytes(MemoryBudget.Use.WORK)).isZero();
   }
 
   @Test
@@ -218,6 +258,9 @@ class CostlyReadsTest {
   }
 
   private static List<ResultBlock> blocksOf(Answer answer) {
+    if (answer instanceof Answer.Page page) {
+      return List.of(page.block());
+    }
     return answer instanceof Answer.Changes changes
         ? changes.blocks()
         : ((Answer.Blocks) answer).blocks();

@@ -35,6 +35,9 @@ public final class PendingQuery {
   /** Whether one of its jobs has needed the cold store. */
   boolean readsCold;
 
+  /** What an earlier job has found that its answer takes, or 0. */
+  long answerBytes;
+
   /** Set from when it has proved long until its long turn begins. */
   @Nullable LongRead longRead;
 

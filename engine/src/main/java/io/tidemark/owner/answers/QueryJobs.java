@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.history.Ranges;
 import io.tidemark.host.ColdStoreException;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.PageView;
@@ -133,7 +134,8 @@ final class QueryJobs {
 
   private void endLongTurn(LongTurn turn) {
     turn.stage = LongTurn.Stage.OVER;
-    turn.claim.cancel();
+    // Its answer is on the heap until the node's loop has taken it.
+    context.host.loop().execute(turn.claim::cancel);
     turn.deadline.cancel();
     turn.nextCheck.cancel();
     turn.queue.turn = null;
@@ -157,6 +159,35 @@ final class QueryJobs {
   /** For a job that reads no pages. */
   void answerBy(PendingQuery pending, ShardJobs.Reading<Answer> reading) {
     read(pending, 0, List.of(), reading, pending::answer);
+  }
+
+  /** An answer that is yet to be made, and the most that it takes meanwhile. */
+  record SizedAnswer(long bytes, ShardJobs.Reading<Answer> making) {}
+
+  /**
+   * For a job that reads no pages, and learns only on its way how large its answer is. If that is
+   * more than it was given, it makes none, and the question starts again with enough.
+   */
+  void answerWithRoom(PendingQuery pending, ShardJobs.Reading<SizedAnswer> sizing) {
+    if (putOffIfLong(pending, pending.answerBytes, 0)) {
+      return;
+    }
+    long unclaimedBytes = limits.shortJobsRoomBytes() / limits.size(SizeLimit.QUERY_JOBS_BY_TOKEN);
+    long roomBytes = Math.max(pending.answerBytes, unclaimedBytes);
+    ShardJobs.Reading<Runnable> reading =
+        archive -> {
+          SizedAnswer sized = requireNonNull(sizing.from(archive));
+          long bytes = sized.bytes();
+          if (bytes > roomBytes) {
+            return () -> {
+              pending.answerBytes = bytes;
+              turns.enqueue(pending);
+            };
+          }
+          Answer answer = requireNonNull(sized.making().from(archive));
+          return () -> pending.answer(answer);
+        };
+    read(pending, pending.answerBytes, List.of(), reading, Runnable::run);
   }
 
   /** Starts a job. Unless {@code bytes} is 0, {@link #putOffIfLong} must have let it pass. */

@@ -41,6 +41,11 @@ final class QueryLimits {
     return context.memory.evenShareOf(context.memory.workBytes() / 16);
   }
 
+  /** For one queue's answers that the node's loop has yet to take. */
+  long untakenBytes() {
+    return Math.min(2L * size(SizeLimit.ANSWER_BYTES) - 1, shortJobsRoomBytes());
+  }
+
   /** For the events that {@link EventLists} has read ahead. */
   long readAheadBytes() {
     return context.memory.evenShareOf(context.memory.workBytes() / 32);

@@ -107,7 +107,7 @@ final class QueryTurns {
         && !queue.gathering
         && queue.turn == null
         && queue.running < limits.size(SizeLimit.QUERY_JOBS_BY_TOKEN)
-        && queue.untakenBytes < 2L * limits.size(SizeLimit.ANSWER_BYTES);
+        && queue.untakenBytes <= limits.untakenBytes();
   }
 
   private void scheduleSlice() {
