@@ -171,6 +171,6 @@ The slowest pairs did not improve. With no guess at all, ten simulated floods sa
 - One full partition slows all keys. To refuse only its events, the client would have to keep a line and a window for each partition.
 - If all routes into a node grow longer at once, it takes that for a queue. On 18 simulated nodes, 200 ms more were reported as a wait of 300 ms for 11 s, which is enough to limit intake.
   A pause, a suspended machine, a cut-off hub and a stalled lane gave no wait above 100 ms. One slow relay, or 1% of lost packets, gave about 250 ms on a few nodes, for a tenth of a second at most.
-- Ten seconds after a hot owner's restart, 12 simulated nodes at a third of their capacity refuse about 0.4 s worth of events. So did bac896f7, whose nodes blamed their own links. The cause is not known.
+- Ten seconds after a hot owner's restart, 12 simulated nodes at a third of their capacity refuse about 0.4 s worth of events. So did bac896f7, whose nodes blamed their own links. [The snapshot filled its source's link](bugs/catch-up-refuses-events.md), and less of that is left.
 - Fairness among producers is whatever their windows give.
 - A queue in the links of a few relays is not seen, unless their nodes own the same partition.

@@ -15,3 +15,4 @@ Marks of forgotten entries beside each run would also have kept the runs short, 
 **Test.** `DeduplicatorTest.onlyTheFirstCopyAfterASpillOfIdsIsHeldAgainstThoseOnTheDisk`.
 
 **What is left.** The first copy after each spill, and a batch that brings a better copy than all before it, still read all of the id's remembered copies.
+That is open. `DeduplicatorTest.theFirstCopyAfterASpillOfIdsCostsNoMoreForEachEarlierSpill` shows it, and is expected to fail.

@@ -21,6 +21,7 @@ import java.util.function.IntFunction;
 final class SnapshotSource {
   private final Host host;
   private final FailureDetector failureDetector;
+  private final ChunkLimit limit;
 
   /** The group that computes a partition here, if its feeds are open. */
   private final IntFunction<Optional<PartitionGroup>> fedGroupOf;
@@ -29,6 +30,7 @@ final class SnapshotSource {
       Host host, FailureDetector failureDetector, IntFunction<Optional<PartitionGroup>> groupOf) {
     this.host = host;
     this.failureDetector = failureDetector;
+    this.limit = new ChunkLimit(host);
     this.fedGroupOf =
         partition -> groupOf.apply(partition).filter(group -> group.feeds().isPresent());
   }
@@ -47,7 +49,8 @@ final class SnapshotSource {
     ShardHandle shard = group.get().flush(partition);
     FeedPosition position = group.get().position();
     long fedBytes = shard.fedBytes();
-    int maxBytes = Math.min(request.maxBytes(), SnapshotMessages.mostChunkBytes(host));
+    int maxBytes =
+        limit.allow(request.maxBytes(), group.get().feeds().orElseThrow().inboundWaitMicros());
 
     shard.readSnapshot(
         ShardJobs.Line.SNAPSHOT,

@@ -47,5 +47,10 @@ public interface Feeds {
   /** The lanes that are well behind the clock, or silent. */
   int[] heldBackBy();
 
+  /** How long messages queue on their way into this node, in its link or for its loop. */
+  default long inboundWaitMicros() {
+    return 0;
+  }
+
   void close();
 }

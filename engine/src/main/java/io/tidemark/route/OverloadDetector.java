@@ -95,7 +95,7 @@ final class OverloadDetector {
       long kept = queued ? gainMicros : Math.max(0, gainMicros - 4 * elapsed);
       long gained = newDone - doneMicros - (long) (GAINING * elapsed);
       gainMicros = Math.max(0, Math.min(CATCH_UP_GAIN_MICROS + MAX_PAUSE_MICROS, kept + gained));
-      boolean excused = gainMicros > CATCH_UP_GAIN_MICROS || now < excusedUntilMicros;
+      boolean excused = gainMicros > CATCH_UP_GAIN_MICROS || isAfterStall();
       if (queued && !excused && waitMicros <= Timing.QUEUE_MICROS) {
         host.counters().add(Counter.OWNER_OVERLOADS, 1);
       }
@@ -104,6 +104,11 @@ final class OverloadDetector {
       doneMicros = newDone;
     }
     return waitMicros;
+  }
+
+  /** Whether the owner still has time to work off what a stall has left. */
+  boolean isAfterStall() {
+    return host.loop().nowMicros() < excusedUntilMicros;
   }
 
   private long measure(long workedMicros, long nowMicros, long elapsedMicros) {
@@ -133,7 +138,9 @@ final class OverloadDetector {
     // An idle cluster's frontier moves only once in a window.
     Settings settings = host.layout().settings();
     if (stalledMicros > settings.windowMicros() + settings.paced(Timing.EXPIRY_MICROS)) {
-      excusedUntilMicros = nowMicros + Math.min(stalledMicros, MAX_EXCUSE_MICROS);
+      // A short stall does not end what a long one has earned.
+      excusedUntilMicros =
+          Math.max(excusedUntilMicros, nowMicros + Math.min(stalledMicros, MAX_EXCUSE_MICROS));
     }
     stalledMicros = 0;
     lastFedMicros = fedMicros;

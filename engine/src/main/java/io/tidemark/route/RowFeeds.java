@@ -230,6 +230,11 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   }
 
   @Override
+  public long inboundWaitMicros() {
+    return context.streams().inboundWaitMicros();
+  }
+
+  @Override
   public long windowBytes(long onTheWayBytes) {
     share.describe(
         followed.rows(), partitions.size() > 0, readsThePast() ? neededFromMicros() : Micros.NEVER);
@@ -255,11 +260,14 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   public StreamCredit credit(long bytes) {
     long leadMicros = Math.max(host.layout().settings().paced(MIN_LEAD_MICROS), sink.leadMicros());
     long waitMicros = overloadDetector.waitMicros() + context.streams().inboundWaitMicros();
+    // A stall's backlog fills the node's link and loop as well as the partitions' queues.
+    boolean isExcused = overloadDetector.isAfterStall();
     return new StreamCredit(
         bytes,
         neededFromMicros() + leadMicros,
         sink.storedBeforeMicros(),
-        vote.cast(waitMicros > 0 && sink.maySlowIngest() ? waitMicros : 0, surge.isOn()),
+        vote.cast(
+            waitMicros > 0 && !isExcused && sink.maySlowIngest() ? waitMicros : 0, surge.isOn()),
         context.raisedBarrier().getAsLong());
   }
 

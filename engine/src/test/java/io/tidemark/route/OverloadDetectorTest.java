@@ -53,6 +53,15 @@ class OverloadDetectorTest {
   }
 
   @Test
+  void aShortStallDoesNotEndTheTimeThatALongOneHasEarned() {
+    assertThat(isEverOverloaded(0, 1, 60 * SECOND)).isFalse();
+    assertThat(isEverOverloaded(1, 1, SECOND)).isFalse();
+    assertThat(isEverOverloaded(0, 1, 7 * SECOND)).isFalse();
+    fed += 67 * SECOND;
+    assertThat(isEverOverloaded(1, 0.9, 45 * SECOND)).isFalse();
+  }
+
+  @Test
   void aFrontierThatWaitsForTheOwnersOwnQueueExcusesNothing() {
     assertThat(isEverOverloaded(1, 0, 5 * SECOND)).isTrue();
     isEverOverloaded(0, 0, 60 * SECOND);

@@ -7,6 +7,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
 import io.tidemark.host.Counter;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.query.Interest;
@@ -21,7 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -46,7 +48,7 @@ final class Burst {
   private long sent;
   private long saved;
   private long refused;
-  private final Set<Integer> refusers = new TreeSet<>();
+  private final Map<Integer, Long> refusers = new TreeMap<>();
 
   /** With {@code onePartition}, all events go to the same three owners. */
   Burst(long seed, int size, boolean onePartition) {
@@ -54,6 +56,11 @@ final class Burst {
   }
 
   Burst(long seed, int size, boolean onePartition, String horizon) {
+    this(seed, size, onePartition, horizon, Set.of());
+  }
+
+  /** The limits that are {@code toScale} stand for the real ones, even below their least values. */
+  Burst(long seed, int size, boolean onePartition, String horizon, Set<SizeLimit> toScale) {
     world = new World(seed, Cluster.standard(size, Settings.of(Map.of("horizon", horizon))));
     CostModel costs = new CostModel(EVENT_WEIGHT);
     world.charge(costs);
@@ -62,7 +69,7 @@ final class Burst {
       machine.setClock(0, 5 * MILLI, 0);
       machine.setTuning(
           limit ->
-              limit == SizeLimit.MIN_INTAKE_BYTES_PER_SECOND
+              limit == SizeLimit.MIN_INTAKE_BYTES_PER_SECOND || toScale.contains(limit)
                   ? costs.tuning().get(limit)
                   : Math.max(limit.least(), costs.tuning().get(limit)));
     }
@@ -106,7 +113,12 @@ final class Burst {
 
   /** The nodes that have refused an event. */
   Set<Integer> refusers() {
-    return refusers;
+    return refusers.keySet();
+  }
+
+  /** How many events those nodes have refused so far, for any reason. */
+  long refusedBy(IntStream some) {
+    return some.mapToLong(node -> refusers.getOrDefault(node, 0L)).sum();
   }
 
   void checkResults() {
@@ -134,6 +146,10 @@ final class Burst {
     return nodes.count(all -> all.get(counter));
   }
 
+  long count(Refusal refusal) {
+    return nodes.count(all -> all.get(refusal));
+  }
+
   private long lagMillis(long endMicros) {
     return subscribers.stream().mapToLong(one -> one.lagMicros(endMicros)).max().orElseThrow()
         / MILLI;
@@ -141,19 +157,23 @@ final class Burst {
 
   private void send() {
     for (owed += rate / EVENT_WEIGHT / 1_000; owed >= 1; owed--) {
-      String id = Long.toString(sent++, Character.MAX_RADIX) + CostModel.FILLER;
-      Event event = Event.authorization(id, keys.get(world.random().nextInt(keys.size())), 1);
-      int node = (int) (sent % nodes.size());
-      nodes.submit(
+      int node = (int) ((sent + 1) % nodes.size());
+      send(
           node,
-          List.of(event.withSent(world.nowMicros())),
-          receipts -> {
-            saved += receipts.get(0) instanceof Receipt.Saved ? 1 : 0;
-            if (receipts.get(0) instanceof Receipt.Refused) {
+          keys.get(world.random().nextInt(keys.size())),
+          receipt -> {
+            saved += receipt instanceof Receipt.Saved ? 1 : 0;
+            if (receipt instanceof Receipt.Refused) {
               refused++;
-              refusers.add(node);
+              refusers.merge(node, (long) EVENT_WEIGHT, Long::sum);
             }
           });
     }
+  }
+
+  void send(int node, String key, Consumer<Receipt> done) {
+    String id = Long.toString(sent++, Character.MAX_RADIX) + CostModel.FILLER;
+    Event event = Event.authorization(id, key, 1).withSent(world.nowMicros());
+    nodes.submit(node, List.of(event), receipts -> done.accept(receipts.get(0)));
   }
 }

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,6 +23,15 @@ class ImpairedFinalsTest {
   @CsvSource({"SLOW_QUORUM, replicas, 3", "STARVED, survive, two-nodes"})
   void finalsAreSoonBackAtTheirHealthyTime(MeasuredFault fault, String setting, String value) {
     assertNearHealthy(runAndAssertReplaced(fault, Map.of(setting, value)), fault, 20);
+  }
+
+  @Test
+  void finalsAreSoonBackThoughOneNodesLinkIsSlow() {
+    Map<String, Double> figures = run(6, Settings.DEFAULTS, MeasuredFault.SLOW);
+    assertThat(figures).containsKeys("slow_lasts.totals_ms", "before_ms");
+
+    KnownBug.expectFailure(
+        "slow-nodes-are-not-replaced", () -> assertNearHealthy(figures, MeasuredFault.SLOW, 100));
   }
 
   static Map<String, Double> runAndAssertReplaced(

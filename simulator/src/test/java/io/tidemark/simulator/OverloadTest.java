@@ -2,9 +2,15 @@ package io.tidemark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Layout;
+import io.tidemark.event.Receipt;
 import io.tidemark.host.Counter;
 import io.tidemark.route.Feeds;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +47,39 @@ class OverloadTest {
     burst.offer(CAPACITY / 50.0, 3);
 
     assertThat(burst.offer(0.8 * CAPACITY, 5).refused()).isZero();
+  }
+
+  @Test
+  void oneFullPartitionCostsOtherKeysNoEvents() {
+    Burst burst = new Burst(1, 12, true);
+    burst.offer(CAPACITY / 6.0, 3);
+    Layout layout = burst.world.layout();
+    List<Integer> busy = IntStream.of(layout.owners(0)).boxed().toList();
+    String quietKey =
+        IntStream.range(0, 1_000)
+            .mapToObj(merchant -> "quiet" + merchant)
+            .filter(
+                key ->
+                    IntStream.of(layout.owners(layout.partitionOf(key))).noneMatch(busy::contains))
+            .findFirst()
+            .orElseThrow();
+    int idleNode =
+        IntStream.of(layout.members())
+            .filter(node -> layout.partitionsOf(node).length == 0)
+            .findFirst()
+            .orElseThrow();
+    List<Receipt> receipts = new ArrayList<>();
+    burst
+        .world
+        .loop()
+        .every(50 * Micros.MILLI, () -> burst.send(idleNode, quietKey, receipts::add));
+
+    assertThat(burst.offer(3 * CAPACITY, 3).refused()).isPositive();
+
+    assertThat(receipts).isNotEmpty();
+    KnownBug.expectFailure(
+        "one-busy-key-throttles-all",
+        () -> assertThat(receipts).allMatch(Receipt.Saved.class::isInstance));
   }
 
   @Test

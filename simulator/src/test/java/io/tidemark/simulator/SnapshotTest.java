@@ -19,6 +19,7 @@ import io.tidemark.simulator.client.QueryClient;
 import io.tidemark.simulator.client.SimulatedProducer;
 import io.tidemark.simulator.fault.RandomDraws;
 import io.tidemark.simulator.fault.WrongDigests;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
@@ -246,6 +247,32 @@ class SnapshotTest {
     renewing.cancel();
     simulatedCluster.call(holder, service -> service.liftHold("kafka", "token"));
     checkResults();
+  }
+
+  @Test
+  void anOwnerIsCurrentAsSoonAfterARestartInALongStallAsInAShortOne() {
+    long shortMicros = microsToRestartInStall(3 * SECOND);
+    long longMicros = microsToRestartInStall(50 * SECOND);
+
+    KnownBug.expectFailure(
+        "restart-in-a-stall-reads-the-backlog",
+        () -> assertThat(longMicros).isLessThan(shortMicros + SECOND / 2));
+  }
+
+  /** Small chunks stand for a heavy load. */
+  private long microsToRestartInStall(long stallMicros) {
+    boot(3, Map.of("horizon", "60s", "partitions", "1"));
+    shrink(SizeLimit.SNAPSHOT_CHUNK_BYTES, 30);
+    world.runFor(3 * SECOND);
+    long heldFrom = world.nowMicros();
+    Runnable hold =
+        () -> simulatedCluster.call(owners[1], service -> service.hold("kafka", heldFrom, "token"));
+    hold.run();
+    world.loop().every(SECOND, hold);
+    world.runFor(stallMicros);
+    assertThat(simulatedCluster.status(owners[0]).frontier()).isLessThan(heldFrom + SECOND);
+    world.machine(owners[0]).crash();
+    return microsToRestart(owners[0]);
   }
 
   @Test

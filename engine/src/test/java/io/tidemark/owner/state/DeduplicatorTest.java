@@ -6,6 +6,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.host.TableHash;
 import io.tidemark.result.Totals;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
@@ -76,6 +77,26 @@ class DeduplicatorTest {
       partition.spillIds();
     }
     assertThat(partition.totals(0).of("m")).isEqualTo(new Totals(1, 0, 0, 0, 0));
+  }
+
+  @Test
+  void theFirstCopyAfterASpillOfIdsCostsNoMoreForEachEarlierSpill() throws IOException {
+    TestPartition partition = new TestPartition(LONG_WINDOWS, new TableHash(1));
+    long[] checkBytes = new long[20];
+    for (int round = 0; round < checkBytes.length; round++) {
+      partition.take(copy(0, 2L * round));
+      checkBytes[round] = partition.deduplicator.pendingCheckBytes();
+      partition.take(copy(0, 2L * round + 1));
+      partition.readAll();
+      partition.spillPages();
+      partition.spillIds();
+    }
+    assertThat(partition.totals(0).of("m").count()).isOne();
+    assertThat(checkBytes[5]).isPositive();
+
+    KnownBug.expectFailure(
+        "spilled-ids-multiply-checks",
+        () -> assertThat(checkBytes[19]).isLessThanOrEqualTo(checkBytes[5]));
   }
 
   /** If each walked past all earlier ones, they would take hours. */
