@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Gives the partials of this node's partitions to the {@link PartialFeed}s that ask, its own too.
  *
  * <p>A new round is made once for all shares, and kept a moment for those that ask late. Older ones
- * are read from the archive a few jobs at a time, each for all who wait for it by then. Nothing
- * else is remembered of a feed. Used on the node's loop.
+ * are read from the archive a few jobs at a time, each for all who wait for it by then. Those for
+ * single keys take turns with the others, so that no number of reads keeps a view from catching up.
+ * Nothing else is remembered of a feed. Used on the node's loop.
  */
 final class PartialSource {
   /** How long an ask waits for its windows to become final. */
@@ -58,7 +59,9 @@ final class PartialSource {
   private final ViewMemory.Holding holding;
   private final Map<Scan, List<Gathering>> waiting = new HashMap<>();
   private final Map<Scan, Made> recent = new LinkedHashMap<>();
-  private final Deque<Runnable> oldScans = new ArrayDeque<>();
+  private final Deque<Runnable> oldScansOfShares = new ArrayDeque<>();
+  private final Deque<Runnable> oldScansOfKeys = new ArrayDeque<>();
+  private boolean isTurnOfKeys;
   private int oldScansRunning;
   private long recentBytes;
 
@@ -123,7 +126,8 @@ final class PartialSource {
       read(plan, scan, all, WAIT_MICROS, () -> {});
       return;
     }
-    oldScans.add(
+    Deque<Runnable> queue = scan.onlyKey() == null ? oldScansOfShares : oldScansOfKeys;
+    queue.add(
         () -> {
           BitSet wanted = new BitSet();
           requireNonNull(waiting.get(scan)).forEach(reply -> wanted.set(reply.ask.share()));
@@ -141,9 +145,12 @@ final class PartialSource {
   }
 
   private void beginOldScan() {
-    if (oldScansRunning < OLD_SCANS_AT_ONCE && !oldScans.isEmpty()) {
+    boolean takesKey = oldScansOfShares.isEmpty() || (isTurnOfKeys && !oldScansOfKeys.isEmpty());
+    Deque<Runnable> queue = takesKey ? oldScansOfKeys : oldScansOfShares;
+    if (oldScansRunning < OLD_SCANS_AT_ONCE && !queue.isEmpty()) {
       oldScansRunning++;
-      oldScans.remove().run();
+      isTurnOfKeys = !takesKey;
+      queue.remove().run();
     }
   }
 
@@ -153,6 +160,9 @@ final class PartialSource {
     // A feed may get so much from every partition at once.
     long mostBytes =
         context.memory.jobBytes() * Math.min(shares, 4L * wanted.cardinality()) / shares;
+    // A single key is wanted for one window.
+    long mostMicros =
+        scan.onlyKey() == null ? MOST_MICROS : plan.outline.sizeMicros() + plan.roundMicros();
 
     Consumer<Exchange.Outcome> end =
         outcome -> {
@@ -164,7 +174,7 @@ final class PartialSource {
         new FinalEvents.Request<Partials>(
             want.fromMicros(),
             plan.roundEnd(want.fromMicros()),
-            plan.settings.windowOf(want.fromMicros() + MOST_MICROS),
+            plan.settings.windowOf(want.fromMicros() + mostMicros),
             waitMicros,
             urgency(plan, want, shares),
             (archive, scope, until) ->

@@ -251,6 +251,45 @@ class ViewStoriesTest {
   }
 
   @Test
+  void aReadOfAnOldWindowReadsNoEventsFromLongAfterIt() {
+    ViewOutline view = create("brief", 2, DEVICE, KEY, 6);
+    send(30, 100, 200);
+    world.runFor(3 * SECOND);
+    IntStream.range(0, nodes.size()).forEach(this::restart);
+    story.awaitWhole();
+    world.runFor(5 * SECOND);
+    long before = eventsRead(0);
+
+    assertThat(statusAt(0, view, D1, view.firstEndMicros() + 5 * SECOND)).isEqualTo(Status.FINAL);
+    assertThat(eventsRead(0) - before).isBetween(200L, 800L);
+    end(List.of(), 0);
+  }
+
+  @Test
+  void aBacklogOfReadsOfOldKeysDoesNotKeepAViewFromCatchingUp() {
+    ViewOutline view = create("crowded", 2, DEVICE, KEY, 6);
+    send(2, 20, 10);
+    world.runFor(15 * SECOND);
+    IntStream.range(0, nodes.size()).forEach(this::restart);
+    story.awaitWhole();
+    world.runFor(3 * SECOND);
+    world.machines().forEach(machine -> machine.disk().setDelay(200 * MILLI));
+    long old = view.firstEndMicros() + 2 * SECOND;
+    for (int device = 0; device < 60; device++) {
+      ViewKey key = ViewKey.of(List.of("d" + device));
+      int partition = view.partitionOf(key, world.layout().partitions());
+      nodes
+          .querySender(0)
+          .ask(0, new Query.KeyOfView(partition, view.id(), key, old), 0, any -> {});
+    }
+    world.runFor(SECOND);
+
+    // These need whole shares of the past, as a shard does that catches up.
+    Answer alerts = story.ask(0, new Query.Alerts(0, view.id(), AlertPosition.before(old)));
+    assertThat(((Answer.ViewResults) alerts).status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
   void twoKeysOfOneHashEachHaveTheirAlertsOnce() {
     long factor = world.machine(0).host().tableHash().of("views") | 1;
     ViewOutline view = create("twins", 1, DEVICE, ID, 2);
