@@ -239,13 +239,14 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [404-while-a-lane-is-in-doubt](bugs/404-while-a-lane-is-in-doubt.md): A look-up denied a saved event while its lane was in doubt
 - [abandoned-bodies](bugs/abandoned-bodies.md): Bodies whose client had gone stayed queued
 - [accept-loss-after-outage-expires-history](bugs/accept-loss-after-outage-expires-history.md): After an outage longer than `keep`, an accepted loss made all earlier windows 410
-- [accept-loss-exits-1](bugs/accept-loss-exits-1.md): A repeated `--accept-loss` exits with 1 if the nodes have finished without it
+- [accept-loss-exits-1](bugs/accept-loss-exits-1.md): A repeated `--accept-loss` exited with 1 if the nodes had finished without it
 - [accept-loss-hides-the-remedy-for-damage](bugs/accept-loss-hides-the-remedy-for-damage.md): `--accept-loss` waited for damaged journals, and did not say what to do
 - [accept-loss-never-returns](bugs/accept-loss-never-returns.md): `--gone --accept-loss` never returned if all three holders came back empty
 - [accept-loss-splits-members](bugs/accept-loss-splits-members.md): After an accepted loss, nodes kept different lists of members
 - [accept-loss-waits-for-removed-node](bugs/accept-loss-waits-for-removed-node.md): `--gone --accept-loss` waited for a node that had been removed long before
 - [accepted-loss-overlooks-the-cold-store](bugs/accepted-loss-overlooks-the-cold-store.md): After an accepted loss, owners computed windows again that the cold store had whole
 - [accepted-loss-skips-store-of-other-nodes](bugs/accepted-loss-skips-store-of-other-nodes.md): An accepted loss dropped stored events if the first node did not see the store
+- [add-if-not-exists-minds-case](bugs/add-if-not-exists-minds-case.md): `ADD IF NOT EXISTS CARD` was refused beside `card`
 - [add-writes-unloadable-file](bugs/add-writes-unloadable-file.md): `members add` wrote a cluster file from which no node started
 - [alert-comes-twice](bugs/alert-comes-twice.md): One node gave an alert twice if two keys had the same hash
 - [alerts-source-hides-gap](bugs/alerts-source-hides-gap.md): The Kafka source of alerts skipped alerts that `keep` had removed
@@ -260,6 +261,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-fails-a-right-stream-across-a-replacement](bugs/audit-fails-a-right-stream-across-a-replacement.md): The audit failed a right file of alerts across a replacement
 - [audit-fails-after-freed-archive](bugs/audit-fails-after-freed-archive.md): The audit failed for good after rot in a freed archive
 - [audit-fails-after-power-cut](bugs/audit-fails-after-power-cut.md): The audit called finals that a power cut had torn damage
+- [audit-fails-for-an-accepted-loss-in-the-store](bugs/audit-fails-for-an-accepted-loss-in-the-store.md): `audit --cold` failed for good after the loss of an object was accepted
 - [audit-fails-for-good-after-keep-is-raised](bugs/audit-fails-for-good-after-keep-is-raised.md): The audit failed for good once `keep` had been raised
 - [audit-fails-for-good-after-power-cut-of-stand-in](bugs/audit-fails-for-good-after-power-cut-of-stand-in.md): The audit failed for good after a stand-in had lost power
 - [audit-fails-on-new-owner](bugs/audit-fails-on-new-owner.md): The audit called a newly added node damaged
@@ -285,6 +287,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [ca-reads-one-certificate](bugs/ca-reads-one-certificate.md): `--ca` trusted only the first certificate of a bundle
 - [ca-refuses-file-with-key](bugs/ca-refuses-file-with-key.md): `--ca` refused a file with a certificate and a private key
 - [catch-up-exhausts-heap](bugs/catch-up-exhausts-heap.md): The catch-up after a stall ran a node out of memory
+- [catch-up-refuses-events](bugs/catch-up-refuses-events.md): Catching up got new events refused
 - [check-alerts-excuses-a-replaced-views-alerts](bugs/check-alerts-excuses-a-replaced-views-alerts.md): `--check-alerts` passed a file that lacked a replaced view's last window
 - [check-alerts-passes-missing-alerts](bugs/check-alerts-passes-missing-alerts.md): `audit --check-alerts` passed a file that lacked alerts of a view that was later replaced
 - [check-demands-withheld-windows](bugs/check-demands-withheld-windows.md): The promise check demanded finals that an accepted loss must withhold
@@ -374,9 +377,11 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [frames-of-a-follow-pass-each-other](bugs/frames-of-a-follow-pass-each-other.md): A cancel passed its follow, and a small push a large one
 - [frozen-broker-turns-records-into-dead-letters](bugs/frozen-broker-turns-records-into-dead-letters.md): When a broker froze, the Kafka sink's holds moved on before producers had resent
 - [full-btrfs-stops-node](bugs/full-btrfs-stops-node.md): A full btrfs stopped a node whose ids had spilled
+- [full-disk-takes-declined-entries-at-a-restart](bugs/full-disk-takes-declined-entries-at-a-restart.md): A full disk was sent all that it had declined, once another node restarted
 - [gap-split-between-files](bugs/gap-split-between-files.md): A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files
 - [get-calls-open-window-final](bugs/get-calls-open-window-final.md): `get` called an open window final if it had no event yet
 - [given-up-disk-stops-lane](bugs/given-up-disk-stops-lane.md): A disk that was given up and then put back stopped its lanes again
+- [given-up-export-drops-added-fields](bugs/given-up-export-drops-added-fields.md): `audit --given-up` left out the fields that a lost statement had added
 - [given-up-export-is-empty](bugs/given-up-export-is-empty.md): `audit --given-up` exported nothing from the disk of a removed node, and passed
 - [given-up-export-lists-events-that-count](bugs/given-up-export-lists-events-that-count.md): `audit --given-up` also exported events that count, and each several times
 - [given-up-folders-save-events](bugs/given-up-folders-save-events.md): Nodes that had asked to be emptied went on to save events
@@ -399,6 +404,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [hold-left-on-a-paused-node-stops-finals](bugs/hold-left-on-a-paused-node-stops-finals.md): A hold that the Kafka sink left on a paused node stopped all finals
 - [hold-look-ups-give-503](bugs/hold-look-ups-give-503.md): Under a long hold with little memory, every look-up of an absent event gave 503
 - [holders-all-send-the-backlog](bugs/holders-all-send-the-backlog.md): After a long cut, all of a lane's holders sent a relay the same backlog
+- [hot-key-stalls-a-view](bugs/hot-key-stalls-a-view.md): Under short memory, one hot key stalled a view for minutes
 - [hot-owners-fall-one-by-one](bugs/hot-owners-fall-one-by-one.md): The owners of a full partition fell one by one, and the last stood still
 - [hot-window-exhausts-heap](bugs/hot-window-exhausts-heap.md): One hot merchant's window ran all its owners out of memory, at every start
 - [http-swallows-engine-failure](bugs/http-swallows-engine-failure.md): A failure of the engine in an HTTP call left the node running
@@ -407,6 +413,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [huge-open-window-is-invalid](bugs/huge-open-window-is-invalid.md): Listing a huge open window was called a bad request
 - [hung-read-and-a-restart-stop-all-finals](bugs/hung-read-and-a-restart-stop-all-finals.md): One hung read and another node's restart stopped all finals and receipts
 - [hung-read-keeps-healthy-node-unready](bugs/hung-read-keeps-healthy-node-unready.md): Reads that hung on one node kept another unready
+- [hung-read-under-load-and-a-restart-stop-finals](bugs/hung-read-under-load-and-a-restart-stop-finals.md): Under load, one hung read and another node's restart still stopped all finals
 - [hung-stand-in-delays-finals](bugs/hung-stand-in-delays-finals.md): A leader whose disk hung delayed finals, or kept its lane
 - [hung-store-blocks-fresh-lists](bugs/hung-store-blocks-fresh-lists.md): While the cold store hung, two reads of old pairs made lists of new windows fail
 - [id-prefixes-collide](bugs/id-prefixes-collide.md): Two files with different `--id-prefix` could share ids
@@ -430,6 +437,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [keep-late-by-a-week](bugs/keep-late-by-a-week.md): `keep` ended 13 months of history up to a week late
 - [keep-late-by-two-horizons](bugs/keep-late-by-two-horizons.md): `keep` is late by two horizons
 - [keep-not-noted-on-a-full-disk](bugs/keep-not-noted-on-a-full-disk.md): A `keep` that was set on full disks failed the audit
+- [keep-removes-a-replaced-views-events](bugs/keep-removes-a-replaced-views-events.md): `keep` removed the events of a replaced view's last windows
 - [keep-starves-a-slow-salvage](bugs/keep-starves-a-slow-salvage.md): With `keep`, a slow salvage was never recorded, and all nodes stayed frozen
 - [keys-garbled-without-a-locale](bugs/keys-garbled-without-a-locale.md): `get Café` failed without a locale
 - [keys-of-one-window-overflow](bugs/keys-of-one-window-overflow.md): With a large heap, 2 GB of keys in one window would end all its owners
@@ -453,6 +461,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [list-overlooks-hung-disk](bugs/list-overlooks-hung-disk.md): `members list` counted a node whose disk hangs
 - [list-overlooks-leaving-lane](bugs/list-overlooks-leaving-lane.md): `members list` overlooked a stall in a leaving node's lane
 - [list-says-false-things](bugs/list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
+- [lists-of-a-large-window-exhaust-heap](bugs/lists-of-a-large-window-exhaust-heap.md): Many lists of one large window ran an owner out of heap
 - [local-chronyd-is-trusted](bugs/local-chronyd-is-trusted.md): A chronyd without a source is trusted
 - [local-read-stops-waiting-at-60s](bugs/local-read-stops-waiting-at-60s.md): With `local=true`, a read silently stopped waiting after 60 s
 - [logs-not-whole-after-faults](bugs/logs-not-whole-after-faults.md): A node had not shown its logs whole 30 s after all faults had ended
@@ -492,6 +501,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [members-fails-on-host-with-underscore](bugs/members-fails-on-host-with-underscore.md): One host with `_` in its name made `members remove --gone` fail
 - [members-rewrites-data-paths](bugs/members-rewrites-data-paths.md): A change of members moved every node's data folder in the cluster file
 - [memory-mb-above-heap](bugs/memory-mb-above-heap.md): A `memory_mb` above the heap turned spilling off
+- [mended-manifest-has-no-version](bugs/mended-manifest-has-no-version.md): 0.2.0 would have deleted the rest of a piece that this release had mended
 - [money-in-a-field-loses-its-scale](bugs/money-in-a-field-loses-its-scale.md): Money in an integer field was read a hundred times too small
 - [nested-element-fails-batch](bugs/nested-element-fails-batch.md): One deeply nested element failed its whole batch
 - [nested-file-hides-history](bugs/nested-file-hides-history.md): A file that lay inside another's range hid the positions before it
@@ -500,10 +510,12 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [node-on-old-store-deletes-its-files](bugs/node-on-old-store-deletes-its-files.md): A node on a moved store's old URL deleted its files
 - [nodes-trust-commented-out-authority](bugs/nodes-trust-commented-out-authority.md): Nodes trusted an authority that was commented out
 - [note-condemns-a-newer-folder](bugs/note-condemns-a-newer-folder.md): A machine's note took a newer folder for an old copy
+- [old-alerts-stop-the-live-view](bugs/old-alerts-stop-the-live-view.md): A reader of old alerts stopped the view for everyone
 - [old-damaged-journals-exhaust-heap-at-start](bugs/old-damaged-journals-exhaust-heap-at-start.md): Old damaged journals exhausted the heap at a start
 - [old-news-looks-new](bugs/old-news-looks-new.md): Old news of a dead node looked new
 - [old-terms-are-forgotten](bugs/old-terms-are-forgotten.md): A holder that had missed over 256 leaders dropped entries that it may have acknowledged
 - [one-batch-ends-node-with-small-heap](bugs/one-batch-ends-node-with-small-heap.md): One allowed batch ended a node with a small heap
+- [one-busy-key-throttles-all](bugs/one-busy-key-throttles-all.md): One busy key gets all other keys' events refused
 - [one-clock-outvotes-all](bugs/one-clock-outvotes-all.md): One running node's wrong clock outvoted the right clocks of all that started
 - [one-full-disk-and-a-restart-stop-finals](bugs/one-full-disk-and-a-restart-stop-finals.md): One full disk and a restart stopped all finals
 - [one-id-many-copies-exhausts-heap](bugs/one-id-many-copies-exhausts-heap.md): Many small copies of one id ran an owner out of memory
@@ -540,13 +552,14 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [python-example-dies-on-problem](bugs/python-example-dies-on-problem.md): The Python example died when its node was stopped gracefully
 - [python-example-replaces-sent](bugs/python-example-replaces-sent.md): The Python example replaced an event's `sent`, and kept the new one to itself
 - [read-of-a-future-view-window-halts-node](bugs/read-of-a-future-view-window-halts-node.md): A read of a view's window that had only just begun halted a node
+- [read-retry-collapse](bugs/read-retry-collapse.md): An overload of reads outlasted its cause
 - [reads-of-open-window-exhaust-heap](bugs/reads-of-open-window-exhaust-heap.md): Eight reads at once of an open window ran an owner out of memory
 - [ready-before-finals-are-counted](bugs/ready-before-finals-are-counted.md): A restarted node said `ready` and `whole` while it counted a final again, for minutes
 - [ready-owner-refuses-empty-finals-under-hold](bugs/ready-owner-refuses-empty-finals-under-hold.md): After a restart under a hold, a ready owner refused old empty finals
 - [recent-totals-name-an-old-window](bugs/recent-totals-name-an-old-window.md): Recent totals ended with a window that had closed seconds before
 - [recomputations-throw-work-away](bugs/recomputations-throw-work-away.md): Owners that computed the same gap threw each other's work away
 - [refusal-omits-withheld-times](bugs/refusal-omits-withheld-times.md): `--gone` did not name the earlier times that an accepted loss withholds
-- [rehearsal-freezes-the-live-cluster](bugs/rehearsal-freezes-the-live-cluster.md): A rehearsal dials live members that only the store knows of
+- [rehearsal-freezes-the-live-cluster](bugs/rehearsal-freezes-the-live-cluster.md): A rehearsal reached live members that only its history knew of
 - [rehearsal-overwrites-live-marks](bugs/rehearsal-overwrites-live-marks.md): A rehearsal of `restore --cold` replaced the real cluster's marks
 - [rehearsal-shuts-out-the-live-cluster](bugs/rehearsal-shuts-out-the-live-cluster.md): A rehearsal that was given the live store shut the running cluster out
 - [rehearsal-takes-store-if-its-claim-fails](bugs/rehearsal-takes-store-if-its-claim-fails.md): A rehearsal took a running cluster's store if it could not write its claim
@@ -576,6 +589,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [resend-without-sent-counts-twice](bugs/resend-without-sent-counts-twice.md): An event with no time of its own counted twice
 - [restart-ends-healthy-owners-out-of-heap](bugs/restart-ends-healthy-owners-out-of-heap.md): One node's restart ran both healthy owners out of heap
 - [restart-forgets-found-damage](bugs/restart-forgets-found-damage.md): A restart made a node `whole` whose history was known to be damaged
+- [restart-in-a-stall-reads-the-backlog](bugs/restart-in-a-stall-reads-the-backlog.md): An owner that restarts in a stall is not current until it has read the whole backlog
 - [restart-with-dead-member-stalls](bugs/restart-with-dead-member-stalls.md): With one node dead, a joint restart of two others stopped their lanes and all finals
 - [restarts-forgive-a-jump](bugs/restarts-forgive-a-jump.md): A jump that all nodes had refused was believed when all but one restarted
 - [restore-cold-denies-stored-windows](bugs/restore-cold-denies-stored-windows.md): During `restore --cold`, stored windows read as 404
@@ -585,12 +599,13 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [restore-fails-while-engines-restart](bugs/restore-fails-while-engines-restart.md): A repeated `restore` failed while the engines restarted
 - [restore-gives-up-current-folders](bugs/restore-gives-up-current-folders.md): `restore --dir` made a loss where every lane had a current majority
 - [restore-spoils-healthy-stopped-cluster](bugs/restore-spoils-healthy-stopped-cluster.md): `restore --accept-loss --dir` recorded a loss on a stopped, healthy cluster
-- [restore-waits-for-a-full-store](bugs/restore-waits-for-a-full-store.md): A restore waits while the cold store is full or read-only
+- [restore-waits-for-a-full-store](bugs/restore-waits-for-a-full-store.md): A restore waited while the cold store was full or read-only
 - [restore-waits-for-a-later-node](bugs/restore-waits-for-a-later-node.md): `restore` waited without end if the members had changed since the backup
 - [restore-waits-for-removed-history](bugs/restore-waits-for-removed-history.md): `restore --cold` did not end if `keep` had removed anything from the store
 - [restored-holder-hears-nobody](bugs/restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
 - [restored-joiner-stays-joining](bugs/restored-joiner-stays-joining.md): A joining node stayed joining after a restore
 - [resumed-sink-sleeps-for-a-minute](bugs/resumed-sink-sleeps-for-a-minute.md): After a pause on a quiet topic, the Kafka sink stopped moving its holds
+- [resumed-stream-keeps-a-provisional-row](bugs/resumed-stream-keeps-a-provisional-row.md): A resumed stream does not take back a provisional row that no final replaces
 - [resumed-stream-skips-new-view](bugs/resumed-stream-skips-new-view.md): A stream of alerts that resumed after `CREATE OR REPLACE` skipped up to a day
 - [retried-batch-damages-the-journal](bugs/retried-batch-damages-the-journal.md): A batch that waited for `mark_dir` was written again, and a crash then left damage
 - [reverted-snapshots-give-wrong-finals](bugs/reverted-snapshots-give-wrong-finals.md): Disks that are reverted to block snapshots can give a wrong final
@@ -695,6 +710,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [slow-hub-delays-finals](bugs/slow-hub-delays-finals.md): A hub whose disks are all slow delays finals by over 100 ms
 - [slow-leader-hands-over-too-soon](bugs/slow-leader-hands-over-too-soon.md): A slow leader handed its lane over too soon
 - [slow-link-keeps-stand-ins](bugs/slow-link-keeps-stand-ins.md): A node behind a slow link kept its stand-in relays for seconds too long
+- [slow-nodes-are-not-replaced](bugs/slow-nodes-are-not-replaced.md): A node behind a slow link is not replaced, and delays all finals
 - [slow-path-never-ends](bugs/slow-path-never-ends.md): After one shortage of memory, short windows never got running totals again
 - [slow-query-pins-evicted-pages](bugs/slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
 - [slow-start-steps-bunch](bugs/slow-start-steps-bunch.md): Nodes that started together took their later steps at the same time
@@ -724,7 +740,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [stand-in-closed-by-its-own-margin](bugs/stand-in-closed-by-its-own-margin.md): A stand-in relay closed because of its own margin
 - [stand-in-copies-old-history-at-once](bugs/stand-in-copies-old-history-at-once.md): A new stand-in copied a lane's old history at once
 - [stand-in-deletes-stored-history](bugs/stand-in-deletes-stored-history.md): While manifests were missing, a stand-in deleted sound pieces
-- [start-by-time-skips-replaced-views](bugs/start-by-time-skips-replaced-views.md): A stream that starts at a time leaves out the views that were replaced
+- [start-by-time-skips-replaced-views](bugs/start-by-time-skips-replaced-views.md): A stream that started at a time left out the views that were replaced
 - [start-drops-synced-entries](bugs/start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
 - [state-files-never-scrubbed](bugs/state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran
 - [statement-in-force-too-soon](bugs/statement-in-force-too-soon.md): A statement was answered while a node beyond a cut would still call its field `malformed`
@@ -785,10 +801,12 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [up-forgets-data-paths](bugs/up-forgets-data-paths.md): `up` threw away edited `data` paths, and started empty nodes
 - [upgrade-turns-finals-incomplete](bugs/upgrade-turns-finals-incomplete.md): The upgrade turned finals incomplete if 926ea8bf had lost a lane
 - [view-in-force-skips-later-events](bugs/view-in-force-skips-later-events.md): A view was called "in force" before it began
+- [views-never-catch-up](bugs/views-never-catch-up.md): Reads of old windows kept views from catching up
 - [waiting-node-seals-a-backup](bugs/waiting-node-seals-a-backup.md): A waiting node sealed a backup that was copied into its folder, and then gave final zeros
 - [waiting-partitions-outgrow-budget](bugs/waiting-partitions-outgrow-budget.md): Partitions whose events waited each grew to the whole budget
 - [walk-back-misses-copy-at-window-edge](bugs/walk-back-misses-copy-at-window-edge.md): The walk over lost windows passed the copy that counts
 - [walk-back-stops-at-lost-windows](bugs/walk-back-stops-at-lost-windows.md): A look-up gave 503 for an intact event that was sent again after a loss
+- [way-back-to-0.2.0-stalls](bugs/way-back-to-0.2.0-stalls.md): The manual's way back to 0.2.0 ended in a stall
 - [websocket-keys-take-a-body](bugs/websocket-keys-take-a-body.md): Two old WebSocket headers gave a GET a body
 - [whole-cluster-restored-gives-final-zeros](bugs/whole-cluster-restored-gives-final-zeros.md): A cluster that was restored from a backup gave final zeros for the time since
 - [whole-though-a-chunk-is-missing](bugs/whole-though-a-chunk-is-missing.md): A node said `whole` before it had looked for its files

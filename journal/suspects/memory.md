@@ -11,3 +11,5 @@ The runs were of real processes with heaps of 256 MB, one of each.
 | A start keeps the keys of four windows for each partition | Held | The same runs, with 20,000 short keys. Millions of long keys were not tried |
 | A binary frame of 8 MiB is one entry | Held | Three nodes were each sent twelve such frames of 64 full fields, three at a time. All were saved |
 | A check of a resend loads whole rows, but is charged 384 bytes | Not tried again | A tester's run with events of 2 KB held |
+| Unread replies exhaust a small heap | Fixed for lists, and held for streams and receipts | [lists-of-a-large-window-exhaust-heap](../bugs/lists-of-a-large-window-exhaust-heap.md) |
+| 4,096 partitions with stamps of 10,000 windows need tens of GB | Held for memory, with a heap of 1 GB | One node took 12,288 such events, and held at most 486 MB for the next 3.5 minutes. A read then got 503, on two overloaded cores and with no control |

@@ -9,6 +9,7 @@ import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.node.Node;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import io.tidemark.wire.WireReader;
 import java.util.List;
@@ -62,6 +63,16 @@ class RemovedBeforeBirthTest {
 
     remove(List.of(JOINER));
     awaitWholeNodesAndFinals();
+  }
+
+  @Test
+  void aNodeThatHasLostBothJoinsAllTheSame() {
+    loseBothHolders();
+    world.runFor(60 * SECOND);
+
+    KnownBug.expectFailure(
+        "joiner-loses-most-holders",
+        () -> assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.ACTIVE));
   }
 
   /** They die one after the other, so that the other lanes go on. */
