@@ -239,7 +239,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [404-while-a-lane-is-in-doubt](bugs/404-while-a-lane-is-in-doubt.md): A look-up denied a saved event while its lane was in doubt
 - [abandoned-bodies](bugs/abandoned-bodies.md): Bodies whose client had gone stayed queued
 - [accept-loss-after-outage-expires-history](bugs/accept-loss-after-outage-expires-history.md): After an outage longer than `keep`, an accepted loss made all earlier windows 410
-- [accept-loss-exits-1](bugs/accept-loss-exits-1.md): A repeated `--accept-loss` exited with 1 if the nodes had finished without it
+- [accept-loss-exits-1](bugs/accept-loss-exits-1.md): A repeated `--accept-loss` exits with 1 if the nodes have finished without it
 - [accept-loss-hides-the-remedy-for-damage](bugs/accept-loss-hides-the-remedy-for-damage.md): `--accept-loss` waited for damaged journals, and did not say what to do
 - [accept-loss-never-returns](bugs/accept-loss-never-returns.md): `--gone --accept-loss` never returned if all three holders came back empty
 - [accept-loss-splits-members](bugs/accept-loss-splits-members.md): After an accepted loss, nodes kept different lists of members
@@ -618,6 +618,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [salvage-skips-owner-without-frontier](bugs/salvage-skips-owner-without-frontier.md): The salvage left out an owner that had started during the stall
 - [second-ballot-brings-back-a-lost-statement](bugs/second-ballot-brings-back-a-lost-statement.md): A second ballot could bring back a statement that its record called lost
 - [second-force-keeps-too-much](bugs/second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again
+- [second-gone-gives-up-intact-nodes](bugs/second-gone-gives-up-intact-nodes.md): After one accepted loss, the same word gave up those nodes though they had their data
 - [second-loss-of-whole-lane-looks-rolled-back](bugs/second-loss-of-whole-lane-looks-rolled-back.md): A lane that was forced before and then loses all its holders is taken for rolled back
 - [second-upgrade-stalls-after-going-back](bugs/second-upgrade-stalls-after-going-back.md): After going back to 926ea8bf, the second upgrade stalled until `adopt`
 - [send-counts-distant-repeat-twice](bugs/send-counts-distant-repeat-twice.md): `send` counted a repeated row twice if the file took over two horizons

@@ -11,7 +11,7 @@ import java.util.Set;
  * it after a survey. Only the disks of the nodes that answered count as surviving.
  *
  * @param intact the named nodes that answered and still have their data, unless the word is
- *     repeated, or the last record has carried it out and nothing more would be lost
+ *     repeated
  * @param unheard the members that were not named and did not answer
  * @param tails the lanes that have lost a majority, and so perhaps their newest entries
  * @param history older entries that no node which answered has, unless their loss was accepted

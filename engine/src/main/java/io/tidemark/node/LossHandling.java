@@ -8,7 +8,6 @@ import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.fenced.LaneRemains;
 import io.tidemark.loss.Holdings;
 import io.tidemark.loss.LossAgreement;
-import io.tidemark.loss.LostEntries;
 import io.tidemark.loss.Remains;
 import io.tidemark.loss.Word;
 import io.tidemark.membership.ChangeLog;
@@ -68,17 +67,12 @@ final class LossHandling {
             .boxed()
             .toList();
     List<LaneRemains> stranded = remains.lanes().stream().filter(LaneRemains::isStranded).toList();
-    List<LostEntries> lostHistory = remains.lostHistory();
-    // The nodes finish a word without its command, and the named ones are then filled again.
-    boolean isCarriedOut =
-        stranded.isEmpty() && lostHistory.isEmpty() && Word.lastNamed(agreement.records(), named);
     var loss =
         new DiskLoss(
             seen.stream()
                 .filter(
                     one ->
                         !telling.repeated()
-                            && !isCarriedOut
                             && named.contains(one.node())
                             && one.copies().hasItsData())
                 .map(PeerStatus::node)
@@ -88,7 +82,7 @@ final class LossHandling {
                 .filter(LaneRemains::mayHaveEvents)
                 .map(lane -> new DiskLoss.Tail(lane.lane(), lane.cut(Long.MAX_VALUE).fromMicros()))
                 .toList(),
-            lostHistory,
+            remains.lostHistory(),
             heard.values().stream().anyMatch(Holdings::frozen),
             blocker(
                     telling,

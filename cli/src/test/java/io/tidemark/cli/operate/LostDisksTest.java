@@ -76,11 +76,7 @@ class LostDisksTest {
       cluster.awaitReady();
       String node = cluster.address(0);
       until(() -> calls.get(node + "/v1/members").get("whole").asBoolean());
-      OperatorCalls.Outcome again = gone("virginia-0", "us-west-0", "--accept-loss");
-      assertThat(again.exit()).as(again.err()).isZero();
-      assertThat(again.err()).doesNotContainPattern(RECORDED);
-      until(() -> calls.get(node + "/v1/members").get("whole").asBoolean());
-      assertThat(gone("virginia-0", "--accept-loss").err())
+      assertThat(gone("virginia-0", "us-west-0", "--accept-loss").err())
           .contains("is complete, as record number 1", "nothing was changed");
       calls.awaitFinalSum(node, before, 7);
       long endMicros =
