@@ -35,7 +35,7 @@ Each was run on 8482ce9b and on 616c06b7.
 | 151, it garbles a write | Nothing was uploaded in 60 s | Held |
 | 152, one node lacks it in a restore | Stored windows became incomplete, and empty | Held |
 | 152, one node has the old store | It deleted 12 files | Held |
-| 153, a full disk and restarts | No receipt after the first restart | **The same.** The disk had reached its last byte before any node was away |
+| 153, a full disk and restarts | No receipt after the first restart | The same at 616c06b7. It held at be0628e6, [after a further fix](../bugs/full-disk-takes-declined-entries-at-a-restart.md) |
 | 154, a silent connection | No receipt once the third node had stopped | Held |
 | 155, impossible keys | A node halted | Held |
 | 156, wide requests | Two nodes ended | Held |

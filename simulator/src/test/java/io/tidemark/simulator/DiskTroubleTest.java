@@ -243,6 +243,29 @@ class DiskTroubleTest {
   }
 
   @Test
+  void aFullDiskIsSparedThoughItsLinkIsTooSlowForItToKnowThat() {
+    boot(Map.of());
+    disk(0).fill(100 << 20);
+    world.runFor(2 * Micros.SECOND);
+    // The 200,000 events would not fit, but votes and frontiers do.
+    disk(0).fill(1 << 20);
+    world.network().slow(0, Micros.SECOND);
+    send(1, 2000, 10 * Micros.SECOND);
+    world.network().heal();
+    world.runFor(5 * Micros.SECOND);
+    assertThat(saved).isEqualTo(sent);
+
+    world.machine(2).kill();
+    world.runFor(3 * Micros.SECOND);
+    world.machine(2).start();
+    world.runFor(15 * Micros.SECOND);
+
+    assertThat(nodes[1].status().frontier()).isGreaterThan(world.nowMicros() - Micros.SECOND);
+    disk(0).repair();
+    assertThat(world.runUntil(() -> nodes[0].status().whole(), 30 * Micros.SECOND)).isTrue();
+  }
+
+  @Test
   void noEventIsTakenWhileAFullDiskStandsInForAHolderThatStopsOrStarts() {
     boot(Map.of());
     disk(0).fill(100 << 20);

@@ -340,10 +340,18 @@ final class FencedLane implements Lane {
    * it. It keeps that room for votes and incarnations, without which no other holder can restart.
    */
   boolean declinesEntries() {
-    return shared.store().isNearlyOutOfRoom()
-        && holders
-            .configuration()
-            .isQuorum(node -> node != holders.self && takesEntries(holders.peer(node)));
+    return shared.store().isNearlyOutOfRoom() && commitsWithout(holders.self);
+  }
+
+  /** Whether the other holders are a quorum that has room, as far as this node can tell. */
+  boolean commitsWithout(int spared) {
+    boolean takesPart = !shared.store().diskFull() && !reporter.hints(HolderReport.STOPPING);
+    return holders
+        .configuration()
+        .isQuorum(
+            node ->
+                node != spared
+                    && (node == holders.self ? takesPart : takesEntries(holders.peer(node))));
   }
 
   private boolean takesEntries(LanePeer peer) {

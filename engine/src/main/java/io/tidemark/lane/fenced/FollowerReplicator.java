@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
  * Streams the leader's log to one follower, without waiting for answers, up to a window of bytes. A
@@ -44,6 +45,7 @@ final class FollowerReplicator {
   private final Tuning tuning;
   private final Loop loop;
   private final Alarm alarm;
+  private final BooleanSupplier isSpare;
   private final long term;
   private final long openedAtMicros;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
@@ -70,12 +72,16 @@ final class FollowerReplicator {
   /** Since when the leader's disk has not given the entry that the follower needs next. */
   private long unreadSinceMicros = Micros.NEVER;
 
+  /** Whether entries were kept from it, since it is out of room and no commit needs it. */
+  private boolean isSpared;
+
   private boolean pumping;
   private long awaited;
   private long awaitedSinceMicros;
 
-  FollowerReplicator(LanePeer peer, LaneReplica replica, AwakeClock clock, Host host) {
-
+  FollowerReplicator(
+      LanePeer peer, LaneReplica replica, AwakeClock clock, Host host, BooleanSupplier isSpare) {
+    this.isSpare = isSpare;
     tuning = host.tuning();
     loop = host.loop();
     alarm = new Alarm(loop, this::release);
@@ -256,6 +262,20 @@ final class FollowerReplicator {
   private void pump() {
     if (pumping) {
       return;
+    }
+    if (peer.current().is(HolderReport.OUT_OF_ROOM) && isSpare.getAsBoolean()) {
+      // Behind a slow link it would not know that it may decline them.
+      isSpared = true;
+      return;
+    }
+    if (isSpared) {
+      isSpared = false;
+      inFlight.clear();
+      inFlightBytes = 0;
+      if (sent < log.committed()) {
+        skip();
+        send(List.of());
+      }
     }
     pumping = true;
     for (long before = -1;

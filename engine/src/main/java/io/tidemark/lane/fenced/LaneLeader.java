@@ -369,7 +369,9 @@ final class LaneLeader extends LaneRole {
 
   private void openReplicator(LanePeer peer) {
     replicators.computeIfAbsent(
-        peer.node, node -> new FollowerReplicator(peer, replica, clock, host));
+        peer.node,
+        node ->
+            new FollowerReplicator(peer, replica, clock, host, () -> lane.commitsWithout(node)));
   }
 
   private long syncedOn(int node) {
