@@ -149,6 +149,11 @@ public record LossRecords(LossRecord inherited, List<LossRecord> agreed) {
         .toList();
   }
 
+  /** Oldest first. */
+  public List<LaneEnding> endingsOf(int lane) {
+    return endings().filter(ending -> ending.lane() == lane).toList();
+  }
+
   /** Where the {@code earliest} of the lost entries' events lay. */
   public Ranges missingFromLanes() {
     return LostEntries.times(lostEntries());

@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
         "Writes finals and counted events as Parquet, into FOLDER/finals and FOLDER/events.",
     sortOptions = false,
     footer = {
-      "%nExits with 0 if it wrote them, 1 if the logs are damaged, and 2 on misuse.",
+      "%nExits with 0 if it wrote them, 1 if the logs are damaged, and 2 on misuse or if the cold store has nothing of some lane.",
       "%nExample:",
       "  tidemark export --dir /tmp/six --from 2027-01-04T00:00:00Z --to 2027-01-05T00:00:00Z --out monday"
     })
@@ -72,6 +72,7 @@ public final class ExportCommand implements Callable<Integer> {
         err.println("Nothing was exported, since the results could be wrong.");
         return 1;
       }
+      replay.requireEveryLane("Nothing was exported");
       for (String table : TABLES) {
         Files.move(scratch.path().resolve(table), out.resolve(table));
       }

@@ -9,6 +9,7 @@ import io.tidemark.history.Ranges;
 import io.tidemark.lane.store.StoredEntry;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.IncompleteWindows.Windows;
+import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -114,7 +115,7 @@ public final class HistoryReplay {
     return this;
   }
 
-  /** It is shown the copies of lost entries that the archives have. */
+  /** It is shown the copies that only the archives or a salvage have. */
   HistoryReplay watchLost(LaneWatcher watcher) {
     lostWatcher = watcher;
     return this;
@@ -171,6 +172,15 @@ public final class HistoryReplay {
     return lanes.stream().map(LaneScan::extent).reduce(LaneExtent::with).orElseThrow();
   }
 
+  /** After the run. A lane that is not in the cold store is no damage, since it may yet come. */
+  void requireEveryLane(String outcome) {
+    if (source.lagMicros() > 0 && logs().frontier() <= 0) {
+      throw new SetupException(
+          outcome
+              + ": the cold store has nothing of some lane. If the cluster has used it for over five minutes, that history is lost or elsewhere.");
+    }
+  }
+
   /** After the run: where the {@code earliest} may lie of a saved copy that it has not read. */
   Ranges unreadTimes() {
     WindowSpan read = span.deciding(settings);
@@ -199,7 +209,15 @@ public final class HistoryReplay {
       watching.add(all.of(lane, entries));
     }
     return new LaneScan(
-        source.layout(), lane, entries, deciding, takesSignals, partitions, watching, findings);
+        source.layout(),
+        lane,
+        entries,
+        deciding,
+        takesSignals,
+        partitions,
+        watching,
+        lost.expectSalvage(source.losses().endingsOf(lane), entries, deciding),
+        findings);
   }
 
   /** Reads enough for the windows from that time on to be worth a round, and returns their end. */

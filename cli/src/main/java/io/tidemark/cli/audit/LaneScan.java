@@ -31,6 +31,7 @@ final class LaneScan implements HistoryScan {
   private final WindowSpan wanted;
   private final boolean takesSignals;
   private final List<HistoryReplay.LaneWatcher> watchers;
+  private final LostCopies.Salvage salvage;
   private final AuditFindings findings;
 
   /** Null for a partition that is not replayed. */
@@ -50,11 +51,13 @@ final class LaneScan implements HistoryScan {
       boolean takesSignals,
       Map<Integer, AuditReplay> replays,
       List<HistoryReplay.LaneWatcher> watchers,
+      LostCopies.Salvage salvage,
       AuditFindings findings) {
     this.entries = entries;
     this.wanted = wanted;
     this.takesSignals = takesSignals;
     this.watchers = watchers;
+    this.salvage = salvage;
     this.findings = findings;
     name = layout.cluster().name(lane);
     lastCommittedFrontier = entries.committedFrontier();
@@ -144,22 +147,26 @@ final class LaneScan implements HistoryScan {
     int from = 0;
     int partition = -1;
     int taken = 0;
+    boolean isSalvage = salvage.hasEntry(entries.number);
     for (int index = 0; copy.next(); index++) {
       boolean isWanted = wanted.contains(copy.earliest()) && (takesSignals || !copy.isSignal());
       int next = isWanted ? decoder.partition(index) : -1;
       if (next != partition) {
-        give(partition, copy.bytes(), from, copy.start());
+        give(partition, copy.bytes(), from, copy.start(), isSalvage);
         from = copy.start();
         partition = next;
       }
       taken += next < 0 ? 0 : 1;
     }
-    give(partition, copy.bytes(), from, copy.end());
-    copies.add(taken);
+    give(partition, copy.bytes(), from, copy.end(), isSalvage);
+    copies.add(isSalvage ? 0 : taken);
   }
 
-  private void give(int partition, byte[] rows, int from, int until) throws IOException {
-    if (partition >= 0) {
+  private void give(int partition, byte[] rows, int from, int until, boolean isSalvage)
+      throws IOException {
+    if (partition >= 0 && isSalvage) {
+      salvage.take(partition, rows, from, until);
+    } else if (partition >= 0) {
       requireNonNull(partitions[partition]).add(rows, from, until);
       for (HistoryReplay.LaneWatcher watcher : watchers) {
         watcher.copies(rows, from, until);

@@ -1,15 +1,19 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.history.Boundary;
 import io.tidemark.history.Ranges;
+import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.IncompleteWindows.Windows;
 import io.tidemark.sort.ExternalSorter;
 import io.tidemark.sort.SortKey;
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,10 +24,32 @@ import java.util.TreeMap;
  *
  * <p>An archive has the copies of all lanes. So for those times, its copies are sorted together
  * with the lanes', and the ones without a twin are the lost ones.
+ *
+ * <p>The entries that begin a lane after a loss, its salvage, have the copies of all lanes too, and
+ * some several times. They are sorted out in the same way.
  */
 final class LostCopies {
   interface Taker {
     void take(int partition, CopyRow copy) throws IOException;
+  }
+
+  /** Takes the copies in one lane's salvage. */
+  final class Salvage {
+    private final Ranges positions;
+
+    private Salvage(Ranges positions) {
+      this.positions = positions;
+    }
+
+    boolean hasEntry(long number) {
+      return positions.contains(number - 1);
+    }
+
+    void take(int partition, byte[] rows, int from, int until) throws IOException {
+      for (CopyRow copy = new CopyRow().over(rows, from, until); copy.next(); ) {
+        add(partition, copy, true);
+      }
+    }
   }
 
   private final Settings settings;
@@ -31,6 +57,7 @@ final class LostCopies {
   private final SortKey row = new SortKey();
   private final Map<Integer, ArchiveScan> scans = new TreeMap<>();
   private Ranges times = Ranges.NONE;
+  private Ranges salvagedTimes = Ranges.NONE;
   private long heldBytes;
   private long found;
 
@@ -51,7 +78,7 @@ final class LostCopies {
     for (int partition : times.isEmpty() ? Set.<Integer>of() : partitions) {
       ArchiveScan.Visitor visitor =
           copy -> {
-            if (takesSignals || !copy.isSignal()) {
+            if (times.contains(copy.earliest()) && (takesSignals || !copy.isSignal())) {
               add(partition, copy, true);
             }
           };
@@ -59,6 +86,29 @@ final class LostCopies {
           partition,
           new ArchiveScan(source.openFinals(partition, findings), times, settings, visitor));
     }
+  }
+
+  /** Call it for every lane before any is read. The endings are the lane's, oldest first. */
+  Salvage expectSalvage(List<LaneEnding> endings, LaneEntries entries, WindowSpan wanted)
+      throws IOException {
+    Ranges positions = Ranges.NONE;
+    for (LaneEnding ending : endings) {
+      // Each generation uses the numbers after the kept entry again.
+      positions = positions.within(0, ending.kept());
+      long reachMicros = ending.start().boundary().reachMicros();
+      if (ending.start().number() > ending.kept() && reachMicros >= wanted.fromMicros()) {
+        positions = positions.with(ending.kept(), ending.start().number());
+        long fromMicros =
+            entries
+                .boundaryAt(ending.kept())
+                .map(Boundary::frontierMicros)
+                .orElse(Micros.BEGINNING);
+        synchronized (this) {
+          salvagedTimes = salvagedTimes.with(Math.min(fromMicros, reachMicros), reachMicros + 1);
+        }
+      }
+    }
+    return new Salvage(positions);
   }
 
   /** Where their {@code earliest} may lie. */
@@ -75,9 +125,11 @@ final class LostCopies {
     return new HistoryReplay.LaneWatcher() {
       @Override
       public void copies(byte[] rows, int from, int until) throws IOException {
-        if (!times.isEmpty()) {
+        if (!times.isEmpty() || !salvagedTimes.isEmpty()) {
           for (CopyRow copy = new CopyRow().over(rows, from, until); copy.next(); ) {
-            add(0, copy, false);
+            if (times.contains(copy.earliest()) || salvagedTimes.contains(copy.earliest())) {
+              add(0, copy, false);
+            }
           }
         }
       }
@@ -85,14 +137,11 @@ final class LostCopies {
   }
 
   /** Among equal copies, those of a lane come first. */
-  private void add(int partition, CopyRow copy, boolean isArchived) throws IOException {
-    if (times.contains(copy.earliest())) {
-      synchronized (this) {
-        copy.attachTo(row.clear().number(copy.earliest())).flag(isArchived).number(partition);
-        sorter.add(row);
-        heldBytes += row.tail().size();
-      }
-    }
+  private synchronized void add(int partition, CopyRow copy, boolean mayHaveTwin)
+      throws IOException {
+    copy.attachTo(row.clear().number(copy.earliest())).flag(mayHaveTwin).number(partition);
+    sorter.add(row);
+    heldBytes += row.tail().size();
   }
 
   long heldBytes() {

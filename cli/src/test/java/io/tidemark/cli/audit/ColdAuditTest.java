@@ -244,6 +244,29 @@ class ColdAuditTest {
   }
 
   @Test
+  void anExportOfAStoreWithoutOneLaneFailsAndWritesNothing(@TempDir Path dir) throws IOException {
+    Path harmed = dir.resolve("cold");
+    cluster.exportStore(harmed);
+    assertThat(export(harmed, dir.resolve("whole"))).isZero();
+    try (var paths = Files.walk(harmed)) {
+      for (Path lane : paths.filter(path -> path.endsWith("lane-1")).toList()) {
+        FileTamperer.deleteFiles(lane);
+      }
+    }
+
+    assertThat(export(harmed, dir.resolve("out"))).isEqualTo(2);
+    assertThat(dir.resolve("out")).isEmptyDirectory();
+  }
+
+  private static int export(Path cold, Path out) {
+    PrintWriter nowhere = new PrintWriter(new StringWriter());
+    return new picocli.CommandLine(new ExportCommand())
+        .setOut(nowhere)
+        .setErr(nowhere)
+        .execute("--cold", "file:" + cold, "--out", out.toString());
+  }
+
+  @Test
   void theCommandTellsMisuseFromDamage() {
     assertThat(execute("--cold", "file:" + store, "--part", "1/2")).isZero();
     assertThat(execute("--cold", "file:" + store, "--part", "2/2")).isEqualTo(2);

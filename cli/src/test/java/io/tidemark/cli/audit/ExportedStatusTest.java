@@ -93,6 +93,24 @@ class ExportedStatusTest {
         .containsExactlyInAnyOrderElementsOf(Files.readAllLines(exports.resolve("before.records")));
   }
 
+  @Test
+  void aCopyThatWasSalvagedFromSeveralPlacesIsExportedOnce() throws Exception {
+    BusyCluster cluster = new BusyCluster(3, Map.of("horizon", "2s", "partitions", "1"));
+    cluster.world.runFor(20 * SECOND);
+    audit(cluster, WindowSpan.ALL, "before");
+    cluster.world.runFor(SECOND);
+
+    AcceptedLossAuditTest.lose(cluster, Set.of(0, 1));
+    AuditReport report = audit(cluster, WindowSpan.ALL, "after");
+
+    List<String> records = Files.readAllLines(exports.resolve("after.records"));
+    assertThat(records)
+        .containsAll(Files.readAllLines(exports.resolve("before.records")))
+        .doesNotHaveDuplicates()
+        .hasSize((int) report.copies())
+        .hasSize((int) report.events());
+  }
+
   private AuditReport audit(BusyCluster cluster, WindowSpan span, String name) throws IOException {
     AuditReport report =
         cluster

@@ -117,9 +117,20 @@ class TrimmedLogsTest {
     long frontier = lane.frontier();
 
     become(afterThreeMinutes);
+    var salvage =
+        new LostCopies(folders.layout().settings(), folder)
+            .expectSalvage(List.of(), lane, WindowSpan.ALL);
     LaneScan scan =
         new LaneScan(
-            folders.layout(), 0, lane, WindowSpan.ALL, true, Map.of(), List.of(), findings);
+            folders.layout(),
+            0,
+            lane,
+            WindowSpan.ALL,
+            true,
+            Map.of(),
+            List.of(),
+            salvage,
+            findings);
     assertThat(scan.readTo(Micros.NEVER)).isTrue();
     scan.finish();
 
