@@ -45,8 +45,15 @@ class RecordedClustersTest {
 
     JsonNode report = audit(facts, recorded.source(dir));
 
-    if (facts.get("lost").isEmpty() || RecordedAnswers.hasLostATail(facts)) {
+    if (facts.get("lost").isEmpty()) {
       assertThat(exported("records")).containsExactlyInAnyOrderElementsOf(facts.get("records"));
+    } else if (RecordedAnswers.hasLostATail(facts)) {
+      // That release's export repeated the copies that it had salvaged.
+      assertThat(facts.get("records")).containsAll(exported("records"));
+      assertThat(exported("records")).containsAll(facts.get("records"));
+      List<JsonNode> before = new ArrayList<>();
+      facts.get("records").forEach(before::add);
+      exported("records").forEach(one -> assertThat(before.remove(one)).as("%s", one).isTrue());
     } else {
       // That release's export lacked what only the archives have, but it served their finals.
       assertThat(totalsOf(exported("results")))
