@@ -346,6 +346,9 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [expired-window-looks-like-a-cold-backlog](bugs/expired-window-looks-like-a-cold-backlog.md): An expired window looked like a backlog of the cold store
 - [export-empty-after-a-removed-lane](bugs/export-empty-after-a-removed-lane.md): `export` wrote nothing once `keep` had removed all of a former member's lane
 - [export-gives-short-sums-for-finals](bugs/export-gives-short-sums-for-finals.md): After a lane was lost, exports gave short sums for windows that were still final
+- [export-has-events-of-unknown-fate](bugs/export-has-events-of-unknown-fate.md): Open: an export from data folders may have an event that is never saved
+- [export-passes-a-store-without-a-lane](bugs/export-passes-a-store-without-a-lane.md): `export --cold` exited with 0 and wrote no rows if a lane was absent
+- [export-repeats-salvaged-copies](bugs/export-repeats-salvaged-copies.md): After an accepted loss, `audit --records` wrote one saved copy several times
 - [failed-access-stops-node](bugs/failed-access-stops-node.md): One passing error from `access(2)` stopped a node
 - [failure-cost-counts-scrubbing](bugs/failure-cost-counts-scrubbing.md): `FailureCostTest` measured the phase of the scrubbers
 - [far-peer-is-never-dialled](bugs/far-peer-is-never-dialled.md): A peer that was much farther than declared could never be dialled
@@ -463,6 +466,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [list-overlooks-leaving-lane](bugs/list-overlooks-leaving-lane.md): `members list` overlooked a stall in a leaving node's lane
 - [list-says-false-things](bugs/list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
 - [lists-of-a-large-window-exhaust-heap](bugs/lists-of-a-large-window-exhaust-heap.md): Many lists of one large window ran an owner out of heap
+- [live-export-has-unsaved-events](bugs/live-export-has-unsaved-events.md): Exports of a running cluster had events that were never saved
 - [local-chronyd-is-trusted](bugs/local-chronyd-is-trusted.md): A chronyd without a source is trusted
 - [local-read-stops-waiting-at-60s](bugs/local-read-stops-waiting-at-60s.md): With `local=true`, a read silently stopped waiting after 60 s
 - [logs-not-whole-after-faults](bugs/logs-not-whole-after-faults.md): A node had not shown its logs whole 30 s after all faults had ended

@@ -47,4 +47,6 @@ If S is any other minority, so does the promise that other lanes still save in a
 S can't count those events later: its finals for their windows are out. If S is empty, no rule at all helps.
 Nothing is deleted even then: such a folder moves its entries to `given-up/` when it meets the cluster, or is left as it is.
 
+A second reader found that proof sound only where S is one node or one region. For other minorities it is still a choice, in favour of going on after failures.
+
 **Tests.** `ReturningHoldersTest`. Its two tests `norIfTheyAreMostMembers...` are the remainder, and are expected to fail. `model/poll.pml` has the rules.
