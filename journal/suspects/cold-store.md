@@ -22,6 +22,6 @@
 | A long history over a far link is copied one request at a time | Not tried. It costs time only |
 | Reads of old view windows are slow with `keep` | Not tried. It costs time only |
 | `simulate --cold` misses a recovery, as seed 332 once did | No such miss in seeds 101 to 400, nor any violation in seeds 1 to 60 with `--disasters`. Three other seeds failed, as below. Each fails alike at 7d5efe34 |
-| Seed 133 of `--cold`: finals wait for a node that has not started | **Not traced.** Nine nodes, with 613 KB of memory and entries of the smallest size |
-| Seed 157 of `--cold`: a list is `Removed` where nothing should be | **Not traced.** It is a cluster of one under `SHORT_KEEP`, so all nodes had the short `keep`, and the check may be what is wrong |
-| Seed 242 of `--cold`: a node is `whole` with a bad sector in a lane's file | **Not traced.** Four nodes under `HARMED_HISTORY`. The sector went bad at 8.8 s, and at 21.9 s status spoke of a scrub since then |
+| Seed 133 of `--cold`: finals wait for a node that has not started | [The schedule was wrong](../bugs/simulator-overlooks-the-note-at-a-start.md) |
+| Seed 157 of `--cold`: a list is `Removed` where nothing should be | [A bug, which is open](../bugs/raised-keep-leaves-finals-removed.md) |
+| Seed 242 of `--cold`: a node is `whole` with a bad sector in a lane's file | [The check was wrong](../bugs/simulator-reads-a-handover-from-the-disk.md) |

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipts;
+import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
@@ -225,6 +226,11 @@ public final class SimulatedCluster {
   /** Of the node's latest process. */
   public NodeStatus status(int node) {
     return process(node).status();
+  }
+
+  /** As {@link Node#leftToColdStore}, of the node's latest process. */
+  public Ranges leftToColdStore(int node, SeriesId id) {
+    return process(node).leftToColdStore(id);
   }
 
   /** Whether every member runs, and says that it is whole. */

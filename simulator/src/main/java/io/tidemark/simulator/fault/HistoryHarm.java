@@ -37,7 +37,7 @@ final class HistoryHarm {
           "(?<folder>history/(?<kind>lane|archive)-(?<number>\\d+)/)"
               + "(?:.*/(?<from>-?\\d+)_(?<until>-?\\d+)_.*\\.history|(?<open>-?\\d+)\\.open)");
 
-  private enum Kind {
+  enum Kind {
     FLIPPED_BYTE,
     DELETED,
     BAD_SECTOR,
@@ -60,6 +60,11 @@ final class HistoryHarm {
       int damages) {
     boolean isToLane() {
       return name.group("kind").equals("lane");
+    }
+
+    SeriesId series() {
+      int number = Integer.parseInt(name.group("number"));
+      return isToLane() ? SeriesId.lane(number) : SeriesId.archive(number);
     }
   }
 
@@ -91,7 +96,12 @@ final class HistoryHarm {
     }
     String path = draws.pick(files);
     Kind kind = draws.pick(List.of(Kind.values()));
-    long offset = draws.between(0, disk.size(path) - 1);
+    return strike(node, path, kind, draws.between(0, disk.size(path) - 1));
+  }
+
+  Runnable strike(int node, String path, Kind kind, long offset) {
+    SimulatedMachine machine = world.machine(node);
+    SimulatedDisk disk = machine.disk();
     LOG.info("{} at byte {} of {}", kind, offset, path);
     Runnable cure = () -> {};
     switch (kind) {
@@ -146,13 +156,19 @@ final class HistoryHarm {
     if (!mustHaveBeenFound(harm, machine.host(), nodes.status(node))) {
       return false;
     }
+    if (harm.kind() == Kind.UNREADABLE || !mustHaveAll(harm) || isCold(harm, machine.disk())) {
+      return true;
+    }
     Promise.WHOLE_HAS_ITS_HISTORY.require(
-        harm.kind() == Kind.UNREADABLE || !mustHaveAll(harm) || isCold(harm, machine.disk()),
+        inNoOtherFile(harm, machine.disk())
+            .without(nodes.leftToColdStore(node, harm.series()))
+            .isEmpty(),
         "node %d is whole, though %s is still %s",
         node,
         harm.name().group(),
         harm.kind());
-    return true;
+    // Until its disk says so too, a restart would count on the file again.
+    return false;
   }
 
   private static boolean isLeft(Harm harm, SimulatedDisk disk) {
@@ -176,12 +192,10 @@ final class HistoryHarm {
     return Ranges.of(rangeOf(harm.name())).without(new Ranges(files));
   }
 
-  /** Whether the node has left all that the harm took to the cold store. */
+  /** Whether the disk says that all that the harm took is left to the cold store. */
   private static boolean isCold(Harm harm, SimulatedDisk disk) {
-    int number = Integer.parseInt(harm.name().group("number"));
-    SeriesId id = harm.isToLane() ? SeriesId.lane(number) : SeriesId.archive(number);
     try {
-      Ranges cold = Catalog.open(disk.snapshot(), id).coverage().cold();
+      Ranges cold = Catalog.open(disk.snapshot(), harm.series()).coverage().cold();
       return inNoOtherFile(harm, disk).without(cold).isEmpty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

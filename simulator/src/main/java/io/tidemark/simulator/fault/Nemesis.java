@@ -97,7 +97,7 @@ public final class Nemesis {
    */
   public void restartAllBut(int missing) {
     strikes++;
-    heals.add(new OneStaysAway(world, power, damage, draws).strike(missing));
+    heals.add(new OneStaysAway(nodes, power, damage, draws).strike(missing));
   }
 
   /** Ends all faults, and calls off those that are still to come. */
