@@ -466,6 +466,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [list-overlooks-leaving-lane](bugs/list-overlooks-leaving-lane.md): `members list` overlooked a stall in a leaving node's lane
 - [list-says-false-things](bugs/list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
 - [lists-of-a-large-window-exhaust-heap](bugs/lists-of-a-large-window-exhaust-heap.md): Many lists of one large window ran an owner out of heap
+- [lists-of-a-large-window-make-a-node-deaf](bugs/lists-of-a-large-window-make-a-node-deaf.md): Lists of a large window leave a small node deaf after their readers have gone
 - [live-export-has-unsaved-events](bugs/live-export-has-unsaved-events.md): Exports of a running cluster had events that were never saved
 - [local-chronyd-is-trusted](bugs/local-chronyd-is-trusted.md): A chronyd without a source is trusted
 - [local-read-stops-waiting-at-60s](bugs/local-read-stops-waiting-at-60s.md): With `local=true`, a read silently stopped waiting after 60 s
@@ -556,6 +557,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [provisional-view-outside-its-bounds](bugs/provisional-view-outside-its-bounds.md): A view's provisional value lay outside its bounds, and could be graded `certain`
 - [python-example-dies-on-problem](bugs/python-example-dies-on-problem.md): The Python example died when its node was stopped gracefully
 - [python-example-replaces-sent](bugs/python-example-replaces-sent.md): The Python example replaced an event's `sent`, and kept the new one to itself
+- [raised-keep-leaves-finals-removed](bugs/raised-keep-leaves-finals-removed.md): With a cold store, a raised `keep` does not bring back finals whose events are still there
 - [read-of-a-future-view-window-halts-node](bugs/read-of-a-future-view-window-halts-node.md): A read of a view's window that had only just begun halted a node
 - [read-retry-collapse](bugs/read-retry-collapse.md): An overload of reads outlasted its cause
 - [reads-of-open-window-exhaust-heap](bugs/reads-of-open-window-exhaust-heap.md): Eight reads at once of an open window ran an owner out of memory
@@ -642,6 +644,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [simulated-loss-had-no-bound](bugs/simulated-loss-had-no-bound.md): The simulation let a forced lane give up any windows
 - [simulated-operator-skips-the-restore](bugs/simulated-operator-skips-the-restore.md): The simulated operator did not restore a cluster that had lost every disk
 - [simulator-asks-a-start-for-too-much](bugs/simulator-asks-a-start-for-too-much.md): The simulation asked a lane to start without one holder, beside a disk that was known to be old
+- [simulator-overlooks-the-note-at-a-start](bugs/simulator-overlooks-the-note-at-a-start.md): The simulation asked for a start without one holder, beside a disk that its machine's note showed to be old
+- [simulator-reads-a-handover-from-the-disk](bugs/simulator-reads-a-handover-from-the-disk.md): The simulation blamed a node for a bad file that it had just left to the cold store
 - [simulator-waits-for-a-forgotten-joiner](bugs/simulator-waits-for-a-forgotten-joiner.md): The simulation waited for a joining node that a restore of all others had forgotten
 - [sink-bad-name-blocks-offsets](bugs/sink-bad-name-blocks-offsets.md): One record with a bad name stopped the Kafka sink's offsets for good
 - [sink-changed-list-look-ups-make-backlog-late](bugs/sink-changed-list-look-ups-make-backlog-late.md): After a change to `tidemark.ignore`, the Kafka sink's backlog grew late

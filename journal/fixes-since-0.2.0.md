@@ -23,3 +23,32 @@ The load was `everyday.json` on six nodes, at 2 million events a second for 40 s
 
 The host was busy during the first run of each table. The others show no cost that three runs can tell from noise.
 Views, subscribers to provisional results, the cold store and the Kafka sink were not timed.
+
+## Promises
+
+An independent tester recorded what clients sent and got back while real nodes failed, and judged that record.
+
+| Commit | Runs | Faults | Events | Outcome |
+|---|---|---|---|---|
+| 8482ce9b | 23 | 447 | 579,242 | No lost event and no wrong final |
+| 616c06b7 | 5 | 143 | 261,206 | Nothing lost outside five accepted losses, nothing doubled, and no judged final wrong. [An export had unsaved events](bugs/live-export-has-unsaved-events.md) |
+
+The second check covered TLS, `keep`, changes of members, `adopt` and restores. It is partial: the machine was too busy to judge any time, its Kafka run never finished, and 115 s of the 350 s of its run with `keep` could not be judged.
+
+Real clusters of 926ea8bf and 8482ce9b, one with a cold store, were upgraded to be0628e6. Their 9,296 finals, 22,680 events, 6,987 pairs, 1,285 cursors and 1,707 alerts were the same afterwards.
+
+## What we got wrong
+
+Attacks on the fixes found many further bugs. Three patterns came back.
+
+- **A test without load.** The fixes for [a hung read](bugs/hung-read-under-load-and-a-restart-stop-finals.md) and [a full disk](bugs/full-disk-takes-declined-entries-at-a-restart.md) passed tests in which no journal filled up.
+- **Each node judges for itself.** A full node [behind a slow link](bugs/full-disk-with-a-slow-link-fills-up.md), and named nodes [that were cut off](bugs/second-gone-gives-up-intact-nodes.md), saw another cluster than their peers did.
+- **A rule for a rare misuse stalls plain use.** One [against given-up folders](bugs/given-up-folders-save-events.md) failed three older stories of restarts, and was undone.
+
+## Tests that became weaker
+
+Most changed tests were read by someone who had not changed them. These were not found as strict.
+
+- `ViewEdgesTest.aViewIsInForceOnlyOnceItHasBegunHoweverLongWindowsAre` now gives the time of the beginning itself. No test shows that `/v1/sql` waits for an edge that is 3 to 25 s away.
+- `check/upgrade.py` requires the older release to refuse a folder only if the format has risen, which it has not since 0.2.0.
+- `RecordedClustersTest` lets an export have a salvaged copy less often than its release's had, [since that was a bug](bugs/export-repeats-salvaged-copies.md).
