@@ -542,6 +542,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [partitions-never-split](bugs/partitions-never-split.md): A cluster that has grown computes on few of its nodes
 - [passing-read-error-ruins-files](bugs/passing-read-error-ruins-files.md): A read error that passed left garbage in the place of sound files
 - [pause-loses-hold](bugs/pause-loses-hold.md): A live node lost its hold in a short pause
+- [pauses-use-up-a-full-disks-reserve](bugs/pauses-use-up-a-full-disks-reserve.md): Pauses of another holder use up a full disk's reserve
 - [peer-port-lockout](bugs/peer-port-lockout.md): A stranger's TLS hellos kept nodes from connecting
 - [piped-files-with-other-columns](bugs/piped-files-with-other-columns.md): `send` took a second file's fees for amounts
 - [planned-restart-outlier](bugs/planned-restart-outlier.md): A planned stop just before a final made that final late

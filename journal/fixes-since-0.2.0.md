@@ -52,3 +52,4 @@ Most changed tests were read by someone who had not changed them. These were not
 - `ViewEdgesTest.aViewIsInForceOnlyOnceItHasBegunHoweverLongWindowsAre` now gives the time of the beginning itself. No test shows that `/v1/sql` waits for an edge that is 3 to 25 s away.
 - `check/upgrade.py` requires the older release to refuse a folder only if the format has risen, which it has not since 0.2.0.
 - `RecordedClustersTest` lets an export have a salvaged copy less often than its release's had, [since that was a bug](bugs/export-repeats-salvaged-copies.md).
+- The simulation's missing holder comes back after 5 s if another node's machine [notices that its disk went back](bugs/simulator-overlooks-the-note-at-a-start.md), as it already did with `mark_dir`. Such a node counts as empty, so finals wait for the missing one. That is a cost of noticing.

@@ -266,6 +266,26 @@ class DiskTroubleTest {
   }
 
   @Test
+  void pausesOfAnotherHolderLeaveAFullDiskItsReserve() {
+    boot(Map.of());
+    disk(0).fill(100 << 20);
+    world.runFor(2 * Micros.SECOND);
+    long before = journalBytes();
+    for (int pause = 0; pause < 5; pause++) {
+      world.machine(2).pause();
+      send(1, 2000, Micros.SECOND);
+      world.machine(2).resume();
+      world.runFor(3 * Micros.SECOND);
+    }
+
+    assertThat(saved).isPositive();
+    assertThat(before).isPositive();
+    KnownBug.expectFailure(
+        "pauses-use-up-a-full-disks-reserve",
+        () -> assertThat(journalBytes() - before).isLessThan(256 << 10));
+  }
+
+  @Test
   void noEventIsTakenWhileAFullDiskStandsInForAHolderThatStopsOrStarts() {
     boot(Map.of());
     disk(0).fill(100 << 20);
@@ -398,6 +418,14 @@ class DiskTroubleTest {
   }
 
   /** In whole blocks, as a file system counts, and without the segments that are still open. */
+  /** Of the journal and the lanes' chunks, and not of archives, which have a limit of their own. */
+  private long journalBytes() {
+    return disk(0).paths().stream()
+        .filter(path -> path.startsWith("lanes/") || path.startsWith("history/lane-"))
+        .mapToLong(disk(0)::size)
+        .sum();
+  }
+
   private long allocatedBytes() {
     List<String> logs = disk(0).paths().stream().filter(path -> path.endsWith(".log")).toList();
     return disk(0).paths().stream()
