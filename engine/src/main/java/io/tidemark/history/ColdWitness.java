@@ -36,19 +36,40 @@ public final class ColdWitness {
     worker.submit(
         () -> {
           try {
-            Manifest newest = series.refresh().stored();
+            ColdSeries.Head head = series.refresh();
             if (store.hasShownUnknownLoss()) {
               cold.store().noteUnknownLoss();
             }
-            return OptionalLong.of(
-                newest.epoch().equals(series.epoch())
-                    ? newest.coverage().end().frontierMicros()
-                    : Micros.BEGINNING);
+            return OptionalLong.of(frontierIn(series.epoch(), head));
           } catch (ColdStoreException | MalformedException e) {
             return OptionalLong.empty();
           }
         },
         done);
+  }
+
+  /**
+   * What follows an unknown loss may be a rehearsal's, and proves nothing. But the lane had
+   * committed what that loss has kept, and what it has cut off in the store.
+   */
+  private static long frontierIn(Epoch own, ColdSeries.Head head) {
+    Manifest stored = head.stored();
+    if (own.equals(stored.epoch())) {
+      return stored.coverage().end().frontierMicros();
+    } else if (own.follows(stored.epoch())) {
+      return Micros.BEGINNING;
+    }
+    long cut = own.partsFrom(stored.epoch());
+    long lossMicros = stored.epoch().partsAtMicros(own);
+    long keptMicros =
+        cut < stored.removed().position()
+            ? Micros.BEGINNING
+            : head.usable().coverage().end().frontierMicros();
+    return stored.superseded().stream()
+        .filter(ref -> ref.range().until() > cut)
+        .mapToLong(ref -> ref.span().end().frontierMicros())
+        .filter(micros -> own.sinceMicros() < micros && micros < lossMicros)
+        .reduce(keptMicros, Math::max);
   }
 
   /** Whether any read so far has shown a loss that this node has not heard of. */

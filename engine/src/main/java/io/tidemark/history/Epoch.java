@@ -36,6 +36,12 @@ public record Epoch(List<Cut> cuts) {
         .orElse(Micros.NEVER);
   }
 
+  /** When the first loss that the other epoch lacks was accepted, or {@code NEVER}. */
+  long partsAtMicros(Epoch other) {
+    int shared = sharedCuts(other);
+    return shared < cuts.size() ? cuts.get(shared).atMicros : Micros.NEVER;
+  }
+
   /**
    * Whether this is the other epoch, or has taken its place. Each has cuts of its own if the
    * cluster was restored from backups that were older than a loss. The later cut then decides.

@@ -241,6 +241,38 @@ class CopiedFoldersTest {
     assertThat(results("paid", window)).extracting(one -> one.totals().sum()).containsOnly(1_200L);
   }
 
+  /** The loss is that of two disks, or that of a first revert to the same snapshots. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theColdStoreShowsARevertToBeforeAnAcceptedLoss(boolean isSecondRevert) {
+    bootWithAStore();
+    Map<Integer, SimulatedDisk> backups = backUp(0, 1, 2);
+    Map<Integer, SimulatedDisk> sameBackups = backUp(0, 1, 2);
+    world.runFor(2 * SECOND);
+    long window = save(0, "paid");
+    world.runFor(60 * SECOND);
+    if (isSecondRevert) {
+      restore(sameBackups);
+    } else {
+      for (int node : List.of(1, 2)) {
+        world.machine(node).crash();
+        disk(node).wipe();
+        world.machine(node).start();
+      }
+    }
+    world.runFor(15 * SECOND);
+    acceptLoss();
+    world.runFor(60 * SECOND);
+
+    restore(backups);
+    world.runFor(15 * SECOND);
+
+    assertThat(finals("paid", window)).isSubsetOf(1_200L);
+    assertWaitsAcrossRestarts(0, "gone back");
+    acceptLoss(2);
+    assertThat(finals("paid", window)).isSubsetOf(1_200L);
+  }
+
   @Test
   void aColdStoreThatIsDownDelaysARestartOnlyAsADeadMemberDoes() {
     bootWithAStore();
@@ -286,8 +318,12 @@ class CopiedFoldersTest {
 
   /** As {@code restore} does. It returns when windows are final again. */
   private void acceptLoss() {
+    acceptLoss(1);
+  }
+
+  private void acceptLoss(long run) {
     for (int turn = 0; turn < 30 && !cluster.finalsFlow(); turn++) {
-      var telling = new DiskLoss.Telling(turn > 0, 1, Set.of());
+      var telling = new DiskLoss.Telling(turn > 0, run, Set.of());
       for (int node : cluster.running()) {
         cluster.on(
             node,
