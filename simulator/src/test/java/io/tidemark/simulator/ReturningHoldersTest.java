@@ -16,6 +16,7 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedStore;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.views.sql.SqlChange;
@@ -191,6 +192,18 @@ class ReturningHoldersTest {
     bringBack(lost, givenUp);
 
     assertAllRefused(receiptsOfTheLost());
+  }
+
+  @Test
+  void whatTheColdStoreHasToldOutlastsARestart() {
+    theColdStoreTellsFoldersThatAreMostMembers();
+    lost.forEach(node -> world.machine(node).crash());
+    world.store().suffer(SimulatedStore.Trouble.DOWN);
+    lost.forEach(node -> world.machine(node).start());
+    world.runFor(10 * SECOND);
+
+    var receipts = receiptsOfTheLost();
+    KnownBug.expectFailure("restart-forgets-the-stores-loss", () -> assertAllRefused(receipts));
   }
 
   @Test
