@@ -18,4 +18,4 @@ Clients get no address that a node knows only from history, while that node has 
 
 **Tests.** `PeerNetworkTest.aRehearsalIsNotTakenForNodesThatHaveMoved` and `aNodeThatHasMovedReachesAMemberThatItsFileLacks`. `ColdRestoreTest.aRehearsalOnACopyLeavesAMemberAloneThatOnlyTheStoreKnows` has both clusters on real processes.
 
-**Cost.** A greeting has 9 more bytes, and up to 513 more to a member that the caller's file lacks. If all other nodes have moved at once, and none lists an added member, that member turns them away until one does. Its log says so.
+**Cost.** A greeting has 9 more bytes, and up to 513 more to a member that the caller's file lacks. As first built, it also [turned away nodes that had only moved](added-member-shut-out-after-moves.md). A moved node whose folder is not current may still have to list the member in its file. The member's log says so.

@@ -186,6 +186,34 @@ class ColdRestoreTest {
     assertThat(calls.get(added + "/v1/members").path("nodes")).hasSize(4);
   }
 
+  /** Their file lacks the added member, which has met none of their processes. */
+  @Test
+  void nodesThatMoveWithTheirFoldersAreNotTakenForARehearsal() throws Exception {
+    LocalCluster live = start(3, "file:" + root.resolve("store"));
+    Path file = live.dir().resolve("cluster.toml");
+    String moved = Files.readString(file);
+    List<Integer> founders = live.nodes();
+    succeed("members", "add", "--dir", live.dir());
+    live.reload();
+    String added = live.address(3);
+    int port = Ports.findFree(founders.size());
+    for (int node : founders) {
+      live.kill(node);
+      moved = moved.replace(live.file().node(node).peer().toString(), "127.0.0.1:" + port++);
+    }
+    String current = Files.readString(file);
+    Files.writeString(file, moved);
+    long sinceMicros = System.currentTimeMillis() * Micros.MILLI;
+
+    try {
+      founders.forEach(live::startNode);
+      until(() -> calls.get(added + "/v1/status").path("frontier").asLong() > sinceMicros);
+      saveAFinal(added, "moved");
+    } finally {
+      Files.writeString(file, current);
+    }
+  }
+
   @Test
   void nodesRestoreOnlyFromTheStoreThatTheCommandNames() throws Exception {
     String url = "file:" + root.resolve("store");

@@ -133,6 +133,7 @@ final class RunningNode implements NodeContext {
             file, layout, self, thread, loop, threads.blocking(), tls, addresses, counters, halt);
     network = new PeerNetwork(setup);
     network.greetAs(identity::cluster, identity::losses);
+    network.greetWarily(peer -> mayRunElsewhere.test(peer));
     network.showLayoutsTo(layout::adopt, () -> !identity.isFrozen());
     clients = new DefaultChannelGroup(thread);
     ClockSource clock = clock(entry.simulatedClock());

@@ -57,7 +57,8 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
             PeerHello.NO_CONNECTION,
             PeerHello.NO_CONNECTION,
             PeerHello.NO_PROCESS,
-            Optional.empty());
+            Optional.empty(),
+            false);
   }
 
   /**

@@ -115,7 +115,8 @@ final class PeerHandshake {
         connection,
         spareFor,
         process,
-        metProcesses);
+        metProcesses,
+        !network.mayRunElsewhere(setup.cluster().numberOf(to)));
   }
 
   /** Whether the sender is who it says, in this cluster, and so is to be answered. */
@@ -141,10 +142,12 @@ final class PeerHandshake {
   /**
    * A restored copy has the cluster's id and identity, and its history has the addresses of added
    * members. So a caller at a new address needs an operator's word, which is this node's entry in
-   * its cluster file, or must have met a process that this node has met too.
+   * its cluster file, or must have met a process that this node has met too. Or its folder is
+   * current: those of a restore become so only by an accepted loss, which this node would lack.
    */
   private boolean mayBeOfACopy(PeerHello hello, int sender) {
     return (sender < 0 || !hello.peer().equals(setup.addresses().peer(sender)))
+        && !(hello.current() && 0 <= hello.losses() && hello.losses() <= network.losses())
         && hello
             .metProcesses()
             .filter(

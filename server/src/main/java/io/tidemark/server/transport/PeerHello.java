@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * @param process a random number by which peers know the sender until it restarts
  * @param metProcesses some that the sender has met. It is given only by a caller whose cluster file
  *     lacks the receiver
+ * @param current whether the sender has a current copy of some lane, and has not given the receiver
+ *     up
  */
 public record PeerHello(
     String clusterId,
@@ -54,7 +56,8 @@ public record PeerHello(
     long connection,
     long spareFor,
     long process,
-    Optional<List<Long>> metProcesses) {
+    Optional<List<Long>> metProcesses,
+    boolean current) {
   static final int MAX_BYTES = 8 << 10;
   static final int MAX_HISTORY_BYTES = 16 << 20;
 
@@ -126,6 +129,7 @@ public record PeerHello(
         in.remaining() > 0 && in.bool()
             ? Optional.of(in.list(WireReader::int64))
             : Optional.empty();
+    boolean current = in.remaining() > 0 && in.bool();
     return new PeerHello(
         clusterId,
         identity,
@@ -142,7 +146,8 @@ public record PeerHello(
         connection,
         spareFor,
         process,
-        metProcesses);
+        metProcesses,
+        current);
   }
 
   public byte[] encode() {
@@ -167,7 +172,7 @@ public record PeerHello(
         .int64(process)
         .bool(metProcesses.isPresent());
     metProcesses.ifPresent(met -> out.list(met, WireWriter::int64));
-    return out.toBytes();
+    return out.bool(current).toBytes();
   }
 
   /** Whether both ends belong to a cluster, and not to the same one. */

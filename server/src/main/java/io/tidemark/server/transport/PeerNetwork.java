@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ public final class PeerNetwork implements Network {
   private BooleanSupplier takesLayouts = () -> true;
   private IntSupplier losses = () -> 0;
   private IntSupplier identity = () -> SavedIdentity.NONE;
+  private IntPredicate mayRunElsewhere = peer -> true;
   private ObjIntConsumer<String> onGreeting = (peer, theirs) -> {};
   private @Nullable Channel listener;
   private IntFunction<List<byte[]>> duplicateNotices = node -> List.of();
@@ -120,6 +122,11 @@ public final class PeerNetwork implements Network {
   public void greetAs(IntSupplier identity, IntSupplier losses) {
     this.losses = losses;
     this.identity = identity;
+  }
+
+  /** Names the peers that may run in the live cluster, while this node is in a rehearsal. */
+  public void greetWarily(IntPredicate mayRunElsewhere) {
+    this.mayRunElsewhere = mayRunElsewhere;
   }
 
   /** Who is told the name and the identity in each peer's greeting. */
@@ -222,6 +229,10 @@ public final class PeerNetwork implements Network {
 
   int losses() {
     return losses.getAsInt();
+  }
+
+  boolean mayRunElsewhere(int peer) {
+    return peer < 0 || mayRunElsewhere.test(peer);
   }
 
   void greeted(PeerHello hello) {

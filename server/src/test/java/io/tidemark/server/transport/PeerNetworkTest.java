@@ -251,6 +251,27 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aCurrentFolderIsNoProofAfterALossThatTheMemberLacks() throws Exception {
+    Layout layout = withNewNode();
+    Peer live = fixture.start(file, layout, 3);
+    Peer twin = fixture.start(fixture.file(3), layout, 0);
+    twin.loop.execute(
+        () -> {
+          twin.network.greetAs(() -> SavedIdentity.NONE, () -> 1);
+          twin.network.greetWarily(peer -> false);
+        });
+
+    for (int tries = 0; tries < 100; tries++) {
+      twin.send(3, "record");
+      Thread.sleep(20);
+    }
+    assertThat(live.received).isEmpty();
+
+    live.loop.execute(() -> live.network.greetAs(() -> SavedIdentity.NONE, () -> 1));
+    connect(twin, 3, live);
+  }
+
+  @Test
   void aNodeThatHasMovedReachesAMemberThatItsFileLacks() throws Exception {
     Layout layout = withNewNode();
     Peer added = fixture.start(file, layout, 3);

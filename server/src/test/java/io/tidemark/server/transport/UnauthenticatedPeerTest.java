@@ -163,7 +163,8 @@ class UnauthenticatedPeerTest {
             1,
             PeerHello.NO_CONNECTION,
             1,
-            Optional.empty());
+            Optional.empty(),
+            false);
     ByteBuf frames = Unpooled.buffer();
     PeerFrameCodec.write(hello.encode(), frames);
     PeerFrameCodec.write("gossip".getBytes(StandardCharsets.US_ASCII), frames);
