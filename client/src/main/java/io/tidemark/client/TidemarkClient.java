@@ -179,7 +179,7 @@ public final class TidemarkClient implements AutoCloseable {
    * @throws TidemarkException if there is no such view
    */
   public ViewReader view(String name) {
-    return view(name, schema -> ViewOutline.find(schema, name));
+    return view(name, 0, schema -> ViewOutline.find(schema, name));
   }
 
   /**
@@ -187,16 +187,19 @@ public final class TidemarkClient implements AutoCloseable {
    * position. That is a replaced one until all of its alerts have been read.
    */
   public ViewReader view(String name, AlertPosition position) {
-    return view(name, schema -> position.nextView(schema, name));
+    return view(name, position.view(), schema -> position.nextView(schema, name));
   }
 
-  private ViewReader view(String name, Function<Schema, Optional<ViewOutline>> find) {
+  private ViewReader view(String name, long leastId, Function<Schema, Optional<ViewOutline>> find) {
     require(nodes.rights().mayRead(), "read");
     Schema newest;
     try {
       newest = newestSchema();
     } catch (UnavailableException unsure) {
-      return view(find.apply(layout().schema()).orElseThrow(() -> unsure));
+      return view(
+          find.apply(layout().schema())
+              .filter(known -> known.id() >= leastId)
+              .orElseThrow(() -> unsure));
     }
     return find.apply(newest)
         .map(this::view)

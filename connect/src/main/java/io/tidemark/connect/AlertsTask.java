@@ -1,7 +1,5 @@
 package io.tidemark.connect;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.cluster.Schema;
 import io.tidemark.connect.AlertOffsets.Place;
@@ -73,14 +71,13 @@ public final class AlertsTask extends SourceTask {
     return records.isEmpty() ? null : records;
   }
 
+  /** A new source would begin elsewhere once {@code keep} has moved on, or the view is replaced. */
   private void storeFirstOffset(ViewOutline view, SourceRecord first) throws InterruptedException {
-    if (requireNonNull(client).layout().settings().keepMicros() != 0) {
-      long endMicros = AlertOffsets.position(first.sourceOffset()).endMicros();
-      firstOffset.store(
-          context.offsetStorageReader(),
-          AlertOffsets.partition(view),
-          AlertOffsets.offset(view, AlertPosition.before(endMicros)));
-    }
+    long endMicros = AlertOffsets.position(first.sourceOffset()).endMicros();
+    firstOffset.store(
+        context.offsetStorageReader(),
+        AlertOffsets.partition(view),
+        AlertOffsets.offset(view, AlertPosition.before(endMicros)));
   }
 
   private void tryToSubscribe() {

@@ -125,6 +125,30 @@ class AlertsStartTest {
   }
 
   @Test
+  void aSourceThatCrashedBeforeItsFirstFlushGoesOnInTheViewThatWasReplacedMeanwhile(
+      @TempDir Path dir) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      makeView(cluster, "first");
+      Map<Object, Object> offsets = new HashMap<>();
+      AlertsTask crashed = alertSourceWith(cluster, offsets);
+      try {
+        awaitAlert(crashed, client, "first");
+      } finally {
+        crashed.stop();
+      }
+      makeView(cluster, "second");
+
+      AlertsTask restarted = alertSourceWith(cluster, offsets);
+      try {
+        assertThat(viewsUpTo("second", restarted, client)).containsExactly("first", "second");
+      } finally {
+        restarted.stop();
+      }
+    }
+  }
+
+  @Test
   void aSourceThatStartsAtATimeWritesTheAlertsOfTheViewThatHadTheNameThen(@TempDir Path dir)
       throws Exception {
     try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();

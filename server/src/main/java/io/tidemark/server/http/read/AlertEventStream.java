@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Schema;
+import io.tidemark.cluster.Settings;
 import io.tidemark.host.Timing;
 import io.tidemark.liveview.ViewOwner;
 import io.tidemark.liveview.ViewPlan;
+import io.tidemark.node.NodeService;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
 import io.tidemark.result.ViewOutline;
@@ -57,7 +59,7 @@ final class AlertEventStream implements HttpReply.Chunks {
   /** These three belong to the node's loop. */
   private AlertSubscription subscription;
 
-  private @Nullable CompletableFuture<AlertSubscription.Batch> taker;
+  private @Nullable CompletableFuture<?> taker;
   private long dueSinceMicros;
 
   private Iterator<ViewResult> unsent = Collections.emptyIterator();
@@ -103,12 +105,35 @@ final class AlertEventStream implements HttpReply.Chunks {
   }
 
   /** Whether that reader has had every window that ends before {@code toMicros}. */
-  private static boolean isPast(AlertPosition seen, long toMicros, String name, Schema schema) {
-    return seen.nextView(schema, name)
-            .map(next -> seen.within(next, schema))
-            .orElse(seen)
-            .endMicros()
-        >= toMicros;
+  private static boolean isPast(
+      AlertPosition seen, long toMicros, String name, Layout layout, NodeService service) {
+    Schema schema = layout.schema();
+    AlertPosition place =
+        seen.nextView(schema, name).map(next -> seen.within(next, schema)).orElse(seen);
+    int order = place.compareTo(AlertPosition.before(toMicros));
+    // Just behind a window, a successor may yet have one with the same end.
+    return order > 0 || (order == 0 && knowsViewsBefore(toMicros, layout, service));
+  }
+
+  /**
+   * Whether this node knows every view that has a window that ends before that time. A view begins
+   * no sooner than at the end of the cluster's window in which it was proposed.
+   */
+  private static boolean knowsViewsBefore(long toMicros, Layout layout, NodeService service) {
+    long knownMicros = service.changesKnownBeforeMicros();
+    Settings settings = layout.settings();
+    return EngineGateway.isKnown(knownMicros)
+        && settings.windowOf(knownMicros) + settings.windowMicros() + 1 >= toMicros;
+  }
+
+  /** A place in a later view means nothing in this one. No id is less than its proposal's time. */
+  private static void requireKnown(long viewId, ViewPlan plan, Layout layout, NodeService service) {
+    long presentId = plan.outline().id();
+    if (viewId > presentId
+        && (viewId >= service.changesKnownBeforeMicros()
+            || layout.schema().replaced(presentId).isPresent())) {
+      throw Problem.staleSchema();
+    }
   }
 
   private String idLine(AlertPosition place) {
@@ -125,14 +150,17 @@ final class AlertEventStream implements HttpReply.Chunks {
     Optional<AlertPosition> from =
         lastSeen.or(() -> call.time("from").map(time -> AlertPosition.before(time, schema, name)));
     long to = call.time("to").orElse(Micros.NEVER);
-    if (lastSeen.isPresent() && isPast(lastSeen.get(), to, name, schema)) {
-      // Only this status keeps a browser's EventSource from connecting again.
-      return HttpReply.NO_CONTENT.now();
-    }
-    call.lease().take(Resource.STREAMS, 1);
-    call.lease().take(Resource.QUERIES, plan.outline().shares(engine.layout().partitions()));
     return engine.call(
         service -> {
+          if (lastSeen.isPresent()) {
+            if (isPast(lastSeen.get(), to, name, engine.layout(), service)) {
+              // Only this status keeps a browser's EventSource from connecting again.
+              return HttpReply.NO_CONTENT;
+            }
+            requireKnown(lastSeen.get().view(), plan, engine.layout(), service);
+          }
+          call.lease().take(Resource.STREAMS, 1);
+          call.lease().take(Resource.QUERIES, plan.outline().shares(engine.layout().partitions()));
           AlertPosition start =
               from.orElseGet(
                   () ->
@@ -147,6 +175,8 @@ final class AlertEventStream implements HttpReply.Chunks {
           List<ViewPlan> plans =
               from.map(place -> plansFrom(place, plan, engine.layout())).orElse(List.of(plan));
           AlertEventStream stream = new AlertEventStream(engine, call, plans, start, to);
+          // The reader has its start. An id would tie that to a view that may have been replaced.
+          stream.told = from.isPresent() ? stream.reached : null;
           engine.cancelWith(call, () -> stream.subscription.cancel());
           engine.cancelWith(call, engine.loop().every(Timing.REFRESH_MICROS, stream::endIfCutOff));
           return HttpReply.stream(HttpReply.EVENT_STREAM, stream);
@@ -171,21 +201,51 @@ final class AlertEventStream implements HttpReply.Chunks {
       return CompletableFuture.completedFuture(null);
     }
     if (reached.endMicros() >= toMicros) {
-      // If a later view has windows in the span, this one is over, as its next batch will say.
-      ended = ViewOutline.firstEndAfter(engine.layout().schema(), view) >= toMicros;
-      if (ended) {
-        return text(idLine(AlertPosition.before(toMicros)) + "event: end\n\n");
-      }
+      return engine
+          .call(this::awaitViewsOfSpan)
+          .thenCompose(known -> known)
+          .thenCompose(known -> endSpan())
+          .exceptionally(this::lastWords);
     } else if (!reached.equals(told)) {
       // Without this, a quiet stream's place would grow old.
       told = reached;
       return text(idLine(told.earliest(view.stepMicros())) + "\n");
     }
+    return nextBatch();
+  }
+
+  private CompletableFuture<byte[]> nextBatch() {
     return engine
         .call(service -> take())
         .thenCompose(taken -> taken)
         .thenCompose(this::begin)
         .exceptionally(this::lastWords);
+  }
+
+  /** Until no unknown view can have a window in the span, or a known one has. On the loop. */
+  private CompletableFuture<Void> awaitViewsOfSpan(NodeService service) {
+    CompletableFuture<Void> known = new CompletableFuture<>();
+    taker = known;
+    dueSinceMicros = engine.loop().nowMicros();
+    checkViewsOfSpan(service, known);
+    return known;
+  }
+
+  private void checkViewsOfSpan(NodeService service, CompletableFuture<Void> known) {
+    Layout layout = engine.layout();
+    if (knowsViewsBefore(toMicros, layout, service)
+        || ViewOutline.firstEndAfter(layout.schema(), view) < toMicros) {
+      taker = null;
+      known.complete(null);
+    } else if (!known.isDone() && !call.isOver()) {
+      engine.loop().schedule(Timing.HEARTBEAT_MICROS, () -> checkViewsOfSpan(service, known));
+    }
+  }
+
+  private CompletableFuture<byte[]> endSpan() {
+    // If a later view has windows in the span, this one is over, as its next batch will say.
+    ended = ViewOutline.firstEndAfter(engine.layout().schema(), view) >= toMicros;
+    return ended ? text(idLine(AlertPosition.before(toMicros)) + "event: end\n\n") : nextBatch();
   }
 
   private CompletableFuture<byte[]> goOnWithNextView() {
