@@ -4,7 +4,7 @@
 
 **Cause.** A stream began with an id for its start, which named the node's present view. A position in a replaced view leads to its successor's first window. That is right only for a position that was reached by reading. An id without a view, as release 0.2.0 gave, was labelled in the same way.
 
-**Fix.** A reader that names its start gets no id until the stream has moved, as in `/v1/results`. By then its view has given a window at or after the start, and no later view has an earlier one.
+**Fix.** A reader that names a start after the view's `since` gets no id until the stream has moved. By then its view has given a window at or after the start, and no later view has an earlier one.
 Letting `from` bound `Last-Event-ID` was rejected: the id is documented to win, and a reader that sends a fresh `from` with each try would lose alerts.
 
 **Test.** `StaleNodeAlertsTest.itGivesNoIdThatLeadsToBeforeTheReadersStart`.

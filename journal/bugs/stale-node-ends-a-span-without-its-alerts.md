@@ -8,4 +8,4 @@
 
 **Test.** `StaleNodeAlertsTest.itDoesNotEndASpanInWhichTheNewViewHasWindows` and `itDoesNotCallASpanOverWhoseLastWindowTheNewViewMayShare`.
 
-**Cost.** A span ends only when the frontier is within a window of `to`, also if the view's last window in it came long before.
+**Cost.** A span ends only when the frontier is within a window of `to`, also if the view's last window in it came long before. A stream that waits for that looks once a second.

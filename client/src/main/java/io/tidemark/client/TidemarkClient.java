@@ -187,7 +187,17 @@ public final class TidemarkClient implements AutoCloseable {
    * position. That is a replaced one until all of its alerts have been read.
    */
   public ViewReader view(String name, AlertPosition position) {
-    return view(name, position.view(), schema -> position.nextView(schema, name));
+    return view(
+        name, position.view(), schema -> placed(position, schema, name).nextView(schema, name));
+  }
+
+  /** Finds a plain time's view. Release 0.2.0's streams stood just after an end, and named none. */
+  private AlertPosition placed(AlertPosition position, Schema schema, String name) {
+    long micros = position.endMicros();
+    boolean isPlainTime =
+        position.equals(AlertPosition.before(micros))
+            && layout().settings().windowOf(micros) != micros - 1;
+    return isPlainTime ? AlertPosition.before(micros, schema, name) : position;
   }
 
   private ViewReader view(String name, long leastId, Function<Schema, Optional<ViewOutline>> find) {

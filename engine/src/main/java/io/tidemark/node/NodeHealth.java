@@ -118,6 +118,7 @@ final class NodeHealth {
         lanes.folder().state(),
         lanes.folder().code().orElse(null),
         feeds.map(Feeds::frontier).orElse(Frontier.UNKNOWN).micros(),
+        changes.knownBeforeMicros(),
         IntStream.of(heldBackBy).mapToObj(this::name).toList(),
         now == null ? host.clock().read() : now.own(),
         now == null ? null : now.narrowed(),

@@ -61,9 +61,6 @@ public interface NodeService {
    */
   void confirmNewest(Schema schema, Consumer<Boolean> done);
 
-  /** This node's layout has every accepted change that was proposed before this time. */
-  long changesKnownBeforeMicros();
-
   /**
    * Gives true once this node's layout has every change that was saved before the call, and will be
    * accepted. It gives false if that takes seconds, as in a stall.

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param adoptCode null unless an operator can adopt its folder
  * @param frontier the cluster's, as known here; {@code Micros.BEGINNING} if not yet
+ * @param changesKnownBeforeMicros its layout has every accepted change that was proposed earlier
  * @param clock what the node's own clock claims, trusted or not; null if it knows no bound
  * @param narrowed the part of that which it stamps with; null if its clock is not trusted
  * @param clockJumpMicros how far ahead most clocks have jumped, while that is not believed; else 0
@@ -36,6 +37,7 @@ public record NodeStatus(
     CopiedFolder.State folder,
     @Nullable String adoptCode,
     long frontier,
+    long changesKnownBeforeMicros,
     List<String> heldBackBy,
     @Nullable Stamp clock,
     @Nullable Stamp narrowed,

@@ -147,6 +147,8 @@ class ViewReadersTest {
     List<String> alerts = new ArrayList<>();
     AlertPosition stored = AlertPosition.before(0);
     try (TidemarkClient client = connect()) {
+      assertThat(client.view("passed", AlertPosition.before(last)).outline().valueNames())
+          .containsExactly("former");
       while (alerts.size() < 4) {
         ViewReader view = client.view("passed", stored);
         OneAlert one = new OneAlert(view, stored);

@@ -120,7 +120,7 @@ final class AlertEventStream implements HttpReply.Chunks {
    * no sooner than at the end of the cluster's window in which it was proposed.
    */
   private static boolean knowsViewsBefore(long toMicros, Layout layout, NodeService service) {
-    long knownMicros = service.changesKnownBeforeMicros();
+    long knownMicros = service.status().changesKnownBeforeMicros();
     Settings settings = layout.settings();
     return EngineGateway.isKnown(knownMicros)
         && settings.windowOf(knownMicros) + settings.windowMicros() + 1 >= toMicros;
@@ -130,7 +130,7 @@ final class AlertEventStream implements HttpReply.Chunks {
   private static void requireKnown(long viewId, ViewPlan plan, Layout layout, NodeService service) {
     long presentId = plan.outline().id();
     if (viewId > presentId
-        && (viewId >= service.changesKnownBeforeMicros()
+        && (viewId >= service.status().changesKnownBeforeMicros()
             || layout.schema().replaced(presentId).isPresent())) {
       throw Problem.staleSchema();
     }
@@ -175,8 +175,11 @@ final class AlertEventStream implements HttpReply.Chunks {
           List<ViewPlan> plans =
               from.map(place -> plansFrom(place, plan, engine.layout())).orElse(List.of(plan));
           AlertEventStream stream = new AlertEventStream(engine, call, plans, start, to);
-          // The reader has its start. An id would tie that to a view that may have been replaced.
-          stream.told = from.isPresent() ? stream.reached : null;
+          if (from.isPresent() && start.endMicros() > stream.view.sinceMicros()) {
+            // If this view was replaced before that start, an id in it would lead to an earlier
+            // one.
+            stream.told = stream.reached;
+          }
           engine.cancelWith(call, () -> stream.subscription.cancel());
           engine.cancelWith(call, engine.loop().every(Timing.REFRESH_MICROS, stream::endIfCutOff));
           return HttpReply.stream(HttpReply.EVENT_STREAM, stream);
@@ -238,7 +241,7 @@ final class AlertEventStream implements HttpReply.Chunks {
       taker = null;
       known.complete(null);
     } else if (!known.isDone() && !call.isOver()) {
-      engine.loop().schedule(Timing.HEARTBEAT_MICROS, () -> checkViewsOfSpan(service, known));
+      engine.loop().schedule(Timing.REFRESH_MICROS, () -> checkViewsOfSpan(service, known));
     }
   }
 
