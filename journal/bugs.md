@@ -248,6 +248,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [accepted-loss-skips-store-of-other-nodes](bugs/accepted-loss-skips-store-of-other-nodes.md): An accepted loss dropped stored events if the first node did not see the store
 - [add-if-not-exists-minds-case](bugs/add-if-not-exists-minds-case.md): `ADD IF NOT EXISTS CARD` was refused beside `card`
 - [add-writes-unloadable-file](bugs/add-writes-unloadable-file.md): `members add` wrote a cluster file from which no node started
+- [added-member-shut-out-after-moves](bugs/added-member-shut-out-after-moves.md): An added member that was down while the founders moved was shut out for good
 - [alert-comes-twice](bugs/alert-comes-twice.md): One node gave an alert twice if two keys had the same hash
 - [alerts-source-hides-gap](bugs/alerts-source-hides-gap.md): The Kafka source of alerts skipped alerts that `keep` had removed
 - [alerts-source-skips-replaced-views](bugs/alerts-source-skips-replaced-views.md): The Kafka source skipped the alerts of a replaced view
@@ -344,9 +345,9 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [event-list-not-marked-provisional](bugs/event-list-not-marked-provisional.md): A window's list of events did not say whether it was final, and a final one could list a repeat
 - [evicted-frames-stay-queued](bugs/evicted-frames-stay-queued.md): The frames of a connection that had to give way stayed in memory
 - [expired-window-looks-like-a-cold-backlog](bugs/expired-window-looks-like-a-cold-backlog.md): An expired window looked like a backlog of the cold store
+- [export-drops-a-confirmed-event](bugs/export-drops-a-confirmed-event.md): An export left out a confirmed event
 - [export-empty-after-a-removed-lane](bugs/export-empty-after-a-removed-lane.md): `export` wrote nothing once `keep` had removed all of a former member's lane
 - [export-gives-short-sums-for-finals](bugs/export-gives-short-sums-for-finals.md): After a lane was lost, exports gave short sums for windows that were still final
-- [export-has-events-of-unknown-fate](bugs/export-has-events-of-unknown-fate.md): Open: an export from data folders may have an event that is never saved
 - [export-passes-a-store-without-a-lane](bugs/export-passes-a-store-without-a-lane.md): `export --cold` exited with 0 and wrote no rows if a lane was absent
 - [export-repeats-salvaged-copies](bugs/export-repeats-salvaged-copies.md): After an accepted loss, `audit --records` wrote one saved copy several times
 - [failed-access-stops-node](bugs/failed-access-stops-node.md): One passing error from `access(2)` stopped a node
@@ -467,7 +468,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [list-says-false-things](bugs/list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
 - [lists-of-a-large-window-exhaust-heap](bugs/lists-of-a-large-window-exhaust-heap.md): Many lists of one large window ran an owner out of heap
 - [lists-of-a-large-window-make-a-node-deaf](bugs/lists-of-a-large-window-make-a-node-deaf.md): Lists of a large window leave a small node deaf after their readers have gone
-- [live-export-has-unsaved-events](bugs/live-export-has-unsaved-events.md): Exports of a running cluster had events that were never saved
+- [live-export-has-unsaved-events](bugs/live-export-has-unsaved-events.md): An export from data folders may have an event that is never saved
 - [local-chronyd-is-trusted](bugs/local-chronyd-is-trusted.md): A chronyd without a source is trusted
 - [local-read-stops-waiting-at-60s](bugs/local-read-stops-waiting-at-60s.md): With `local=true`, a read silently stopped waiting after 60 s
 - [logs-not-whole-after-faults](bugs/logs-not-whole-after-faults.md): A node had not shown its logs whole 30 s after all faults had ended
@@ -597,6 +598,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [resend-without-sent-counts-twice](bugs/resend-without-sent-counts-twice.md): An event with no time of its own counted twice
 - [restart-ends-healthy-owners-out-of-heap](bugs/restart-ends-healthy-owners-out-of-heap.md): One node's restart ran both healthy owners out of heap
 - [restart-forgets-found-damage](bugs/restart-forgets-found-damage.md): A restart made a node `whole` whose history was known to be damaged
+- [restart-forgets-the-stores-loss](bugs/restart-forgets-the-stores-loss.md): Given-up folders forget at a restart that the cold store has shown their loss
 - [restart-in-a-stall-reads-the-backlog](bugs/restart-in-a-stall-reads-the-backlog.md): An owner that restarts in a stall is not current until it has read the whole backlog
 - [restart-with-dead-member-stalls](bugs/restart-with-dead-member-stalls.md): With one node dead, a joint restart of two others stopped their lanes and all finals
 - [restarts-forgive-a-jump](bugs/restarts-forgive-a-jump.md): A jump that all nodes had refused was believed when all but one restarted
@@ -616,6 +618,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [resumed-stream-keeps-a-provisional-row](bugs/resumed-stream-keeps-a-provisional-row.md): A resumed stream does not take back a provisional row that no final replaces
 - [resumed-stream-skips-new-view](bugs/resumed-stream-skips-new-view.md): A stream of alerts that resumed after `CREATE OR REPLACE` skipped up to a day
 - [retried-batch-damages-the-journal](bugs/retried-batch-damages-the-journal.md): A batch that waited for `mark_dir` was written again, and a crash then left damage
+- [revert-past-a-loss-ignores-the-store](bugs/revert-past-a-loss-ignores-the-store.md): A revert to before an accepted loss gave a final 0, though the cold store had the event
 - [reverted-snapshots-give-wrong-finals](bugs/reverted-snapshots-give-wrong-finals.md): Disks that are reverted to block snapshots can give a wrong final
 - [revoked-token-survives-a-failed-read](bugs/revoked-token-survives-a-failed-read.md): A revoked token stayed valid if the cluster file could not be read just then
 - [rollback-unseen-though-finals-stored](bugs/rollback-unseen-though-finals-stored.md): A rollback went unnoticed though other disks had finals that proved it

@@ -1,4 +1,6 @@
-# Exports of a running cluster had events that were never saved
+# An export from data folders may have an event that is never saved
+
+**Open.** `FILE.coverage` marks that time as lacking. `--url` and `--cold` read only committed entries.
 
 **How it showed.** A node was cut off as it took a payment of 1,200, whose receipt was `unknown`. `audit --dir --records --results` exported it as saved. The cluster then gave a final 404 for it.
 
@@ -10,10 +12,9 @@
 |---|---|
 | Stop at the highest commit point on any disk | A receipt goes out before that point is written, so saved events would be missing |
 | Leave out what most folders lack | A stopped folder may be an old copy, and a restart would keep those entries |
-| **Leave out what most holders lack while they run** | Chosen |
+| Leave out what most holders lack while they run | Built, and undone: [it dropped a confirmed event](export-drops-a-confirmed-event.md) |
+| Leave out only what a quorum has replaced in a later term | Not tried |
 
-**Fix.** Entries after the highest commit point are left out if a quorum of holders lack them. A holder counts only if its folder is locked, and its log is not blank. Nothing is left out if such a quorum lacks a committed entry too.
+If a holder's folder is absent, no rule can tell such an event from a saved one: the other folders are the same in both cases.
 
-**Test.** `UnsavedTailTest`. [One case is open](export-has-events-of-unknown-fate.md).
-
-**Cost.** The audit takes a shared lock on a stopped folder's `lock` file for an instant. A starting node waits for that.
+**Test.** `UnsavedTailTest.itIsLeftOutIfTheRunningHoldersLackIt`, which is expected to fail.

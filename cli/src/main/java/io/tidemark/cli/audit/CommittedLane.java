@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,16 +33,13 @@ import org.jspecify.annotations.Nullable;
  * <p>The lane ends as the copy with the highest last term, and then the most entries. Even with a
  * disk lost, that copy reaches every acknowledged entry, and it is the one that a restart would go
  * on from. Another copy's uncommitted tail may differ from it, and is no damage.
- *
- * <p>Running nodes may go on without the end of that copy, so it is left out if it can't have been
- * acknowledged: see {@link #dropUnsavedTail}.
  */
 public final class CommittedLane extends LaneEntries {
   private final DataFolders folders;
   private final int lane;
 
-  private long last;
-  private long frontier;
+  private final long last;
+  private final long frontier;
   private List<FolderCopy> copies;
   private @Nullable FolderCopy best;
 
@@ -96,54 +92,6 @@ public final class CommittedLane extends LaneEntries {
 
       checkEnd(copy, best);
     }
-    dropUnsavedTail(best.saved);
-  }
-
-  /**
-   * An acknowledged entry is on a majority of the holders. So one that a majority lacks has had no
-   * receipt. Only a running holder whose log is not blank counts as lacking it, since any other
-   * folder may be old.
-   */
-  private void dropUnsavedTail(SavedLane longest) throws IOException {
-    long committed = copies.stream().mapToLong(FolderCopy::committed).reduce(number, Math::max);
-    if (last <= committed) {
-      return;
-    }
-    Map<Integer, SavedLane> witnesses = new HashMap<>();
-    for (int node : folders.byNode().keySet()) {
-      for (FolderCopy copy : copies) {
-        if (copy.node.equals(folders.name(node))
-            && !copy.saved.isBlank()
-            && folders.isInUse(node)) {
-          witnesses.put(node, copy.saved);
-        }
-      }
-    }
-    var membership =
-        new SavedMembership(copies.stream().map(copy -> copy.saved.membership()).toList());
-    // If they lack even a committed entry, they are behind, and prove nothing.
-    if (membership.isQuorum(
-        node -> witnesses.containsKey(node) && witnesses.get(node).last() < committed)) {
-      return;
-    }
-    for (long end = last; end > committed; end--) {
-      StoredEntry entry = longest.entry(end).orElse(null);
-      if (entry == null) {
-        return;
-      } else if (!membership.isQuorum(node -> isWithout(witnesses.get(node), entry))) {
-        last = end;
-        frontier = entry.entry().frontier();
-        return;
-      }
-    }
-    last = committed;
-    frontier = committedFrontier();
-  }
-
-  private static boolean isWithout(@Nullable SavedLane copy, StoredEntry entry) {
-    return copy != null
-        && (copy.last() < entry.number()
-            || (copy.knowsTermAt(entry.number()) && !copy.hasTerm(entry.number(), entry.term())));
   }
 
   @Override

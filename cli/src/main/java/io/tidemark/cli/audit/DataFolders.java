@@ -30,8 +30,6 @@ import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -176,22 +174,6 @@ public final class DataFolders extends AuditSource {
    */
   Set<Path> behindALoss() {
     return behindALoss;
-  }
-
-  /** Whether a process has claimed that node's folder, as the node does while it runs. */
-  boolean isInUse(int node) {
-    return isLocked(requireNonNull(byNode.get(node)).resolve("lock"));
-  }
-
-  /** One at a time, or a thread would find another's lock. A starting node waits for it. */
-  private static synchronized boolean isLocked(Path file) {
-    try (FileChannel channel = FileChannel.open(file)) {
-      return channel.tryLock(0, Long.MAX_VALUE, /* shared= */ true) == null;
-    } catch (OverlappingFileLockException byThisProcess) {
-      return true;
-    } catch (IOException unknown) {
-      return false;
-    }
   }
 
   /** Empty if that node's folder is absent, as after a lost disk. */

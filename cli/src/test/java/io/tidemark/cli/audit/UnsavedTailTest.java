@@ -48,7 +48,11 @@ class UnsavedTailTest {
 
   @Test
   void itIsLeftOutIfTheRunningHoldersLackIt() throws IOException {
-    assertThat(recordsWhileRunning(0, 1, 2)).containsExactlyInAnyOrderElementsOf(saved);
+    List<String> records = recordsWhileRunning(0, 1, 2);
+
+    assertThat(records).containsAll(saved);
+    KnownBug.expectFailure(
+        "live-export-has-unsaved-events", () -> assertThat(records).hasSameSizeAs(saved));
   }
 
   @Test
@@ -60,11 +64,7 @@ class UnsavedTailTest {
   void itIsKeptIfAnAbsentHolderMayHaveIt() throws IOException {
     FileTamperer.deleteFiles(folder.resolve("node-2"));
 
-    List<String> records = recordsWhileRunning(0, 1);
-
-    assertThat(records).containsAll(saved);
-    KnownBug.expectFailure(
-        "export-has-events-of-unknown-fate", () -> assertThat(records).hasSameSizeAs(saved));
+    assertThat(recordsWhileRunning(0, 1)).containsAll(saved).hasSizeGreaterThan(saved.size());
   }
 
   private List<String> recordsWhileRunning(int... nodes) throws IOException {
