@@ -115,7 +115,7 @@ class FiveHoldersTest {
    */
   @Test
   void afterAPowerCutFourGoOnWithoutTheFifth() {
-    for (int seed = 0; seed < 15; seed++) {
+    for (int seed = 0; seed < 45; seed++) {
       start(seed);
       int missing = seed % 5;
       world.machines().forEach(machine -> machine.disk().setDelay(200 * MILLI));
