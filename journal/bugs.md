@@ -250,6 +250,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [add-writes-unloadable-file](bugs/add-writes-unloadable-file.md): `members add` wrote a cluster file from which no node started
 - [added-member-shut-out-after-moves](bugs/added-member-shut-out-after-moves.md): An added member that was down while the founders moved was shut out for good
 - [alert-comes-twice](bugs/alert-comes-twice.md): One node gave an alert twice if two keys had the same hash
+- [alerts-from-before-from-after-a-failover](bugs/alerts-from-before-from-after-a-failover.md): `views alerts --from T` printed alerts from before T after a failover
 - [alerts-source-hides-gap](bugs/alerts-source-hides-gap.md): The Kafka source of alerts skipped alerts that `keep` had removed
 - [alerts-source-skips-replaced-views](bugs/alerts-source-skips-replaced-views.md): The Kafka source skipped the alerts of a replaced view
 - [archive-slices-of-all-partitions](bugs/archive-slices-of-all-partitions.md): Every partition could read 8 MB at once to store a window
@@ -430,6 +431,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [java-client-saves-broken-names](bugs/java-client-saves-broken-names.md): The Java client made one event of two
 - [java-lookup-denies-old-event](bugs/java-lookup-denies-old-event.md): Java's `findEvent` without `sent` seemed to say that an event was never saved
 - [java-position-skips-new-views-first-alerts](bugs/java-position-skips-new-views-first-alerts.md): A Java reader's position skipped the first window of the new view
+- [java-start-by-time-skips-a-replaced-window](bugs/java-start-by-time-skips-a-replaced-window.md): Java's start at a time skipped a replaced view's last window
 - [joined-files-swap-columns](bugs/joined-files-swap-columns.md): A pipe of two CSV files saved rows with their columns swapped
 - [joiner-loses-most-holders](bugs/joiner-loses-most-holders.md): A node stays joining if most holders of its new lane are removed
 - [joiners-blind-failure-detector](bugs/joiners-blind-failure-detector.md): Nodes that were added but not started switched the failure detector off
@@ -748,6 +750,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [stale-answer-beats-fresh-one](bugs/stale-answer-beats-fresh-one.md): A read preferred a stale list of unpaired authorizations to a fresh one
 - [stale-certificate](bugs/stale-certificate.md): A new node kept the certificate of a mistyped host
 - [stale-mark-hides-lost-write](bugs/stale-mark-hides-lost-write.md): A failed or flipped mark hid a lost write
+- [stale-node-ends-a-span-without-its-alerts](bugs/stale-node-ends-a-span-without-its-alerts.md): A cut-off node said `end` for a span of alerts without giving them
+- [stale-node-rewinds-an-alert-stream](bugs/stale-node-rewinds-an-alert-stream.md): A node that had missed a view's replacement rewound a resumed alert stream
 - [stale-zero-beside-a-final](bugs/stale-zero-beside-a-final.md): A read gave a provisional 0 though an owner that it could reach had the final
 - [stall-exact-shard-counts-resend](bugs/stall-exact-shard-counts-resend.md): In a stall, a resend counted in the last windows that the exact shards were fed
 - [stall-preview-runs-out-of-heap](bugs/stall-preview-runs-out-of-heap.md): A stall under load can run an owner with a small heap out of memory
@@ -838,3 +842,4 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [wrong-final-while-owner-warms-up](bugs/wrong-final-while-owner-warms-up.md): A final changed while an owner fetched its last two horizons again
 - [wrong-final-while-warming-up](bugs/wrong-final-while-warming-up.md): An owner that was catching up gave wrong finals for windows that its own archive had
 - [wrong-totals-for-a-whole-window](bugs/wrong-totals-for-a-whole-window.md): A window's listing gave wrong final totals from behind a preview
+- [young-source-skips-a-replaced-view](bugs/young-source-skips-a-replaced-view.md): A young alerts source skipped a replaced view's alerts after a crash

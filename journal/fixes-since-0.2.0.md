@@ -42,7 +42,7 @@ Real clusters of 926ea8bf and 8482ce9b, one with a cold store, were upgraded to 
 Attacks on the fixes found many further bugs. Three patterns came back.
 
 - **A test without load.** The fixes for [a hung read](bugs/hung-read-under-load-and-a-restart-stop-finals.md) and [a full disk](bugs/full-disk-takes-declined-entries-at-a-restart.md) passed tests in which no journal filled up.
-- **Each node judges for itself.** A full node [behind a slow link](bugs/full-disk-with-a-slow-link-fills-up.md), and named nodes [that were cut off](bugs/second-gone-gives-up-intact-nodes.md), saw another cluster than their peers did.
+- **Each node judges for itself.** A full node [behind a slow link](bugs/full-disk-with-a-slow-link-fills-up.md), and named nodes [that were cut off](bugs/second-gone-gives-up-intact-nodes.md), saw another cluster than their peers did. So did a node that had [missed a view's replacement](bugs/stale-node-rewinds-an-alert-stream.md).
 - **A rule for a rare misuse stalls plain use.** One [against given-up folders](bugs/given-up-folders-save-events.md) failed three older stories of restarts, and was undone.
 
 ## Tests that became weaker
@@ -51,5 +51,4 @@ Most changed tests were read by someone who had not changed them. These were not
 
 - `ViewEdgesTest.aViewIsInForceOnlyOnceItHasBegunHoweverLongWindowsAre` now gives the time of the beginning itself. No test shows that `/v1/sql` waits for an edge that is 3 to 25 s away.
 - `check/upgrade.py` requires the older release to refuse a folder only if the format has risen, which it has not since 0.2.0.
-- `RecordedClustersTest` lets an export have a salvaged copy less often than its release's had, [since that was a bug](bugs/export-repeats-salvaged-copies.md).
 - The simulation's missing holder comes back after 5 s if another node's machine [notices that its disk went back](bugs/simulator-overlooks-the-note-at-a-start.md), as it already did with `mark_dir`. Such a node counts as empty, so finals wait for the missing one. That is a cost of noticing.
