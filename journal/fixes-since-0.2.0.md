@@ -24,6 +24,14 @@ The load was `everyday.json` on six nodes, at 2 million events a second for 40 s
 The host was busy during the first run of each table. The others show no cost that three runs can tell from noise.
 Views, subscribers to provisional results, the cold store and the Kafka sink were not timed.
 
+3546ed62 ran three workloads once each on such a machine, with `--nodes 48 --per-process 4 --rate 240000 --wan`. No answer was wrong, and no event was lost, doubled or shed.
+
+| Workload | Events checked | p99 of receipts, totals and pairs, ms |
+|---|---|---|
+| `everyday.json` | 13,854,200 | 109, 226, 252 |
+| `failures.json` | 37,772,419 | 175, 464, 563 |
+| `maintenance.json` | 42,631,359 | 198, 354, 408 |
+
 ## Promises
 
 An independent tester recorded what clients sent and got back while real nodes failed, and judged that record.
