@@ -43,6 +43,9 @@ An independent tester recorded what clients sent and got back while real nodes f
 
 The second check covered TLS, `keep`, changes of members, `adopt` and restores. It is partial: the machine was too busy to judge any time, its Kafka run never finished, and 115 s of the 350 s of its run with `keep` could not be judged.
 
+On the code of 3546ed62, three of that tester's nine scenarios ran once each, and held: changes of members, `keep` with TLS, and progress on five nodes. So did 400 new seeds of the simulation.
+Of the 52 reproductions of the bugs of 0.2.0, 51 held at once. The other could not place its hold, and held when it was run again.
+
 Real clusters of 926ea8bf and 8482ce9b, one with a cold store, were upgraded to be0628e6. Their 9,296 finals, 22,680 events, 6,987 pairs, 1,285 cursors and 1,707 alerts were the same afterwards.
 
 ## What we got wrong
