@@ -16,7 +16,7 @@ Checked rows wait in a scratch file. Reading the input twice would need no space
 sorter, so a file of any size is checked in 64 MB.
 
 We had refused a last CSV row without a line end, as possibly cut off. RFC 4180 allows it, and editors write it. It is now read from a file, and still refused from a pipe.
-The price: a file that was cut inside its very last cell is not noticed.
+The price: a file that was cut inside its very last cell is not noticed, [unless it is still growing](bugs/csv-cut-in-last-cell.md).
 
 ## Numbers
 

@@ -91,7 +91,8 @@ public final class SendCommand implements Callable<Integer> {
   private boolean sendFile(
       InputStream in, InputMapping mapping, TidemarkClient client, SendReport report)
       throws IOException {
-    var rows = new SendableRows(in, mapping, client, false);
+    var end = new FileEnd(in);
+    var rows = new SendableRows(end, mapping, client, false);
     try (ScratchFolder scratch = input.newScratchFolder()) {
       var checked = new CheckedFile(scratch.path());
       var progress = new ProgressLogger(options.err());
@@ -112,8 +113,16 @@ public final class SendCommand implements Callable<Integer> {
       if (repeats > 0) {
         report.sortReceiptsIn(CheckedFile.newSorter(scratch.path()));
       }
-      return report.finishCheck(count, repeats)
-          && sendAll(checked.rows(), event -> send(client, event), report);
+      if (!report.finishCheck(count, repeats)) {
+        return false;
+      }
+      if (rows.isCsv() && end.isWithinALine()) {
+        end.requireNoMore();
+        options
+            .err()
+            .println("The last row has no line end. It is taken to be whole, and not cut off.");
+      }
+      return sendAll(checked.rows(), event -> send(client, event), report);
     }
   }
 

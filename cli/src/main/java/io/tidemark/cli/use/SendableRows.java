@@ -61,6 +61,10 @@ final class SendableRows {
     return buffered;
   }
 
+  boolean isCsv() {
+    return reader.hasHeader();
+  }
+
   /** Null after the last. */
   @Nullable InputRow next() throws IOException {
     InputRow row = reader.next();

@@ -8,6 +8,7 @@ import io.tidemark.server.http.HttpTestClient;
 import io.tidemark.server.http.OnCluster;
 import io.tidemark.server.http.SavedEventsFixture;
 import io.tidemark.server.http.SharedClusters;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -22,11 +23,13 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -282,6 +285,38 @@ class CommandsTest {
     Run late = run("send", file, "--sent=" + (sent - 600 * Micros.SECOND));
     assertThat(late.exit()).isEqualTo(3);
     assertThat(late.err()).contains("Line 2: past-horizon");
+  }
+
+  @Test
+  @Tag("slow")
+  void sendSavesNothingOfAFileThatIsStillBeingWritten(@TempDir Path folder) throws Exception {
+    String csv = "id,key,kind,device\ns1,growing,signal,";
+    Path file = Files.writeString(folder.resolve("rows.csv"), csv);
+
+    var send = CompletableFuture.supplyAsync(() -> run("send", file.toString()));
+    while (!send.isDone()) {
+      // Spaces before a cell are dropped, so the row is sound wherever it is cut.
+      Files.writeString(file, " ", StandardOpenOption.APPEND);
+      Thread.sleep(5);
+    }
+
+    assertThat(send.get().exit()).isEqualTo(1);
+    assertThat(send.get().err()).contains("still being written", "Nothing was sent");
+  }
+
+  @Test
+  @Tag("slow")
+  void aFileNeedsNoLastLineEndThoughThatHidesACutInItsLastCell(@TempDir Path folder)
+      throws IOException {
+    String whole = "id,key,kind,amount\na1,no-line-end,authorization,12";
+    String cut = (whole + "00\n").substring(0, whole.length());
+
+    Run ofWhole = run("send", Files.writeString(folder.resolve("whole.csv"), whole).toString());
+    Run ofCut = run("send", Files.writeString(folder.resolve("cut.csv"), cut).toString());
+
+    assertThat(ofWhole.out()).contains("Saved 1 of 1");
+    assertThat(ofWhole.err()).contains("no line end");
+    KnownBug.expectFailure("csv-cut-in-last-cell", () -> assertThat(ofCut.exit()).isNotZero());
   }
 
   @Test

@@ -1,0 +1,58 @@
+package io.tidemark.cli.use;
+
+import io.tidemark.server.runtime.SetupException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+
+/**
+ * Reads a file up to the first end that it meets, and notes whether that lies within a line. A CSV
+ * file that ends in the 12 of 1200 has the same bytes as a whole one, so only its growth shows that
+ * it is not.
+ */
+final class FileEnd extends InputStream {
+  private static final long WATCH_MILLIS = 1_000;
+
+  private final InputStream in;
+  private boolean hasEnded;
+  private byte last = '\n';
+
+  FileEnd(InputStream in) {
+    this.in = in;
+  }
+
+  @Override
+  public int read() throws IOException {
+    byte[] one = new byte[1];
+    return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+  }
+
+  @Override
+  public int read(byte[] into, int offset, int length) throws IOException {
+    int count = hasEnded ? -1 : in.read(into, offset, length);
+    hasEnded = count < 0;
+    if (count > 0) {
+      last = into[offset + count - 1];
+    }
+    return count;
+  }
+
+  boolean isWithinALine() {
+    return hasEnded && last != '\n' && last != '\r';
+  }
+
+  /** Waits a moment, and fails by {@link SetupException} if the file has grown since its end. */
+  void requireNoMore() throws IOException {
+    try {
+      Thread.sleep(WATCH_MILLIS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+    if (in.read() >= 0) {
+      throw new SetupException(
+          "The file is still being written, so its last row may be cut off. Send it once it is"
+              + " complete.\nNothing was sent.");
+    }
+  }
+}
