@@ -8,4 +8,4 @@
 
 **Fix.** It was undone. An event too many, whose receipt was `unknown`, is the smaller harm.
 
-**Test.** `UnsavedTailTest` requires every saved event. Its expected failure is reported as soon as anything leaves such a tail out again.
+**Test.** `UnsavedTailTest` requires every saved event. It fails as soon as anything leaves such a tail out again.

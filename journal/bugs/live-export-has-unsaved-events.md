@@ -1,6 +1,6 @@
 # An export from data folders may have an event that is never saved
 
-**Open.** `FILE.coverage` marks that time as lacking. `--url` and `--cold` read only committed entries.
+**Open** for copies of folders, and for a stopped cluster. Beside running nodes such an export no longer passes. `FILE.coverage` marks that time as lacking. `--url` and `--cold` read only committed entries.
 
 **How it showed.** A node was cut off as it took a payment of 1,200, whose receipt was `unknown`. `audit --dir --records --results` exported it as saved. The cluster then gave a final 404 for it.
 
@@ -13,8 +13,18 @@
 | Stop at the highest commit point on any disk | A receipt goes out before that point is written, so saved events would be missing |
 | Leave out what most folders lack | A stopped folder may be an old copy, and a restart would keep those entries |
 | Leave out what most holders lack while they run | Built, and undone: [it dropped a confirmed event](export-drops-a-confirmed-event.md) |
-| Leave out only what a quorum has replaced in a later term | Not tried |
+| Leave out only what a quorum has replaced in a later term | The audit always did: it follows the copy with the latest term. Here no later term existed yet |
+| Ask the running nodes | They don't know either until a leader commits, and that shows in their folders |
+| Export nothing until the lane has decided | An operator who has lost most holders could not get the survivors' events out |
+| **Wait for the lane, and if it does not decide, export all and fail** | Chosen |
+
+**Fix.** If a node holds the lock of any folder, an export reads a lane's logs again until their last events are committed, or a later term has replaced them. It waits up to 10 s, and then exits with 2 and names the lane.
+The tester's case now ends so, with the payment still in the files.
 
 If a holder's folder is absent, no rule can tell such an event from a saved one: the other folders are the same in both cases.
 
-**Test.** `UnsavedTailTest.itIsLeftOutIfTheRunningHoldersLackIt`, which is expected to fail.
+The same holds for copies that were made one after another: an entry that only the last copy has may have been committed a moment later, or never.
+
+**Tests.** `UnsavedTailTest.noExportPassesWhileRunningHoldersHaveNotDecidedOnIt` and `anExportWaitsForALaterTermThatReplacesIt`. `whatIsExportedFromCopiesOfTheFoldersIsSaved` is expected to fail.
+
+**Cost.** An export from the folders of a busy cluster reads each lane's write-ahead logs at least twice. One during a stall may take 10 s longer, and exit with 2.

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,13 +34,18 @@ import org.jspecify.annotations.Nullable;
  * <p>The lane ends as the copy with the highest last term, and then the most entries. Even with a
  * disk lost, that copy reaches every acknowledged entry, and it is the one that a restart would go
  * on from. Another copy's uncommitted tail may differ from it, and is no damage.
+ *
+ * <p>Running holders may go on without the end of that copy. That they lack it does not show that
+ * it had no receipt, since their disks may be old. So only a later term takes anything from it.
  */
 public final class CommittedLane extends LaneEntries {
+  private static final long LOOK_AGAIN_NANOS = 100_000_000;
+
   private final DataFolders folders;
   private final int lane;
 
-  private final long last;
-  private final long frontier;
+  private long last;
+  private long frontier;
   private List<FolderCopy> copies;
   private @Nullable FolderCopy best;
 
@@ -101,9 +107,54 @@ public final class CommittedLane extends LaneEntries {
 
   @Override
   long committedFrontier() {
+    // Copies that were read again may go beyond the end.
     return copies.stream()
-        .mapToLong(copy -> copy.saved.committedFrontier())
+        .mapToLong(copy -> Math.min(frontier, copy.saved.committedFrontier()))
         .reduce(Micros.BEGINNING, Math::max);
+  }
+
+  @Override
+  boolean awaitDecidedEnd(long beforeMicros, long patienceMicros) throws IOException {
+    if (best == null || !endsWithUndecidedEvents(beforeMicros) || !folders.isAnyInUse()) {
+      return true;
+    }
+    long deadlineNanos = System.nanoTime() + patienceMicros * 1_000;
+    long lastTerm = best.saved.lastTerm();
+    for (boolean isLastLook = false; !isLastLook; ) {
+      LockSupport.parkNanos(LOOK_AGAIN_NANOS);
+      isLastLook = System.nanoTime() - deadlineNanos >= 0;
+      finish();
+      DataFolders now = folders.again();
+      open(now, folders.nodesWithLane(lane, now, findings));
+      if (best == null) {
+        return false;
+      } else if (best.saved.lastTerm() > lastTerm && !best.saved.hasTerm(last, lastTerm)) {
+        last = best.last();
+        lastTerm = best.saved.lastTerm();
+        frontier = best.saved.lastFrontier();
+      }
+      if (!endsWithUndecidedEvents(beforeMicros)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean endsWithUndecidedEvents(long beforeMicros) throws IOException {
+    if (committedFrontier() >= beforeMicros) {
+      return false;
+    }
+    long committed = copies.stream().mapToLong(FolderCopy::committed).max().orElseThrow();
+    for (long at = last; at > committed; at--) {
+      if (requireNonNull(best).saved.entry(at).filter(CommittedLane::hasContent).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasContent(StoredEntry stored) {
+    return stored.entry().sizeBytes() > LaneEntry.HEADER_BYTES;
   }
 
   @Override

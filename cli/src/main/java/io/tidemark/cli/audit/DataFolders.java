@@ -30,6 +30,8 @@ import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -174,6 +176,22 @@ public final class DataFolders extends AuditSource {
    */
   Set<Path> behindALoss() {
     return behindALoss;
+  }
+
+  /** Whether a process has claimed one of the folders, as a node does while it runs. */
+  boolean isAnyInUse() {
+    return byNode.values().stream().anyMatch(folder -> isLocked(folder.resolve("lock")));
+  }
+
+  /** One at a time, or a thread would find another's lock. A starting node waits for it. */
+  private static synchronized boolean isLocked(Path file) {
+    try (FileChannel channel = FileChannel.open(file)) {
+      return channel.tryLock(0, Long.MAX_VALUE, /* shared= */ true) == null;
+    } catch (OverlappingFileLockException byThisProcess) {
+      return true;
+    } catch (IOException unknown) {
+      return false;
+    }
   }
 
   /** Empty if that node's folder is absent, as after a lost disk. */

@@ -49,6 +49,14 @@ public abstract sealed class LaneEntries permits CommittedLane, ChainedLane {
 
   abstract boolean hasNext();
 
+  /**
+   * Waits for running holders to commit or replace the last events that may lie before that time.
+   * Returns false if they have done neither. Call it before any entry is read.
+   */
+  boolean awaitDecidedEnd(long beforeMicros, long patienceMicros) throws IOException {
+    return true;
+  }
+
   /** Empty if it can't be read. */
   abstract Optional<StoredEntry> next() throws IOException;
 
