@@ -312,9 +312,67 @@ class DiskTroubleTest {
     disk(0).repair();
     world.runFor(20 * Micros.SECOND);
     awaitReady();
-    KnownBug.expectFailure(
-        "disk-filled-by-another-program-blocks-a-restart",
-        () -> assertThat(lagMicros).isLessThan(2 * Micros.SECOND));
+    assertThat(lagMicros).isLessThan(2 * Micros.SECOND);
+  }
+
+  /** Each word names the nodes that lose power together. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1 2 1", "1 0 2", "12", "012"})
+  void powerCutsStopNoFinalsBesideADiskWithoutAFreeByte(String cuts) {
+    boot(Map.of());
+    disk(0).fill(0);
+    send(1, 100, 10 * Micros.SECOND);
+    for (String together : cuts.split(" ", -1)) {
+      together.chars().forEach(digit -> world.machine(digit - '0').crash());
+      disk(0).fill(0);
+      together.chars().forEach(digit -> world.machine(digit - '0').start());
+      // The other program takes whatever a start frees.
+      for (int step = 0; step < 2_500; step++) {
+        disk(0).fill(0);
+        world.runFor(10 * Micros.MILLI);
+      }
+      assertThat(nodes[2].status().frontier())
+          .as("after %s", together)
+          .isGreaterThan(world.nowMicros() - 2 * Micros.SECOND);
+      int unsaved = sent - saved;
+      send(1, 10, Micros.SECOND);
+      assertThat(sent - saved).isEqualTo(unsaved);
+    }
+
+    disk(0).repair();
+    world.runFor(20 * Micros.SECOND);
+    awaitReady();
+    assertThat(disk(0).paths()).noneMatch(path -> path.contains("incarnation"));
+  }
+
+  @Test
+  void aDiskWithoutAFreeByteKeepsTheIncarnationThatItHasAdmitted() {
+    boot(Map.of());
+    disk(0).fill(0);
+    send(1, 100, 10 * Micros.SECOND);
+    List<Object> before = incarnationsOfNodeOne();
+    world.machine(1).kill();
+    world.machine(1).start();
+    world.runFor(5 * Micros.SECOND);
+    List<Object> admitted = incarnationsOfNodeOne();
+
+    world.network().isolate(0);
+    world.machine(0).crash();
+    disk(0).fill(0);
+    world.machine(0).start();
+    world.runFor(Micros.SECOND);
+
+    assertThat(admitted).hasSize(3).doesNotContainAnyElementsOf(before);
+    assertThat(incarnationsOfNodeOne()).isEqualTo(admitted);
+  }
+
+  private List<Object> incarnationsOfNodeOne() {
+    List<Object> byLane = new ArrayList<>();
+    for (int lane = 0; lane < nodes.length; lane++) {
+      Map<Integer, ?> byNode = nodes[0].lanes().stored(lane).membership().incarnations();
+      byLane.add(byNode.get(1));
+    }
+    return byLane;
   }
 
   /** Of five holders, one is down, so the leader needs the follower that has fallen behind. */

@@ -390,6 +390,9 @@ final class FencedLane implements Lane {
   void tick() {
     discover();
     tellStore();
+    if (shared.store().isStalledForRoom()) {
+      replica.noteIncarnations();
+    }
     if (!leads()
         && uncommitted.longestWaitMicros()
             > timeouts.contactTimeoutMicros() + holders.longestRoundTripMicros()) {

@@ -172,7 +172,7 @@ public final class FencedLanes {
 
   /** Takes a message of topic {@code LANE} or {@code LANE_TAIL}. */
   public void receive(MessageTopic topic, int from, WireReader message) {
-    if (store.isStalled()) {
+    if (store.isStalled() && (topic == MessageTopic.LANE_TAIL || !store.isStalledForRoom())) {
       // Whatever it took would pile up in memory. Being deaf, it stops leading, and counts as away.
       return;
     }
@@ -189,12 +189,22 @@ public final class FencedLanes {
     if (from == host.self()) {
       throw new MalformedException("A node sends itself no message about a lane.");
     }
+    if (store.isStalled()
+        && (header.kind() == LaneMessageHeader.Kind.APPEND
+            || header.kind() == LaneMessageHeader.Kind.INVITATION)) {
+      // Without room it still does all that another node's start needs.
+      return;
+    }
     heardSinceWord.set(from);
     switch (header.kind()) {
-      case REPORT, APPEND ->
-          open(lane)
-              .inbox
-              .onSessionMessage(header.kind(), from, SessionHeader.read(message), message);
+      case REPORT -> {
+        SessionHeader envelope = SessionHeader.read(message);
+        HolderReport report = HolderReport.read(message);
+        if (!store.isStalled() || !report.is(HolderReport.VOTES)) {
+          open(lane).inbox.onReport(from, envelope, report);
+        }
+      }
+      case APPEND -> open(lane).inbox.onAppend(from, SessionHeader.read(message), message);
       case INVITATION -> open(lane).inbox.onHello(header.kind(), from, LaneHello.read(message));
       case HELLO -> onHello(lane, from, LaneHello.read(message));
       case HELLO_REPLY -> {

@@ -60,13 +60,25 @@ final class LaneInbox {
     lane.settle();
   }
 
-  void onSessionMessage(
-      LaneMessageHeader.Kind kind, int sender, SessionHeader envelope, WireReader in) {
+  void onReport(int sender, SessionHeader envelope, HolderReport report) {
+    if (opens(LaneMessageHeader.Kind.REPORT, sender, envelope)) {
+      takeReport(holders.peer(sender), report);
+    }
+  }
+
+  void onAppend(int sender, SessionHeader envelope, WireReader in) {
+    if (opens(LaneMessageHeader.Kind.APPEND, sender, envelope)) {
+      takeAppend(holders.peer(sender), AppendEntries.read(in));
+    }
+  }
+
+  /** Takes a message's envelope, and returns whether the rest counts. */
+  private boolean opens(LaneMessageHeader.Kind kind, int sender, SessionHeader envelope) {
     boolean nothingNew =
         envelope.membership() == LaneMembership.NONE
             && envelope.sender().equals(replica.membership().incarnationOf(sender));
     if (!nothingNew && !learn(envelope.membership().with(sender, envelope.sender()))) {
-      return;
+      return false;
     }
     boolean replaced = !envelope.sender().equals(replica.membership().incarnationOf(sender));
     if (!replaced && kind == LaneMessageHeader.Kind.APPEND) {
@@ -75,16 +87,13 @@ final class LaneInbox {
     if (replaced || !lane.takesPart()) {
       // The sender is out of date. This tells it that it was replaced, or who holds the lane now.
       host.network().send(sender, reply(0).toReply(id), 0);
-      return;
+      return false;
     }
-    LanePeer peer = holders.peer(sender);
-    if (!peer.open(envelope)) {
+    if (!holders.peer(sender).open(envelope)) {
       lane.settle();
-    } else if (kind == LaneMessageHeader.Kind.REPORT) {
-      onReport(peer, HolderReport.read(in));
-    } else {
-      onAppend(peer, AppendEntries.read(in));
+      return false;
     }
+    return true;
   }
 
   /** Merges what another node knows of the membership. Returns false to drop its message. */
@@ -140,7 +149,7 @@ final class LaneInbox {
     host.halt(reason, new ReplacedException(reason));
   }
 
-  private void onReport(LanePeer from, HolderReport report) {
+  private void takeReport(LanePeer from, HolderReport report) {
     boolean greeting = !from.hasReported();
     if (!from.take(report)) {
       return;
@@ -169,7 +178,7 @@ final class LaneInbox {
     }
   }
 
-  private void onAppend(LanePeer from, AppendEntries append) {
+  private void takeAppend(LanePeer from, AppendEntries append) {
     if (!lane.recovery.admitted() || append.term() < log.term() || holders.isRolledBack()) {
       return;
     }

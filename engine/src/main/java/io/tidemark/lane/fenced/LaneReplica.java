@@ -2,6 +2,7 @@ package io.tidemark.lane.fenced;
 
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.store.IncarnationNotes.Note;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.Standing;
@@ -26,9 +27,15 @@ final class LaneReplica {
       LaneConfiguration configuration = membership.configuration();
       return configuration.term() == term ? configuration.version() : 0;
     }
+
+    State with(LaneMembership more) {
+      LaneMembership merged = membership.merge(more);
+      return merged == membership ? this : new State(term, blank, matched, caughtUp, merged);
+    }
   }
 
   final LaneLog log;
+  private final int lane;
   private final Journal store;
   private final AwakeClock clock;
   private final Runnable onSaved;
@@ -40,6 +47,10 @@ final class LaneReplica {
   /** The newest state that is on the disk or on its way there. */
   private State saving;
 
+  /** The incarnations that were saved beside the journal, while that had no room. */
+  private LaneMembership noted = LaneMembership.NONE;
+
+  private boolean isNoting;
   private long matched;
 
   private boolean behind;
@@ -49,6 +60,7 @@ final class LaneReplica {
   private long syncTimeMicros;
 
   LaneReplica(Journal store, int lane, AwakeClock clock, Runnable onSaved) {
+    this.lane = lane;
     this.store = store;
     this.clock = clock;
     this.onSaved = onSaved;
@@ -57,6 +69,10 @@ final class LaneReplica {
     membership = LaneMembership.savedIn(log);
     saved = state();
     saving = saved;
+    List<Note> notes = store.incarnationNotes().foundAtStart(lane);
+    if (!notes.isEmpty()) {
+      takeAsSaved(notes);
+    }
   }
 
   LogPosition end() {
@@ -99,6 +115,46 @@ final class LaneReplica {
 
     log.saveState(newer.writeTo(new WireWriter()).toBytes());
     save();
+  }
+
+  /** Saves the processes' claims beside the journal, in which they wait for room. */
+  void noteIncarnations() {
+    List<Note> notes = new ArrayList<>();
+    membership
+        .incarnations()
+        .forEach(
+            (node, newest) -> {
+              if (!newest.isGone()
+                  && !newest.isFenced()
+                  && newest.supersedes(saved.membership().incarnationOf(node))) {
+                notes.add(new Note(lane, node, newest.number(), newest.nonce()));
+              }
+            });
+    // A start opens only the lanes that its journal has.
+    if (!isNoting && !notes.isEmpty() && saved.membership().configuration().exists()) {
+      isNoting = true;
+      store
+          .incarnationNotes()
+          .write(
+              notes,
+              isWritten -> {
+                isNoting = false;
+                if (isWritten) {
+                  takeAsSaved(notes);
+                  onSaved.run();
+                }
+              });
+    }
+  }
+
+  private void takeAsSaved(List<Note> notes) {
+    for (Note note : notes) {
+      noted = noted.with(note.node(), new Incarnation(note.number(), note.nonce()));
+    }
+    saved = saved.with(noted);
+    membershipSavedAtMicros = clock.stamp();
+    save(membership.merge(noted));
+    store.sync(() -> store.incarnationNotes().delete(notes));
   }
 
   boolean hasGap() {
@@ -250,7 +306,7 @@ final class LaneReplica {
           if (state.membership() != saved.membership()) {
             membershipSavedAtMicros = clock.stamp();
           }
-          saved = state;
+          saved = noted == LaneMembership.NONE ? state : state.with(noted);
           syncTimeMicros = withoutWait(clock.nowMicros() - start, micros, syncTimeMicros);
           onSaved.run();
         });

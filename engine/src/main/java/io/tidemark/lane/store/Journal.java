@@ -89,6 +89,7 @@ public final class Journal {
   private final ChunkRules rules;
   private final FolderGuard folder;
   private final TailCheck tailCheck;
+  private final IncarnationNotes incarnationNotes;
   private final boolean hasSetAsideData;
   private final MemoryBudget.Account unstored;
   private final MemoryBudget.Account cached;
@@ -158,6 +159,7 @@ public final class Journal {
     housekeeping = host.worker("journal-files", host.loop());
     tornPaths = QuarantinedSegments.tornPaths(host.disk());
     HeldFile clusterFile = HeldFile.open(host.disk(), SavedCluster.PATH);
+    incarnationNotes = new IncarnationNotes(clusterFile, housekeeping);
     Optional<OuterMark> outerMark = Optional.empty();
     Optional<Disk> markFolder = host.disk().markFolder();
     if (markFolder.isPresent()) {
@@ -391,6 +393,15 @@ public final class Journal {
    */
   public boolean isStalled() {
     return writeStalls.isStalled();
+  }
+
+  /** Whether it {@link #isStalled}, and nothing is known to be wrong but the lack of room. */
+  public boolean isStalledForRoom() {
+    return isStalled() && diskFull && appender.fault().isEmpty();
+  }
+
+  public IncarnationNotes incarnationNotes() {
+    return incarnationNotes;
   }
 
   /**
