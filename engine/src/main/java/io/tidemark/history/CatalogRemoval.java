@@ -228,6 +228,22 @@ final class CatalogRemoval {
     }
   }
 
+  /** As {@link #release}, of a span that still lies between two gaps, and so has whole files. */
+  void releaseBetweenGaps(Span safeElsewhere, long claimsSeen) throws IOException {
+    synchronized (catalog) {
+      Range range = safeElsewhere.range();
+      Ranges gaps = catalog.coverage().gaps();
+      if (claims() == claimsSeen
+          && gaps.contains(range.from() - 1)
+          && gaps.contains(range.until())) {
+        List<ClosedFile> files =
+            tree.overlapping(range).stream().filter(file -> range.contains(file.range())).toList();
+        catalog.change(catalog.coverage().withGap(safeElsewhere));
+        delete(files);
+      }
+    }
+  }
+
   boolean mayHaveSpareFiles() {
     return mayHaveSpareFiles;
   }

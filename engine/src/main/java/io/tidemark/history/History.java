@@ -477,6 +477,7 @@ public final class History {
     Catalog catalog = catalogOrEmpty(id);
     rulesOf(id).ifPresent(one -> one.onWanted(id.number()));
     Coverage coverage = catalog.coverage();
+    Series own = series.get(id);
     return new Inventory(
         survey.id(),
         host.layout().version(),
@@ -484,7 +485,7 @@ public final class History {
         coverage.furthestRemoval(),
         coverage.local().without(catalog.damaged()).without(catalog.unreadable()),
         coverage.cold(),
-        catalog.doubtful(),
+        catalog.doubtful().with(own == null ? Ranges.NONE : own.policy().takenWithoutRoom()),
         id.kind() == SeriesKind.ARCHIVE ? laneStarts() : List.of());
   }
 

@@ -227,6 +227,7 @@ final class Series {
       chores.add(() -> catalog.removal().expire(keptFromMicros));
     }
     policy.releasable(sources).flatMap(this::releaseOf).ifPresent(chores::add);
+    policy.surplus(sources).map(this::releaseOfSurplus).ifPresent(chores::add);
     Optional<Boundary> removal =
         policy.wants().isEmpty()
             ? Optional.empty()
@@ -258,6 +259,12 @@ final class Series {
     long claimsSeen = catalog.removal().claims();
     catalog.removal().setReleaseDue(true);
     return Optional.of(() -> release(own, provenUntil, claimsSeen));
+  }
+
+  private Chore releaseOfSurplus(Span surplus) {
+    long claimsSeen = catalog.removal().claims();
+    catalog.removal().setReleaseDue(true);
+    return () -> catalog.removal().releaseBetweenGaps(surplus, claimsSeen);
   }
 
   /** Does the first that the disk allows, so that one which keeps failing holds up no other. */

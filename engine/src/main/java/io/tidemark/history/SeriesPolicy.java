@@ -46,6 +46,11 @@ final class SeriesPolicy {
   private long keptFromMicros = Micros.BEGINNING;
   private long localFromMicros = Micros.BEGINNING;
 
+  /** Since when the disk has been out of room, and where its open file began then. */
+  private long outOfRoomSinceMicros = Micros.NEVER;
+
+  private long outOfRoomFrom = Micros.NEVER;
+
   SeriesPolicy(Context context, Catalog catalog, SeriesRules rules) {
     this.context = context;
     this.catalog = catalog;
@@ -56,6 +61,14 @@ final class SeriesPolicy {
   void tick() {
     standInSinceMicros =
         duty() == Duty.STAND_IN ? Math.min(standInSinceMicros, context.nowMicros()) : Micros.NEVER;
+    if (!rules.isOutOfRoom(number)) {
+      outOfRoomSinceMicros = Micros.NEVER;
+      outOfRoomFrom = Micros.NEVER;
+    } else if (outOfRoomFrom == Micros.NEVER) {
+      outOfRoomSinceMicros = context.nowMicros();
+      outOfRoomFrom =
+          catalog.openSpan().map(Span::start).orElse(catalog.coverage().end()).position();
+    }
   }
 
   Duty duty() {
@@ -301,6 +314,48 @@ final class SeriesPolicy {
         IntStream.of(rules.properNodes(number))
             .allMatch(node -> sources.latest(node).filter(has -> covers(has, own)).isPresent());
     return isSafe ? Optional.of(own) : Optional.empty();
+  }
+
+  /**
+   * What this disk may give up by {@link #surplus}. It calls that doubtful before it asks the
+   * others, so no two nodes delete on each other's word.
+   */
+  Ranges takenWithoutRoom() {
+    return catalog.coverage().local().within(outOfRoomFrom, Micros.NEVER);
+  }
+
+  /**
+   * A stretch between two gaps that this disk took without room, while another holder was absent,
+   * and that all other proper nodes have just said they have. It would otherwise have declined it.
+   */
+  Optional<Span> surplus(Sources sources) {
+    long ageMicros = sources.microsSinceSurvey();
+    if (context.nowMicros() - ageMicros <= outOfRoomSinceMicros
+        || ageMicros > sources.roundMicros()) {
+      return Optional.empty();
+    }
+    int[] others =
+        IntStream.of(rules.properNodes(number))
+            .filter(node -> node != context.host().self())
+            .toArray();
+    Ranges safe = others.length < 2 ? Ranges.NONE : takenWithoutRoom();
+    for (int node : others) {
+      safe =
+          safe.within(
+              sources
+                  .latest(node)
+                  .filter(has -> has.layoutVersion() == context.host().layout().version())
+                  .map(has -> has.present().without(has.doubtful()))
+                  .orElse(Ranges.NONE));
+    }
+    List<Span> gaps = catalog.coverage().gapSpans();
+    for (int i = 1; i < gaps.size(); i++) {
+      Span between = new Span(gaps.get(i - 1).end(), gaps.get(i).start());
+      if (Ranges.of(between.range()).without(safe).isEmpty()) {
+        return Optional.of(between);
+      }
+    }
+    return Optional.empty();
   }
 
   /** What a proper node has just said that only the cold store has. That is no proof of a copy. */

@@ -55,6 +55,11 @@ public interface SeriesRules {
     return Micros.NEVER;
   }
 
+  /** For lanes: whether this disk takes only the entries that the other holders need it for. */
+  default boolean isOutOfRoom(int number) {
+    return false;
+  }
+
   /** The position up to which {@link #onWanted} would bring the files, if that is known. */
   default long endWithMemory(int number) {
     return Micros.BEGINNING;

@@ -15,7 +15,6 @@ import io.tidemark.node.Node;
 import io.tidemark.node.PeerStatus;
 import io.tidemark.node.Redundancy;
 import io.tidemark.node.ReplicaStatus;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.NodeProgram;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -280,9 +279,57 @@ class DiskTroubleTest {
 
     assertThat(saved).isPositive();
     assertThat(before).isPositive();
-    KnownBug.expectFailure(
-        "pauses-use-up-a-full-disks-reserve",
-        () -> assertThat(journalBytes() - before).isLessThan(256 << 10));
+    assertThat(journalBytes() - before).isLessThan(256 << 10);
+  }
+
+  @Test
+  void aFullDiskKeepsWhatItTookUntilBothOtherHoldersHaveItInTheirFiles() {
+    boot(Map.of());
+    disk(0).fill(100 << 20);
+    world.runFor(2 * Micros.SECOND);
+    Runnable respond = disk(2).stall("chunks");
+    pauseNodeTwoUnderLoad(5, 2000);
+    assertThat(journalBytes()).isGreaterThan(400 << 10);
+
+    respond.run();
+    world.runFor(3 * Micros.SECOND);
+    assertThat(journalBytes()).isLessThan(256 << 10);
+
+    world.machine(0).crash();
+    disk(0).repair();
+    world.machine(0).start();
+    assertThat(world.runUntil(() -> nodes[0].status().whole(), 30 * Micros.SECOND)).isTrue();
+    assertThat(journalBytes()).isGreaterThan(400 << 10);
+  }
+
+  @Test
+  void aFullDisksJournalStaysSmall() {
+    segmentBytes = 64 << 20;
+    boot(Map.of());
+    send(1, 20_000, 3 * Micros.SECOND);
+    assertThat(segmentFileBytes()).isGreaterThan(4 << 20);
+
+    disk(0).fill(100 << 20);
+    world.runFor(Micros.SECOND);
+    pauseNodeTwoUnderLoad(1, 10);
+
+    assertThat(segmentFileBytes()).isLessThan(4 << 20);
+  }
+
+  private void pauseNodeTwoUnderLoad(int times, int batch) {
+    for (int pause = 0; pause < times; pause++) {
+      world.machine(2).pause();
+      send(1, batch, Micros.SECOND);
+      world.machine(2).resume();
+      world.runFor(3 * Micros.SECOND);
+    }
+  }
+
+  private long segmentFileBytes() {
+    return disk(0).paths().stream()
+        .filter(path -> path.endsWith(".log"))
+        .mapToLong(disk(0)::size)
+        .sum();
   }
 
   @Test
@@ -475,7 +522,6 @@ class DiskTroubleTest {
     return disk(0).paths().stream().filter(path -> path.endsWith(".log")).reduce("", (a, b) -> b);
   }
 
-  /** In whole blocks, as a file system counts, and without the segments that are still open. */
   /** Of the journal and the lanes' chunks, and not of archives, which have a limit of their own. */
   private long journalBytes() {
     return disk(0).paths().stream()
@@ -484,6 +530,7 @@ class DiskTroubleTest {
         .sum();
   }
 
+  /** In whole blocks, as a file system counts, and without the segments that are still open. */
   private long allocatedBytes() {
     List<String> logs = disk(0).paths().stream().filter(path -> path.endsWith(".log")).toList();
     return disk(0).paths().stream()

@@ -18,6 +18,7 @@ import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -29,10 +30,12 @@ final class ChunkRules implements SeriesRules {
   private final Host host;
   private final History history;
   private final IntFunction<LaneLog> logs;
+  private final BooleanSupplier isOutOfRoom;
   private LongSupplier oldestReplayedMicros = () -> Micros.BEGINNING;
   private NodeConditions conditions = new NodeConditions(node -> false, node -> false, () -> false);
 
-  ChunkRules(Host host, History history, IntFunction<LaneLog> logs) {
+  ChunkRules(Host host, History history, IntFunction<LaneLog> logs, BooleanSupplier isOutOfRoom) {
+    this.isOutOfRoom = isOutOfRoom;
     this.host = host;
     this.history = history;
     this.logs = logs;
@@ -85,6 +88,11 @@ final class ChunkRules implements SeriesRules {
         .mapToLong(Proposal::timeMicros)
         .findFirst()
         .orElse(Micros.NEVER);
+  }
+
+  @Override
+  public boolean isOutOfRoom(int lane) {
+    return isOutOfRoom.getAsBoolean();
   }
 
   @Override

@@ -62,6 +62,9 @@ public final class Journal {
   /** Archives stop at half of this, so that the rest is left for votes and frontiers. */
   private static final long NEARLY_OUT_OF_ROOM_BELOW_BYTES = 128 << 20;
 
+  /** A segment of the usual size would take all that the archives leave. */
+  private static final long OUT_OF_ROOM_SEGMENT_BYTES = NEARLY_OUT_OF_ROOM_BELOW_BYTES / 32;
+
   private static final long LOOK_AFTER_BYTES = 8 << 20;
   private static final long MAINTENANCE_PERIOD_MICROS = Timing.RETRY_MICROS;
   private static final long PROBE_AFTER_IDLE_MICROS = Timing.FAILOVER_MICROS;
@@ -189,7 +192,7 @@ public final class Journal {
             this::isStalled,
             QuarantinedSegments.lastCommittedEnds(host.disk()),
             lane -> lostByLane.apply(lane));
-    rules = new ChunkRules(host, history, this::log);
+    rules = new ChunkRules(host, history, this::log, this::isNearlyOutOfRoom);
     shareCache();
     for (LogCut cut : cuts) {
       cut(cut, lanes.getOrDefault(cut.lane(), new LaneState()));
@@ -468,6 +471,7 @@ public final class Journal {
     // A start has the segment in memory twice.
     boolean isFull =
         appender.segmentBytes() >= Math.min(segmentBytes, host.memory().totalBytes() / 6)
+            || (isNearlyOutOfRoom && appender.segmentBytes() >= OUT_OF_ROOM_SEGMENT_BYTES)
             || appender.recordsInSegment() >= host.tuning().get(SizeLimit.JOURNAL_SEGMENT_RECORDS);
     return isFull
         && appender.canStartSegment()
