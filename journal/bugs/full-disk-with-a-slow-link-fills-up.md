@@ -12,4 +12,4 @@
 
 **Cost.** The leader looks at one more flag before it sends entries.
 
-**What is left.** Whenever another holder pauses or restarts under load, the full one [takes what was under way](pauses-use-up-a-full-disks-reserve.md): 7 to 8 MB for a restart in the tester's run, archives included. Only `keep` or an operator gives that back.
+**What was left.** Whenever another holder pauses or restarts under load, the full one [takes what was under way](pauses-use-up-a-full-disks-reserve.md): 7 to 8 MB for a restart in the tester's run, archives included. A later fix gives that back.

@@ -8,7 +8,7 @@
 
 **Fix.** Under 128 MB, a follower declines entries while the others are in touch, not full, and a quorum without it. It still saves votes and incarnations, and takes entries again as soon as it is needed.
 Declining always would have stopped finals while another holder is down. Refusing events everywhere would have let one small disk stop the cluster.
-[Another program can still take the last bytes](disk-filled-by-another-program-blocks-a-restart.md).
+[A later fix](disk-filled-by-another-program-blocks-a-restart.md) covers another program that takes the last bytes.
 
 **Test.** `DiskTroubleTest.eventsLeaveAFullDiskTheRoomThatAnotherNodesRestartNeeds`.
 
