@@ -350,7 +350,7 @@ final class SeriesPolicy {
     }
     List<Span> gaps = catalog.coverage().gapSpans();
     for (int i = 1; i < gaps.size(); i++) {
-      Span between = new Span(gaps.get(i - 1).end(), gaps.get(i).start());
+      Span between = new Span(/* start= */ gaps.get(i - 1).end(), /* end= */ gaps.get(i).start());
       if (Ranges.of(between.range()).without(safe).isEmpty()) {
         return Optional.of(between);
       }
