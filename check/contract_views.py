@@ -222,7 +222,9 @@ def one_name(v: Visitor) -> Evidence:
     v.save([v.event("after")])
     with repeating(subscriber.listen):
         web.eventually(partial(subscriber.has_passed, now() + 3 * SECOND))
-    yield same("the keys with alerts", {alert["key"][0] for alert in subscriber.alerts}, {"after"})
+    raised = [(alert["key"][0], alert["grade"]) for alert in subscriber.alerts]
+    yield same("the keys with alerts", {key for key, _ in raised}, {"before", "after"})
+    yield same("the first alert, which is of the day so far", raised[0], ("before", "certain"))
 
 
 def replaced_under_load(v: Visitor) -> Evidence:

@@ -4,8 +4,7 @@
 
 **Cause.** [A time was given its view](start-by-time-skips-replaced-views.md) only in HTTP and Kafka. The client took it for a stored position of release 0.2.0, which lies in the view that had the name then.
 
-**Fix.** The client finds a time's view in the same way.
+**Fix.** A plain time leads to the first view that has a window from then on, for every reader ([the rule](../replacing-a-view.md#one-order-for-all-views-of-a-name)).
+The first fix left out times 1 µs after an edge, for fear that a stored position of 0.2.0 would repeat the successor's alerts. It can't: if the old view has a window after it, the successor has none before it.
 
 **Test.** `ViewReadersTest.aPositionLeadsThroughAReplacedViewAndAllOfItsSuccessor`.
-
-**Left.** A time 1 µs after a window's edge can't be told from a stored position of 0.2.0, which would repeat the successor's alerts if it led to the old view. It goes by the old rule, so it still skips that window. `AlertPosition.before(time, schema, name)` has no such doubt.

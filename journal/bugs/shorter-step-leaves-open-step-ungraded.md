@@ -1,12 +1,13 @@
-# A replacement by a shorter step leaves the old view's open step ungraded
+# A replacement by a shorter step left the old view's open step ungraded
 
-**Open.**
+**Found by** reading, while fixing [replaced views](replaced-view-never-grades-its-last-windows.md). A payment in the open step of a daily view alerted in neither view if one with a step of a second replaced it.
 
-**Found by** reading, while fixing [replaced views](replaced-view-never-grades-its-last-windows.md). A payment in the open step of a daily view alerts in neither view if one with a step of a second replaces it.
+**Cause.** A stream gives one view after the other. The old view's open window would have held back the new view's alerts until it ended, so it was left out.
 
-**Cause.** A stream gives one view after the other. The old view's open window would hold back the new view's alerts until it ends, so it is [left out](../replacing-a-view.md).
+**Fix.** That window now ends where the new view begins ([why so](../replacing-a-view.md#a-last-window-that-is-cut-short)). Owners, the audit and the simulation's model each compute it in their own way.
+The simulation's seed 8 found a flaw in the first version: owners went on grading after that window, which lacks the ends of the stamps that straddle the cut, and halted.
 
-**What was tried.** Always giving that window silenced the stream for up to a day. A fix needs a stream that follows two views at once, with a position in each.
-By reading, that is not enough: the old rule's late `none` would clear a key that the new rule holds `certain`. Cutting the last window short at the replacement avoids that, but gives a `window_end` that is no multiple of the step. Neither was built.
+**Tests.** `ViewEdgesTest.aPaymentInALongOpenStepIsGradedThoughAShorterStepReplacesIt` and the one after it, `ViewReadersTest.aDayThatIsCutShortIsGivenToThoseWhoStartByItsEndAndToNoOthers`, `ViewAuditTest.theLogsGiveTheWindowsThatWereCutShort`, and clause 141 of `check/`.
 
-**Test.** `ViewEdgesTest.aPaymentInALongOpenStepIsGradedThoughAShorterStepReplacesIt`, expected to fail.
+**Cost.** That one `window_end` is no multiple of the step. An owner that has taken events from within `max_uncertainty` of the cut before it hears of it computes the view again, and readers wait for that.
+A Java client of 0.2.0 asks only for multiples of the step, so it still misses that window.

@@ -1,14 +1,14 @@
-# With a long `window`, SQL gets no answer for up to that long
-
-**Open** for scripts that make a view, or change nothing.
+# With a long `window`, SQL got no answer for up to that long
 
 **Found by** an independent tester of the fix for [a view in force too early](view-in-force-skips-later-events.md), which caused it. With `window=1h`, `sql` reported timeouts, and even a later `ADD COLUMN` got no answer.
 
-**Cause.** Every script waited for the newest view to begin, which is at a window's edge.
+**Cause.** Every script waited for the newest view to begin, which was at a window's edge. Nothing needs that: owners compare each event's midpoint with `since`.
 
-**Fixed.** A script that only adds fields or drops views does not wait. If the edge is over 25 s away, the answer is at once a 503 that says that the statements are saved and when the views begin. `SqlTest.aViewThatBeginsMuchLaterIsSaidToAndKeepsNoOtherScriptWaiting` shows both.
+**Fix.** A view begins at the next whole second, if that is sooner. A script that only adds fields or drops views does not wait at all.
 
-**What stays.** `sql` still returns only at that edge. A view that begins within a window needs a new form of saved statement, since every build derives `since` from it. By reading, clients derive it too, so the folder format and the client protocol would have to rise. That was not tried.
-The earlier fix was kept: without it the answer says "in force" while up to a window's payments raise no alert, which is worse than a wait.
+Every build derives `since` from the saved statement, and those of earlier releases must keep theirs. So where `window` is over a second, a new statement has a mark: an empty name among the views that it drops.
+A new type of statement would have shut all clients of 0.2.0 out of such a cluster, producers too.
 
-**Test.** `ViewEdgesTest.aViewBeginsWithinSecondsHoweverLongWindowsAre`, expected to fail.
+**Tests.** `ViewEdgesTest.aViewBeginsWithinSecondsHoweverLongWindowsAre` and `SqlTest.aScriptIsAnsweredLongBeforeTheNextWindow`.
+
+**Cost,** by reading. Release 0.2.0 passes the mark by, and takes such a view to begin at the edge. Its Java client thus skips a window that ends there, and its audit of that view may report differences.

@@ -8,4 +8,4 @@
 
 **Test.** `ViewEdgesTest.aViewIsInForceOnlyOnceItHasBegunHoweverLongWindowsAre`.
 
-**Cost.** The answer takes up to one `window`.
+**Cost.** The answer takes up to a second more. At first it took [up to one `window`](sql-gives-up-with-a-long-window.md).

@@ -25,7 +25,10 @@ public final class AlertStream implements AutoCloseable {
      */
     default void onIncompleteWindows(IncompleteSpan ends) {}
 
-    /** All alerts of the windows that end before this time have been delivered. */
+    /**
+     * All alerts of the windows that end before this time have been delivered, unless a replacement
+     * cuts the next window short.
+     */
     default void onCompleteBefore(long endMicros) {}
 
     /**
@@ -40,10 +43,11 @@ public final class AlertStream implements AutoCloseable {
   private final Listener listener;
   private final Consumer<AlertStream> onClose;
 
-  /** The callbacks that are due. This and {@link #asking} are only for the loop. */
+  /** The callbacks that are due. This and the next two are only for the loop. */
   private final Deque<Runnable> due = new ArrayDeque<>();
 
   private boolean asking;
+  private long completeBeforeMicros;
   private volatile AlertPosition position;
   private volatile boolean paused;
   private volatile boolean closed;
@@ -58,7 +62,8 @@ public final class AlertStream implements AutoCloseable {
     this.subscription = subscription;
     this.listener = listener;
     this.onClose = onClose;
-    position = subscription.position();
+    position = subscription.place();
+    completeBeforeMicros = subscription.view().endFrom(subscription.position().endMicros());
   }
 
   /** A paused stream asks for nothing more, and loses nothing. */
@@ -76,7 +81,7 @@ public final class AlertStream implements AutoCloseable {
    * is there also once the stream or its client is closed.
    */
   public AlertPosition position() {
-    return position.earliest(subscription.view().stepMicros()).in(subscription.view().id());
+    return position;
   }
 
   @Override
@@ -101,7 +106,11 @@ public final class AlertStream implements AutoCloseable {
     asking = false;
     batch.incomplete().forEach(ends -> due.add(() -> listener.onIncompleteWindows(ends)));
     for (ViewResult alert : batch.alerts()) {
-      moveTo(AlertPosition.behind(alert), () -> listener.onAlert(alert));
+      due.add(
+          () -> {
+            position = AlertPosition.behind(alert).in(subscription.view().id());
+            listener.onAlert(alert);
+          });
     }
     Answer end = batch.end();
     if (end != null) {
@@ -110,17 +119,18 @@ public final class AlertStream implements AutoCloseable {
             close();
             listener.onEnd(end);
           });
-    } else if (batch.position().endMicros() > position.endMicros()) {
-      moveTo(batch.position(), () -> listener.onCompleteBefore(batch.position().endMicros()));
+    } else {
+      due.add(() -> completeUpTo(batch.position()));
     }
     deliver();
   }
 
-  private void moveTo(AlertPosition reached, Runnable callback) {
-    due.add(
-        () -> {
-          position = reached;
-          callback.run();
-        });
+  private void completeUpTo(AlertPosition reached) {
+    position = reached.in(subscription.view().id());
+    long nextEndMicros = subscription.view().endFrom(reached.endMicros());
+    if (nextEndMicros > completeBeforeMicros) {
+      completeBeforeMicros = nextEndMicros;
+      listener.onCompleteBefore(nextEndMicros);
+    }
   }
 }

@@ -187,17 +187,7 @@ public final class TidemarkClient implements AutoCloseable {
    * position. That is a replaced one until all of its alerts have been read.
    */
   public ViewReader view(String name, AlertPosition position) {
-    return view(
-        name, position.view(), schema -> placed(position, schema, name).nextView(schema, name));
-  }
-
-  /** Finds a plain time's view. Release 0.2.0's streams stood just after an end, and named none. */
-  private AlertPosition placed(AlertPosition position, Schema schema, String name) {
-    long micros = position.endMicros();
-    boolean isPlainTime =
-        position.equals(AlertPosition.before(micros))
-            && layout().settings().windowOf(micros) != micros - 1;
-    return isPlainTime ? AlertPosition.before(micros, schema, name) : position;
+    return view(name, position.view(), schema -> position.nextView(schema, name));
   }
 
   private ViewReader view(String name, long leastId, Function<Schema, Optional<ViewOutline>> find) {
@@ -515,10 +505,7 @@ public final class TidemarkClient implements AutoCloseable {
     requireMicros("from", from.endMicros());
     var stream =
         new AlertStream(
-            loop,
-            new AlertSubscription(viewReads, view, from.within(view, layout().schema())),
-            listener,
-            alertStreams::remove);
+            loop, new AlertSubscription(viewReads, view, from), listener, alertStreams::remove);
     alertStreams.add(stream);
     if (closed) {
       throw new TidemarkException(CLOSED);

@@ -90,7 +90,7 @@ final class AlertReader implements AlertStream.Listener {
   @Override
   public void onCompleteBefore(long endMicros) {
     if (endMicros > reached.endMicros()) {
-      reached = AlertPosition.before(endMicros);
+      reached = AlertPosition.before(endMicros).earliest(view.stepMicros());
     }
     if (!progressTopic.isEmpty() && endMicros - recordedMicros > quietMicros) {
       add(progressTopic, view.name(), ResultRecords.toProgress(endMicros));

@@ -49,7 +49,7 @@ final class AlertRecords {
         new Struct(schema)
             .put("view", view.name())
             .put("key", alert.key().values().stream().map(Object::toString).toList())
-            .put("window_start", alert.endMicros() - view.sizeMicros())
+            .put("window_start", view.startMicros(alert.endMicros()))
             .put("window_end", alert.endMicros())
             .put("partial", view.isPartial(alert))
             .put("status", alert.status().text())

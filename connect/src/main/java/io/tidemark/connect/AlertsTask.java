@@ -119,9 +119,7 @@ public final class AlertsTask extends SourceTask {
     ViewOutline first =
         from == 0
             ? newest
-            : AlertPosition.before(from, schema, newest.name())
-                .nextView(schema, newest.name())
-                .orElse(newest);
+            : AlertPosition.before(from).nextView(schema, newest.name()).orElse(newest);
     return stored.orElse(new Place(first, startOf(first)));
   }
 
@@ -136,7 +134,7 @@ public final class AlertsTask extends SourceTask {
 
   private AlertPosition startOf(ViewOutline view) {
     return AlertPosition.before(
-        Math.max(options.getLong(ConnectorOptions.FROM), view.firstEndMicros()));
+        Math.max(options.getLong(ConnectorOptions.FROM), view.sinceMicros() + 1));
   }
 
   /** {@code keep} moves on while a window is computed again, so each try aims further ahead. */

@@ -28,23 +28,18 @@ final class Exchange {
 
   /**
    * @param feed names the asker on its node
-   * @param aggregates as {@link ViewPlan#aggregates}
+   * @param variant as {@link ViewPlan#variant}
    * @param share the keys that are wanted, unless there is an {@code onlyKey}
    */
   record Ask(
-      long feed,
-      long view,
-      int aggregates,
-      int share,
-      @Nullable ViewKey onlyKey,
-      List<Want> wants) {
+      long feed, long view, long variant, int share, @Nullable ViewKey onlyKey, List<Want> wants) {
     WireWriter toMessage() {
       return MessageTopic.VIEWS
           .message()
           .int8(ASK)
           .int64(feed)
           .int64(view)
-          .varint(aggregates)
+          .varint(variant)
           .varint(share)
           .list(Stream.ofNullable(onlyKey).toList(), (to, key) -> to.bytes(key.bytes()))
           .list(wants, (to, want) -> to.varint(want.partition()).int64(want.fromMicros()));
@@ -54,7 +49,7 @@ final class Exchange {
       return new Ask(
           in.int64(),
           in.int64(),
-          in.natural(),
+          in.varint(),
           in.below(partitions),
           in.list(one -> ViewKey.parse(one.bytes())).stream().findFirst().orElse(null),
           in.list(one -> new Want(one.below(partitions), Micros.read(one))));
@@ -82,7 +77,7 @@ final class Exchange {
     }
   }
 
-  record Reply(long feed, List<Outcome> outcomes) {
+  record Reply(long feed, long variant, List<Outcome> outcomes) {
     long sizeBytes() {
       return outcomes.stream()
           .flatMap(one -> Stream.ofNullable(one.partials()))
@@ -95,11 +90,12 @@ final class Exchange {
           .message(capacity)
           .int8(REPLY)
           .int64(feed)
+          .varint(variant)
           .list(outcomes, (to, outcome) -> outcome.writeTo(share, to));
     }
 
     static Reply read(WireReader in) {
-      return new Reply(in.int64(), in.list(Outcome::read));
+      return new Reply(in.int64(), in.varint(), in.list(Outcome::read));
     }
   }
 }

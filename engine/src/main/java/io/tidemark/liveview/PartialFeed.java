@@ -59,11 +59,12 @@ final class PartialFeed {
   final long id;
 
   private final ViewContext context;
-  private final ViewPlan plan;
+
   private final int share;
   private final @Nullable ViewKey onlyKey;
   private final Map<Integer, Source> sources = new LinkedHashMap<>();
   private final NavigableMap<Long, List<Partials.Piece>> inbox = new TreeMap<>();
+  private ViewPlan plan;
   private long inboxBytes;
   private long completeBeforeMicros;
   private String trouble = "";
@@ -88,6 +89,19 @@ final class PartialFeed {
             : Arrays.binarySearch(plan.outline.partitions(partitions), partition);
     (isLocal ? IntStream.of(partition) : IntStream.range(0, partitions))
         .forEach(source -> sources.put(source, new Source(source, fromMicros)));
+  }
+
+  /** Takes a newer plan with the same aggregates, unless it has partials that don't fit that. */
+  boolean follow(ViewPlan newer) {
+    if (newer.variant() != plan.variant()) {
+      long sameBefore = Math.min(plan.uncutBeforeMicros(), newer.uncutBeforeMicros());
+      if (sources.values().stream().anyMatch(source -> source.positionMicros > sameBefore)) {
+        return false;
+      }
+      sources.values().forEach(source -> source.askedAtMicros = Micros.NEVER);
+    }
+    plan = newer;
+    return true;
   }
 
   /** All partials before this time have come. */
@@ -200,8 +214,7 @@ final class PartialFeed {
                 .network()
                 .send(
                     node,
-                    new Exchange.Ask(
-                            id, plan.outline.id(), plan.aggregates(), share, onlyKey, wants)
+                    new Exchange.Ask(id, plan.outline.id(), plan.variant(), share, onlyKey, wants)
                         .toMessage()));
   }
 
@@ -245,6 +258,9 @@ final class PartialFeed {
   }
 
   void take(int node, Exchange.Reply reply) {
+    if (reply.variant() != plan.variant()) {
+      return;
+    }
     for (Exchange.Outcome outcome : reply.outcomes()) {
       Source source = sources.get(outcome.want().partition());
       if (source == null || source.positionMicros != outcome.want().fromMicros()) {

@@ -145,7 +145,8 @@ final class PartialMaker {
       long step,
       EntrySorter sorter) {
     long stepStart = plan.startOf(step);
-    long stepEnd = plan.startOf(step + 1);
+    long stepEnd = plan.endOf(step);
+    long beforeMicros = Math.min(toMicros, stepEnd);
     long since = plan.outline.sinceMicros();
     long[] earliest = page.earliest();
     long[] latest = page.latest();
@@ -158,7 +159,7 @@ final class PartialMaker {
     for (int candidate = 0; candidate < count; candidate++) {
       int i = candidates[candidate];
       if (earliest[i] >= leastEarliest
-          && earliest[i] < toMicros
+          && earliest[i] < beforeMicros
           && latest[i] >= stepStart
           && Stamp.midpoint(earliest[i], latest[i]) >= since
           && view.marks().counts(i)

@@ -49,7 +49,7 @@ final class PartialSource {
               .formatted(PartialMaker.MOST_UNDIVIDED_BYTES >> 20));
 
   /** Asks that agree in this can share a job. */
-  private record Scan(long view, int aggregates, @Nullable ViewKey onlyKey, Exchange.Want want) {}
+  private record Scan(long view, long variant, @Nullable ViewKey onlyKey, Exchange.Want want) {}
 
   private record Made(Partials partials, long atMicros) {}
 
@@ -79,12 +79,10 @@ final class PartialSource {
   void serve(int node, Exchange.Ask ask, @Nullable ViewPlan plan) {
     Gathering reply = new Gathering(node, ask);
     for (Exchange.Want want : ask.wants()) {
-      Scan scan = new Scan(ask.view(), ask.aggregates(), ask.onlyKey(), want);
+      Scan scan = new Scan(ask.view(), ask.variant(), ask.onlyKey(), want);
       Made made = recent.get(scan);
       List<Gathering> others = waiting.get(scan);
-      if (plan == null
-          || plan.aggregates() != ask.aggregates()
-          || ask.share() >= shares(plan, scan)) {
+      if (plan == null || plan.variant() != ask.variant() || ask.share() >= shares(plan, scan)) {
         reply.add(new Exchange.Outcome(want, null, OTHER_VERSION));
       } else if (made != null) {
         reply.add(new Exchange.Outcome(want, made.partials(), null));
@@ -253,7 +251,7 @@ final class PartialSource {
           bytes >= REPLY_BYTES || (bytes > 0 && gatheredBytes > 2 * context.memory.jobBytes());
       if ((--left == 0 || isLarge) && !outcomes.isEmpty()) {
         WireWriter message =
-            new Exchange.Reply(ask.feed(), outcomes)
+            new Exchange.Reply(ask.feed(), ask.variant(), outcomes)
                 .toMessage(ask.share(), bytes + 64 * (1 + outcomes.size()));
         host.network().send(node, new Slices().add(message.array(), 0, message.size()), bytes);
         outcomes.clear();

@@ -51,15 +51,12 @@ final class Stepper {
 
   /** Stores all pending pieces. They must include all before that time. Returns the open step. */
   long advance(ViewPlan plan, long completeBeforeMicros) throws IOException {
+    long firstOpen = plan.openStepAt(completeBeforeMicros);
     try {
-      for (storePending(plan); openStep < plan.stepOf(completeBeforeMicros); storePending(plan)) {
+      for (storePending(plan); openStep < firstOpen; storePending(plan)) {
         if (store.isIdle()) {
           dropGrader();
-          open(
-              plan,
-              Math.min(
-                  plan.stepOf(completeBeforeMicros),
-                  pending.isEmpty() ? Long.MAX_VALUE : pending.firstKey()));
+          open(plan, Math.min(firstOpen, pending.isEmpty() ? Long.MAX_VALUE : pending.firstKey()));
         } else {
           closeStep(plan);
         }
@@ -154,6 +151,10 @@ final class Stepper {
 
   private void open(ViewPlan plan, long step) {
     openStep = step;
+    if (plan.startOf(step) >= plan.lastEndMicros) {
+      // A step that was cut short lacks the ends of some stamps, so no window can follow it.
+      dropGrader();
+    }
     long oldestEnd = plan.startOf(step) - context.recentMicros();
     long readFrom = plan.stepOf(oldestEnd) - plan.stepsInWindow();
     long copyFrom = plan.stepOf(plan.startOf(step) - COPY_MARGIN_MICROS) - plan.stepsInWindow() - 1;
@@ -166,6 +167,7 @@ final class Stepper {
   private @Nullable Grader graderFor(ViewPlan plan) throws IOException {
     AlertRule rule = plan.ruleOf(openStep);
     if (openStep < firstGradedStep
+        || plan.startOf(openStep) >= plan.lastEndMicros
         || (rule.equals(AlertRule.never()) && rule.equals(plan.ruleOf(openStep - 1)))) {
       dropGrader();
     } else if (grader == null || !grader.serves(rule)) {

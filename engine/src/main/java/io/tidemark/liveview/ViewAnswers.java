@@ -62,12 +62,15 @@ final class ViewAnswers {
         (view.followsEvents() ? incomplete.of(partition) : incomplete.anywhere()).totals();
     Ranges graded =
         new Ranges(
-            lostStatements.times().list().stream()
+            lostStatements.times().within(Micros.BEGINNING, plan.lastEndMicros + 1).list().stream()
                 .map(
-                    range -> new Range(view.endFrom(range.from() + 1), view.endFrom(range.until())))
+                    range ->
+                        new Range(
+                            view.endFrom(range.from() + 1),
+                            plan.startOf(plan.openStepAt(range.until() - 1) + 1)))
                 .toList());
     return new Ranges(
-            windows.within(view.sinceMicros(), Micros.NEVER).list().stream()
+            windows.within(view.sinceMicros(), plan.lastEndMicros).list().stream()
                 .map(
                     range ->
                         new Range(
@@ -188,7 +191,8 @@ final class ViewAnswers {
 
     private void attemptAlerts(ViewShard live, AlertPosition from) {
       ViewPlan plan = live.plan();
-      long end = from.endMicros();
+      AlertPosition start = plan.toLog(from);
+      long end = start.endMicros();
       ViewShard shard = live.alerts().keeps(end) ? live : oldShard(plan, null, end);
       if (shard == null) {
         return;
@@ -208,11 +212,11 @@ final class ViewAnswers {
       long statusChangesAt = status == Status.FINAL ? lost.firstFrom(end) : lost.skip(end);
       long last =
           Math.min(
-              Math.min(shard.lastEndMicros(), plan.lastEndMicros),
+              Math.min(shard.lastEndMicros(), plan.outline.endFrom(plan.lastEndMicros)),
               statusChangesAt - plan.outline.stepMicros());
       AlertPosition beyond = AlertPosition.before(last + plan.outline.stepMicros());
       if (shard.alerts().isQuiet(end, last)) {
-        answer(new Answer.ViewResults(status, List.of(), beyond, 0));
+        answer(plan.fromLog(new Answer.ViewResults(status, List.of(), beyond, 0)));
       } else {
         // A subscriber holds a page of every partition.
         long mostBytes =
@@ -221,7 +225,11 @@ final class ViewAnswers {
         read(
             ViewJobs.Line.READ_ALERTS,
             shard,
-            () -> shard.alerts().page(from, beyond, pageBytes).map(page -> page.with(status, 0)));
+            () ->
+                shard
+                    .alerts()
+                    .page(start, beyond, pageBytes)
+                    .map(page -> plan.fromLog(page.with(status, 0))));
       }
     }
 

@@ -147,7 +147,7 @@ public final class ViewOwner {
     } else if (Arrays.binarySearch(view.partitions(partitions), query.partition()) < 0) {
       return new Answer.Invalid("The view has no keys in partition " + query.partition() + ".");
     } else {
-      end = ((Query.Alerts) query).from().endMicros();
+      end = view.endFrom(((Query.Alerts) query).from().endMicros());
     }
     return end >= view.firstEndMicros() && end < Micros.NEVER && end == view.endFrom(end)
         ? null

@@ -4,6 +4,8 @@ import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Field;
 import io.tidemark.host.Timing;
+import io.tidemark.query.AlertPosition;
+import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Micros;
@@ -30,6 +32,9 @@ public final class ViewPlan {
   /** {@link Micros#NEVER} unless the view has been replaced. */
   final long lastEndMicros;
 
+  /** The same, but only if that is within a step. */
+  private final long cutMicros;
+
   private final View newest;
   private final long roundMicros;
   private final MergedView merged;
@@ -53,6 +58,7 @@ public final class ViewPlan {
     view = merged.view();
     outline = newest.shape().outline(newest.name(), live.id(), live.sinceMicros(), fields);
     this.lastEndMicros = lastEndMicros;
+    cutMicros = lastEndMicros % outline.stepMicros() == 0 ? Micros.NEVER : lastEndMicros;
     long round = Math.max(settings.windowMicros(), settings.windowOf(Micros.SECOND));
     while (outline.stepMicros() % round != 0) {
       round -= settings.windowMicros();
@@ -75,9 +81,49 @@ public final class ViewPlan {
         && !(query instanceof Query.Alerts alerts && alerts.from().endMicros() <= lastEndMicros);
   }
 
-  /** Partials of two plans of a view fit together if this is equal. */
+  /** Closed steps of two plans of a view fit together if this is equal. */
   int aggregates() {
     return view.aggregates().size();
+  }
+
+  /** Partials do if this is. A replaced view gets no more aggregates. */
+  long variant() {
+    return cutMicros == Micros.NEVER ? aggregates() : cutMicros;
+  }
+
+  /** Its partials from before this time are what they would be without its cut. */
+  long uncutBeforeMicros() {
+    return Math.max(startOf(stepOf(cutMicros)), cutMicros - settings.maxUncertaintyMicros());
+  }
+
+  long endOf(long step) {
+    return step == stepOf(cutMicros) ? cutMicros : startOf(step + 1);
+  }
+
+  /** The first step that has not ended by that time. */
+  long openStepAt(long timeMicros) {
+    long step = stepOf(timeMicros);
+    return timeMicros < endOf(step) ? step : step + 1;
+  }
+
+  /** A reader's place in an {@link AlertLog}, which has each window at its step's edge. */
+  AlertPosition toLog(AlertPosition place) {
+    long step = stepOf(place.endMicros() - 1);
+    return new AlertPosition(
+        startOf(step + 1), place.endMicros() == endOf(step) ? place.after() : null);
+  }
+
+  /** Gives a window that was cut short its true end. */
+  Answer.ViewResults fromLog(Answer.ViewResults page) {
+    AlertPosition next = page.next();
+    if (next.earliest(outline.stepMicros()).endMicros() <= cutMicros) {
+      return page;
+    }
+    return new Answer.ViewResults(
+        page.status(),
+        page.results().stream().map(alert -> alert.cutAt(cutMicros)).toList(),
+        new AlertPosition(next.after() == null ? cutMicros + 1 : cutMicros, next.after()),
+        page.completeBeforeMicros());
   }
 
   long stepOf(long timeMicros) {

@@ -93,9 +93,11 @@ final class ViewShard {
     return plan;
   }
 
-  /** Takes a newer plan that has the same aggregates. */
-  void follow(ViewPlan newer) {
-    plan = newer;
+  /** Takes a newer plan. Returns false if what it has does not fit that. */
+  boolean follow(ViewPlan newer) {
+    boolean fits = newer.aggregates() == plan.aggregates() && feed.follow(newer);
+    plan = fits ? newer : plan;
+    return fits;
   }
 
   PartialFeed feed() {

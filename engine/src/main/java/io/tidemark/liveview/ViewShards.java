@@ -153,11 +153,10 @@ final class ViewShards {
 
   private static boolean goesOn(ViewShard shard, Map<Long, ViewPlan> plans, PartitionSet computed) {
     ViewPlan plan = plans.get(shard.plan().outline.id());
-    if (plan == null || plan.aggregates() != shard.plan().aggregates()) {
-      return false;
-    }
-    shard.follow(plan);
-    return computed.contains(shard.partition) && !shard.isDamaged();
+    return plan != null
+        && shard.follow(plan)
+        && computed.contains(shard.partition)
+        && !shard.isDamaged();
   }
 
   private ViewShard open(

@@ -29,16 +29,24 @@ import org.jspecify.annotations.Nullable;
 public final class AlertReplay {
   public static final int MAX_VIEWS = 1 << Byte.SIZE;
 
-  /** A view, and the ends of the windows whose alerts are wanted. */
-  public record Target(LiveView view, long fromMicros, long untilMicros) {
-    public boolean has(long endMicros) {
-      return endMicros >= fromMicros && endMicros < untilMicros;
+  /**
+   * A view, and the ends of the windows whose alerts are wanted.
+   *
+   * @param lastEndMicros its last window ends there, even within a step
+   */
+  public record Target(LiveView view, long fromMicros, long untilMicros, long lastEndMicros) {
+    /** Whether it wants the window of the step with that end. */
+    boolean has(long edgeMicros) {
+      long endMicros = Math.min(edgeMicros, lastEndMicros);
+      return endMicros >= fromMicros
+          && endMicros < untilMicros
+          && edgeMicros - endMicros < view.newest().hop().stepMicros();
     }
 
     /** An alert depends on the window before its own too. */
     public long neededFromMicros() {
       var hop = view.newest().hop();
-      return Math.max(view.sinceMicros(), fromMicros - hop.sizeMicros() - hop.stepMicros());
+      return Math.max(view.sinceMicros(), hop.startOf(fromMicros) - hop.stepMicros());
     }
   }
 
@@ -92,9 +100,10 @@ public final class AlertReplay {
         View view = views.get(index).view();
         if (stamp.midpoint() >= target.view().sinceMicros()
             && stamp.latest() >= target.neededFromMicros()
+            && stamp.earliest() < target.lastEndMicros()
             && view.takes(row)
             && hasWantedKey(view)) {
-          maker.add(index, stamp, row);
+          maker.add(index, stamp, target.lastEndMicros(), row);
         }
       }
     }
@@ -122,7 +131,18 @@ public final class AlertReplay {
   public void run(Replay.Progress progress, Listener listener) throws IOException {
     ExternalSorter.Source sorted;
     try (Workers workers = new Workers(resources.threads(), progress)) {
-      KeySweep.Wanted wanted = (view, end, isRow, isAlert) -> isAlert && targets.get(view).has(end);
+      KeySweep.Wanted wanted =
+          new KeySweep.Wanted() {
+            @Override
+            public boolean test(int view, long endMicros, boolean isRow, boolean isAlert) {
+              return isAlert && targets.get(view).has(endMicros);
+            }
+
+            @Override
+            public long endOf(int view, long edgeMicros) {
+              return Math.min(edgeMicros, targets.get(view).lastEndMicros());
+            }
+          };
       sorted =
           ExternalSorter.sorted(
               KeySweep.all(steps, catalog.fields(), views, wanted, resources, workers).results());
@@ -131,13 +151,15 @@ public final class AlertReplay {
     for (byte[] next; (next = sorted.next()) != null; ) {
       ResultRows.Row row = decoder.decode(next);
       MergedView view = views.get(row.view());
+      var hop = view.view().hop();
+      long edgeMicros = hop.startOf(row.endMicros()) + hop.sizeMicros();
       listener.alert(
           row.view(),
           new ViewResult(
               ViewKey.of(row.key()),
               row.endMicros(),
               Status.FINAL,
-              row.totals().grade(view.ruleAt(row.endMicros())),
+              row.totals().grade(view.ruleAt(edgeMicros)),
               row.totals().bounds(view.view().valueNames().size())));
     }
   }

@@ -19,6 +19,11 @@ import java.util.concurrent.ConcurrentSkipListMap;
 final class KeySweep {
   interface Wanted {
     boolean test(int view, long endMicros, boolean isRow, boolean isAlert);
+
+    /** Where the window of the step with that end ends. Results are sorted by it. */
+    default long endOf(int view, long edgeMicros) {
+      return edgeMicros;
+    }
   }
 
   /** {@code results} has {@link ResultRows}. */
@@ -119,7 +124,9 @@ final class KeySweep {
       throws IOException {
     boolean isAlert = tally.advance(totals.grade(rules.ruleAt(endMicros)));
     if (wanted.test(key.viewIndex(), endMicros, hasFiled, isAlert)) {
-      results.add(ResultRows.encode(endMicros, key, hasFiled, isAlert, totals, out));
+      results.add(
+          ResultRows.encode(
+              wanted.endOf(key.viewIndex(), endMicros), key, hasFiled, isAlert, totals, out));
     }
   }
 }

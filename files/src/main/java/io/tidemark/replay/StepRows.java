@@ -37,36 +37,43 @@ final class StepRows {
     public void accept(Stamp stamp, @Nullable Object[] row) throws IOException {
       for (int index = 0; index < views.size(); index++) {
         if (views.get(index).takes(row)) {
-          add(index, stamp, row);
+          add(index, stamp, NONE, row);
         }
       }
     }
 
-    /** Adds an event that this view takes. */
-    void add(int index, Stamp stamp, @Nullable Object[] row) throws IOException {
+    /**
+     * Adds an event that this view takes, and that begins before its last end. If that cuts a step
+     * short, the rest of the stamp belongs to the next one.
+     */
+    void add(int index, Stamp stamp, long lastEndMicros, @Nullable Object[] row)
+        throws IOException {
+      Hop hop = views.get(index).hop();
+      long[] times = {stamp.earliest(), stamp.midpoint(), stamp.latest()};
+      for (int i = 1; i < times.length; i++) {
+        times[i] =
+            times[i] < lastEndMicros ? times[i] : hop.stepOf(lastEndMicros - 1) + hop.stepMicros();
+      }
       long end = Long.MIN_VALUE;
-      for (long time : new long[] {stamp.earliest(), stamp.midpoint(), stamp.latest()}) {
+      for (long time : times) {
         if (time >= end) {
-          end = addStepOf(time, index, stamp, row);
+          long start = hop.stepOf(time);
+          end = start + hop.stepMicros();
+          addStep(index, end, hop.roles(times[0], times[1], times[2], start, end), row);
         }
       }
     }
 
-    /** Returns the end of the step that holds the time. */
-    private long addStepOf(long timeMicros, int index, Stamp stamp, @Nullable Object[] row)
+    private void addStep(int index, long end, int roles, @Nullable Object[] row)
         throws IOException {
       View view = views.get(index);
-      Hop hop = view.hop();
-      long start = hop.stepOf(timeMicros);
-      long end = start + hop.stepMicros();
       Shuffle.beginGroup(out).tail().int8(index);
       for (int i = 0; i < view.keyColumns().size(); i++) {
         CopyRows.writeValue(requireNonNull(row[view.keyColumns().get(i)]), out);
       }
       Shuffle.endGroup(out).number(end);
-      Partial.writeEvent(view, row, hop.roles(stamp, start, end), out.tail());
+      Partial.writeEvent(view, row, roles, out.tail());
       steps.add(out);
-      return end;
     }
   }
 

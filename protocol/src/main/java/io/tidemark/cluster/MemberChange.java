@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A change to a running cluster. Operators ask for {@link Join}, {@link Leave}, {@link Configure}
@@ -87,6 +88,8 @@ public sealed interface MemberChange {
    * @param clockMicros the time by the proposer's clock, or 0. Its views begin after that
    * @param dropped the views whose state goes, also those that it makes anew
    * @param views one that is still there after the drops keeps its state, and takes the new HAVING
+   * @param beginsWithinWindow its views begin at the next second, and not only at the next window's
+   *     edge
    */
   record Define(
       int schemaVersion,
@@ -94,14 +97,53 @@ public sealed interface MemberChange {
       long clockMicros,
       List<Field> added,
       List<String> dropped,
-      List<CompiledView> views)
+      List<CompiledView> views,
+      boolean beginsWithinWindow)
       implements MemberChange {
+    /** Saved among the dropped names. No view has it, so clients that don't know it pass it by. */
+    private static final String WITHIN_WINDOW = "";
+
+    public Define(
+        int schemaVersion,
+        long request,
+        long clockMicros,
+        List<Field> added,
+        List<String> dropped,
+        List<CompiledView> views) {
+      this(schemaVersion, request, clockMicros, added, dropped, views, false);
+    }
+
+    private static Define readBody(WireReader in) {
+      int schemaVersion = in.natural();
+      long request = in.int64();
+      long clockMicros = in.int64();
+      List<Field> added = in.list(Field::read);
+      List<String> names = in.list(WireReader::string);
+      boolean isMarked = names.indexOf(WITHIN_WINDOW) == 0;
+      List<String> dropped = List.copyOf(names.subList(isMarked ? 1 : 0, names.size()));
+      return new Define(
+          schemaVersion,
+          request,
+          clockMicros,
+          added,
+          dropped,
+          in.list(CompiledView::read),
+          isMarked);
+    }
+
+    private List<String> savedNames() {
+      return beginsWithinWindow
+          ? Stream.concat(Stream.of(WITHIN_WINDOW), dropped.stream()).toList()
+          : dropped;
+    }
+
     public Define withoutViews() {
       return new Define(schemaVersion, 0, clockMicros, added, List.of(), List.of());
     }
 
     public Define forRequest(long request) {
-      return new Define(schemaVersion, request, clockMicros, added, dropped, views);
+      return new Define(
+          schemaVersion, request, clockMicros, added, dropped, views, beginsWithinWindow);
     }
   }
 
@@ -141,7 +183,7 @@ public sealed interface MemberChange {
           .int64(define.request())
           .int64(define.clockMicros())
           .list(define.added(), (to, one) -> one.writeTo(to))
-          .list(define.dropped(), WireWriter::string)
+          .list(define.savedNames(), WireWriter::string)
           .list(define.views(), (to, one) -> one.writeTo(to));
     } else if (this instanceof Settle settle) {
       return out.int8(5).varint(settle.version());
@@ -159,14 +201,7 @@ public sealed interface MemberChange {
       case 3 -> new Retire(in.list(one -> new ClosedLane(one.natural(), one.int64())));
       case 4 -> new Configure(ClusterCodec.readMap(in));
       case 5 -> new Settle(in.natural());
-      case 6 ->
-          new Define(
-              in.natural(),
-              in.int64(),
-              in.int64(),
-              in.list(Field::read),
-              in.list(WireReader::string),
-              in.list(CompiledView::read));
+      case 6 -> Define.readBody(in);
       default -> throw new MalformedException("There is no change of type " + type + ".");
     };
   }

@@ -4,6 +4,7 @@ import io.tidemark.event.AddedField;
 import io.tidemark.event.AddedFields;
 import io.tidemark.event.Event;
 import io.tidemark.event.Field;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -68,12 +69,12 @@ public record Schema(
   /** It grades the windows that end after {@code fromMicros}, which is later than its proposal. */
   public record Revision(long fromMicros, CompiledView view) {}
 
-  /** A view that still gives its last alerts, and the one that has taken its name. */
-  public record ReplacedView(SavedView view, SavedView successor) {
-    public long untilMicros() {
-      return successor.sinceMicros();
-    }
-  }
+  /**
+   * A view that still gives its last alerts, and the one that has taken its name.
+   *
+   * @param untilMicros the first edge of the cluster's windows at which the successor has begun
+   */
+  public record ReplacedView(SavedView view, SavedView successor, long untilMicros) {}
 
   /** One in which no view has been replaced. */
   public Schema(
@@ -160,6 +161,9 @@ public record Schema(
             proposedMicros,
             Math.min(change.clockMicros(), proposedMicros + settings.horizonMicros()));
     long edgeMicros = settings.windowOf(madeMicros) + settings.windowMicros();
+    long secondMicros = madeMicros - Math.floorMod(madeMicros, Micros.SECOND) + Micros.SECOND;
+    long beginMicros =
+        change.beginsWithinWindow() ? Math.min(secondMicros, edgeMicros) : edgeMicros;
     List<SavedView> next = new ArrayList<>(views);
     next.removeIf(view -> change.dropped().stream().anyMatch(view.name()::equalsIgnoreCase));
     long lastId = lastViewId;
@@ -171,9 +175,9 @@ public record Schema(
               .orElse(null);
       if (old == null) {
         lastId = Math.max(lastId + 1, proposedMicros);
-        next.add(new SavedView(lastId, List.of(new Revision(edgeMicros, view))));
+        next.add(new SavedView(lastId, List.of(new Revision(beginMicros, view))));
       } else {
-        var revision = new Revision(Math.max(edgeMicros, old.newest().fromMicros()), view);
+        var revision = new Revision(Math.max(beginMicros, old.newest().fromMicros()), view);
         next.set(
             next.indexOf(old), new SavedView(old.id(), joined(old.revisions(), List.of(revision))));
       }
@@ -185,7 +189,7 @@ public record Schema(
             .filter(one -> one.name().equalsIgnoreCase(view.name()))
             .findFirst()
             .ifPresentOrElse(
-                successor -> ended.add(new ReplacedView(view, successor)),
+                successor -> ended.add(new ReplacedView(view, successor, edgeMicros)),
                 () -> ended.removeIf(one -> one.view().name().equalsIgnoreCase(view.name())));
       }
     }

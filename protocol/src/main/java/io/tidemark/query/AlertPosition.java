@@ -1,6 +1,7 @@
 package io.tidemark.query;
 
 import io.tidemark.cluster.Schema;
+import io.tidemark.cluster.Settings;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
@@ -16,12 +17,13 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A place among a view's alerts, which are ordered by their window's end and then by key. The views
- * that have had one name follow each other whole, though two may have a window with one end.
+ * A place among the alerts of the views that have had one name. Those are ordered by their window's
+ * end, then by view, and then by key. A place 1 µs after an end is behind that window of its own
+ * view, and before that of any later one.
  *
  * @param after the last key of that window that lies before this place, or null if none does
- * @param view the {@link ViewOutline#id} of the view that it lies in, or 0 if only its time tells.
- *     Queries leave it out, and so does the order
+ * @param view the {@link ViewOutline#id} of the view that it lies in, or 0 for a plain time.
+ *     Queries leave it out, and so does {@link #compareTo}
  */
 public record AlertPosition(long endMicros, @Nullable ViewKey after, long view)
     implements Comparable<AlertPosition> {
@@ -37,21 +39,6 @@ public record AlertPosition(long endMicros, @Nullable ViewKey after, long view)
   /** Before all alerts of the windows that end at that time or later. */
   public static AlertPosition before(long endMicros) {
     return new AlertPosition(endMicros, null);
-  }
-
-  /** The same among all views that have had that name: in the first that has such a window. */
-  public static AlertPosition before(long endMicros, Schema schema, String name) {
-    return schema.replaced(name).stream()
-        .filter(old -> hasWindowFrom(endMicros, schema, old))
-        .findFirst()
-        .map(old -> before(endMicros).in(old.view().id()))
-        .orElse(before(endMicros));
-  }
-
-  private static boolean hasWindowFrom(long endMicros, Schema schema, Schema.ReplacedView old) {
-    // The first is cheap, and rules out nearly all.
-    return endMicros <= ViewOutline.of(schema, old.view()).endFrom(old.untilMicros())
-        && endMicros <= ViewOutline.lastEndMicros(schema, old);
   }
 
   public static AlertPosition behind(ViewResult alert) {
@@ -75,31 +62,34 @@ public record AlertPosition(long endMicros, @Nullable ViewKey after, long view)
 
   /** The first view of that name, replaced or not, that has windows after this place. */
   public Optional<ViewOutline> nextView(Schema schema, String name) {
+    // A key that names no view is one of the view that had the name then.
+    boolean isBareKey = view == 0 && after != null;
     return schema.replaced(name).stream()
-        .filter(old -> view == 0 ? endMicros <= old.untilMicros() : view <= old.view().id())
         .filter(
-            old ->
-                within(ViewOutline.of(schema, old.view()), schema).endMicros
-                    <= ViewOutline.lastEndMicros(schema, old))
-        .findFirst()
+            old -> isBareKey ? endMicros <= old.successor().sinceMicros() : view <= old.view().id())
         .map(old -> ViewOutline.of(schema, old.view()))
+        .filter(old -> old.nextEndMicros(within(old).endMicros, schema) != Micros.NEVER)
+        .findFirst()
         .or(() -> ViewOutline.find(schema, name));
   }
 
+  /** Where a reader from here goes on in that view. */
+  public AlertPosition within(ViewOutline next) {
+    return view != 0 && view < next.id() ? before(endMicros - 1) : in(0);
+  }
+
   /**
-   * Where a reader from here goes on in that view: at its start, if this place lies in one that it
-   * has replaced.
+   * Where a reader stands who starts from here in that view. A plain time moves on to an edge of
+   * the cluster's windows, where it is behind no window.
    */
-  public AlertPosition within(ViewOutline next, Schema schema) {
-    boolean isEarlier =
-        view < next.id()
-            && schema.replaced(next.name()).stream().anyMatch(old -> old.view().id() == view);
-    return isEarlier ? before(next.firstEndMicros()) : in(0);
+  AlertPosition startIn(ViewOutline first, Settings settings) {
+    long edgeMicros = settings.windowOf(Math.max(0, endMicros) - 1) + settings.windowMicros();
+    return view != 0 || after != null ? this : before(edgeMicros).in(first.id());
   }
 
   /**
    * The same place for a view with those steps, but just after the previous end. So it skips
-   * nothing of a view with shorter steps that takes the name meanwhile.
+   * nothing if a view with shorter steps takes the name, and cuts that window short.
    */
   public AlertPosition earliest(long stepMicros) {
     return after != null ? this : before(Math.floorDiv(endMicros - 1, stepMicros) * stepMicros + 1);

@@ -44,15 +44,20 @@ public final class AlertSubscription implements Cancellable {
   private final ViewOutline view;
   private final List<Poller> pollers;
   private AlertPosition position;
+  private AlertPosition place;
   private @Nullable Consumer<Batch> reader;
 
   /** A view may be late on a sound node, so reads of totals should not share {@code reads}. */
   public AlertSubscription(HedgedReads reads, ViewOutline view, AlertPosition from) {
     this.reads = reads;
     this.view = view;
-    long first = Math.max(view.firstEndMicros(), view.endFrom(from.endMicros()));
-    AlertPosition start = first == from.endMicros() ? from : AlertPosition.before(first);
+    AlertPosition wanted = from.within(view);
+    AlertPosition start =
+        wanted.endMicros() > view.sinceMicros()
+            ? wanted
+            : AlertPosition.before(view.sinceMicros() + 1);
     position = start;
+    place = from.startIn(view, reads.layout().settings());
     pollers =
         IntStream.of(view.partitions(reads.layout().partitions()))
             .mapToObj(partition -> new Poller(partition, start))
@@ -79,6 +84,11 @@ public final class AlertSubscription implements Cancellable {
   /** Behind all that has been delivered. */
   public AlertPosition position() {
     return position;
+  }
+
+  /** The same among all views of its name. This is what a reader keeps. */
+  public AlertPosition place() {
+    return place;
   }
 
   /** Calls back once, in a later turn, when the position has moved. There may be no alerts. */
@@ -114,16 +124,16 @@ public final class AlertSubscription implements Cancellable {
   private Batch takeUpTo(AlertPosition reached) {
     List<ViewResult> alerts = new ArrayList<>();
     Set<IncompleteSpan> incomplete = new LinkedHashSet<>();
-    long until = reached.endMicros() + (reached.after() == null ? 0 : view.stepMicros());
+    long lastEnd = reached.endMicros() - (reached.after() == null ? 1 : 0);
     for (Poller poller : pollers) {
       while (!poller.alerts.isEmpty()
           && AlertPosition.behind(poller.alerts.element()).compareTo(reached) <= 0) {
         alerts.add(poller.alerts.remove());
       }
-      if (poller.incompleteFromMicros < until) {
+      if (poller.incompleteFromMicros <= lastEnd) {
+        long firstEnd = view.endFrom(Math.max(poller.incompleteFromMicros, position.endMicros()));
         incomplete.add(
-            new IncompleteSpan(
-                Math.max(poller.incompleteFromMicros, position.endMicros()), until, true));
+            new IncompleteSpan(Math.min(firstEnd, lastEnd), view.endFrom(lastEnd + 1), true));
         if (poller.next.equals(reached)) {
           poller.incompleteFromMicros = Micros.NEVER;
         }
@@ -131,6 +141,7 @@ public final class AlertSubscription implements Cancellable {
     }
     alerts.sort(Comparator.comparingLong(ViewResult::endMicros).thenComparing(ViewResult::key));
     position = reached;
+    place = reached.in(view.id());
     return new Batch(alerts, List.copyOf(incomplete), reached, null);
   }
 
@@ -174,7 +185,10 @@ public final class AlertSubscription implements Cancellable {
       if (answer instanceof Answer.ViewResults page) {
         alerts.addAll(page.results());
         incompleteFromMicros = page.isFinal() ? Micros.NEVER : next.endMicros();
-        next = page.next();
+        // The next window may yet be cut short, so it asks for all after the last one.
+        long endMicros = page.next().endMicros();
+        boolean isAtNextStep = endMicros > next.endMicros() && endMicros == view.endFrom(endMicros);
+        next = isAtNextStep ? page.next().earliest(view.stepMicros()) : page.next();
       } else {
         end = answer;
       }

@@ -42,22 +42,37 @@ public record ViewOutline(
 
   /**
    * The end of a replaced view's last window. That is the one in which its successor begins, so
-   * that no event goes ungraded. Only if that would keep a later view's alerts waiting is it the
-   * one before.
+   * that no event goes ungraded. If a new view's alerts would have to wait for such a window, all
+   * that are open end where it begins. So no view has a window that ends before one of an earlier
+   * view.
    */
   public static long lastEndMicros(Schema schema, Schema.ReplacedView replaced) {
-    ViewOutline old = of(schema, replaced.view());
-    long end = old.endFrom(replaced.untilMicros());
-    return end <= firstEndAfter(schema, old) ? end : end - old.stepMicros();
+    long end = of(schema, replaced.view()).endFrom(replaced.untilMicros());
+    long latestEnd = Micros.BEGINNING;
+    for (Schema.ReplacedView one : schema.replaced(replaced.view().name())) {
+      latestEnd = Math.max(latestEnd, of(schema, one.view()).endFrom(one.untilMicros()));
+      if (of(schema, one.successor()).firstEndMicros() < latestEnd) {
+        latestEnd = one.untilMicros();
+        end = one.view().id() < replaced.view().id() ? end : Math.min(end, latestEnd);
+      }
+    }
+    return end;
   }
 
-  /** The earliest end of a window of the views that have taken that one's name, or never. */
-  public static long firstEndAfter(Schema schema, ViewOutline view) {
-    return schema.replaced(view.name()).stream()
-        .filter(old -> old.view().id() >= view.id())
-        .mapToLong(old -> of(schema, old.successor()).firstEndMicros())
-        .min()
-        .orElse(Micros.NEVER);
+  /** The first end of one of its windows at or after that time, or never. */
+  public long nextEndMicros(long timeMicros, Schema schema) {
+    long from = Math.max(timeMicros, sinceMicros + 1);
+    Schema.ReplacedView replaced = schema.replaced(id).orElse(null);
+    if (replaced != null && from > endFrom(replaced.untilMicros())) {
+      return Micros.NEVER;
+    }
+    long lastEnd = replaced == null ? Micros.NEVER : lastEndMicros(schema, replaced);
+    return from > lastEnd ? Micros.NEVER : Math.min(endFrom(from), lastEnd);
+  }
+
+  /** The start of the window with that end. One that was cut short starts where it would have. */
+  public long startMicros(long endMicros) {
+    return endFrom(endMicros) - sizeMicros;
   }
 
   /** The end of the first window that has results. */
@@ -81,7 +96,7 @@ public record ViewOutline(
 
   /** Whether a result's window starts before the view did, and so lacks the events until then. */
   public boolean isPartial(ViewResult result) {
-    return result.endMicros() - sizeMicros < sinceMicros;
+    return startMicros(result.endMicros()) < sinceMicros;
   }
 
   /** Whether it groups by {@code key}, so that each of its keys has all events in one partition. */

@@ -40,4 +40,9 @@ public record ViewResult(
   public int memoryBytes() {
     return 128 + key.bytes().length + 200 * values.size();
   }
+
+  /** The same, with an end that is no later than that time. */
+  public ViewResult cutAt(long timeMicros) {
+    return new ViewResult(key, Math.min(endMicros, timeMicros), status, grade, values);
+  }
 }

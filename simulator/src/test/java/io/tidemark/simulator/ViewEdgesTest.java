@@ -8,6 +8,7 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.host.Counter;
 import io.tidemark.liveview.ViewOwner;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
@@ -17,7 +18,6 @@ import io.tidemark.query.Query;
 import io.tidemark.result.AlertGrade;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Stamp;
 import io.tidemark.views.sql.SqlChange;
@@ -149,25 +149,43 @@ class ViewEdgesTest {
     pay(Event.authorization("a", "shop", 900));
     world.runFor(2 * SECOND);
     Reader next = new Reader(define("spent", 1, 100));
-    world.runFor(70 * SECOND);
+    world.runFor(3 * SECOND);
 
     assertThat(old.end).isEqualTo(ViewOwner.DROPPED);
-    KnownBug.expectFailure(
-        "shorter-step-leaves-open-step-ungraded",
-        () ->
-            assertThat(Stream.concat(old.alerted.stream(), next.alerted.stream()))
-                .contains("shop"));
+    assertThat(old.alerted).containsExactly("shop");
+    assertThat(old.subscription.position())
+        .isEqualTo(AlertPosition.before(view().sinceMicros() + 1));
+    assertThat(next.alerted).isEmpty();
+  }
+
+  @Test
+  void aWindowIsCutShortWithoutReadingItsEventsAgain() {
+    start(Map.of());
+    Reader old = new Reader(define("total", 60, 100));
+    world.runFor(2 * SECOND);
+    pay(Event.authorization("a", "shop", 900));
+    world.runFor(5 * SECOND);
+    long before = eventsRead();
+    define("spent", 1, 100);
+    world.runFor(3 * SECOND);
+
+    assertThat(old.alerted).containsExactly("shop");
+    assertThat(eventsRead()).isPositive().isEqualTo(before);
   }
 
   @Test
   void aViewBeginsWithinSecondsHoweverLongWindowsAre() {
     start(Map.of("window", "20s"));
     world.runFor(20 * SECOND - world.nowMicros() % (20 * SECOND) + SECOND);
+    pay(Event.authorization("a", "earlier", 900));
     ViewOutline view = define("total", 20, 100);
 
-    KnownBug.expectFailure(
-        "sql-gives-up-with-a-long-window",
-        () -> assertThat(view.sinceMicros()).isLessThan(world.nowMicros() + 3 * SECOND));
+    assertThat(view.sinceMicros()).isLessThan(world.nowMicros() + 3 * SECOND);
+    Reader reader = new Reader(view);
+    world.runFor(2 * SECOND);
+    pay(Event.authorization("a", "later", 900));
+    world.runFor(20 * SECOND);
+    assertThat(reader.alerted).containsExactly("later");
   }
 
   @Test
@@ -248,6 +266,12 @@ class ViewEdgesTest {
     return SqlChange.compile(
             sql, world.layout().schema(), world.layout().settings(), world.nowMicros())
         .orElseThrow();
+  }
+
+  private long eventsRead() {
+    return world.machines().stream()
+        .mapToLong(machine -> machine.host().counters().get(Counter.VIEW_EVENTS_READ))
+        .sum();
   }
 
   private ViewOutline view() {

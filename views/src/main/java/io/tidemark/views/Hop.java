@@ -38,6 +38,11 @@ public record Hop(long stepMicros, long sizeMicros) {
     return timeMicros - Math.floorMod(timeMicros, stepMicros);
   }
 
+  /** The start of the window with that end. One that was cut short starts where it would have. */
+  public long startOf(long endMicros) {
+    return stepOf(endMicros - 1) + stepMicros - sizeMicros;
+  }
+
   /** A stamp's roles in {@code [from, to)}, which lies within one step. 0 if it has none. */
   public int roles(Stamp stamp, long fromMicros, long toMicros) {
     int roles = roles(stamp.earliest(), stamp.latest(), fromMicros, toMicros);
@@ -46,9 +51,14 @@ public record Hop(long stepMicros, long sizeMicros) {
 
   /** The same for a stamp that touches those times. It may have none, and only pass through. */
   public int roles(long earliest, long latest, long fromMicros, long toMicros) {
+    return roles(earliest, Stamp.midpoint(earliest, latest), latest, fromMicros, toMicros);
+  }
+
+  public int roles(
+      long earliest, long midpointMicros, long latest, long fromMicros, long toMicros) {
     int roles =
         (isIn(earliest, fromMicros, toMicros) ? BEGINS : 0)
-            | (isIn(Stamp.midpoint(earliest, latest), fromMicros, toMicros) ? FILED : 0)
+            | (isIn(midpointMicros, fromMicros, toMicros) ? FILED : 0)
             | (isIn(latest, fromMicros, toMicros) ? ENDS : 0);
     boolean fits = roles == (BEGINS | FILED | ENDS) || latest - stepOf(earliest) < sizeMicros;
     return fits ? roles | FITS : roles;

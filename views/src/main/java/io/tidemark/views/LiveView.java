@@ -6,7 +6,7 @@ import java.util.List;
  * A view of a running cluster.
  *
  * @param id the same on every node. A view that starts afresh gets a new one
- * @param sinceMicros an edge of the cluster's windows. Events with earlier midpoints are left out
+ * @param sinceMicros events with earlier midpoints are left out
  * @param revisions oldest first. They differ only in HAVING, and in the aggregates that only it has
  */
 public record LiveView(long id, long sinceMicros, List<Revision> revisions) {

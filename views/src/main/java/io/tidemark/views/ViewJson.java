@@ -50,7 +50,7 @@ public final class ViewJson {
         result.status(),
         result.grade(),
         result.values());
-    if (result.endMicros() - view.hop().sizeMicros() < sinceMicros) {
+    if (view.hop().startOf(result.endMicros()) < sinceMicros) {
       out.writeBooleanField("partial", true);
     }
     if (result.status() == Status.PROVISIONAL) {
@@ -73,7 +73,7 @@ public final class ViewJson {
       out.writeObject(value);
     }
     out.writeEndArray();
-    out.writeNumberField("window_start", endMicros - view.hop().sizeMicros());
+    out.writeNumberField("window_start", view.hop().startOf(endMicros));
     out.writeNumberField("window_end", endMicros);
     out.writeStringField("status", status.text());
     out.writeStringField("grade", grade.code());

@@ -27,17 +27,17 @@ import java.util.stream.IntStream;
 /**
  * A view that a cluster has, or once had.
  *
- * @param untilMicros no window with this end, or a later one, has alerts
+ * @param lastEndMicros where a replacement has ended its last window, or never
  * @param droppedMicros when a DROP of its name cut its streams short, or never
  */
 record AuditedView(
-    LiveView live, ViewOutline outline, long untilMicros, long droppedMicros, ViewJson format) {
+    LiveView live, ViewOutline outline, long lastEndMicros, long droppedMicros, ViewJson format) {
   /**
    * In the order of their making. A replaced view's last window may end with its successor's first.
    */
   static List<AuditedView> allOf(Layout newest) {
     Map<Long, LiveView> views = new TreeMap<>();
-    Map<Long, Long> untils = new TreeMap<>();
+    Map<Long, Long> lastEnds = new TreeMap<>();
     Map<Long, Long> drops = new TreeMap<>();
     LiveViews decoder = new LiveViews();
     Layout layout = new Layout(newest.founding());
@@ -50,14 +50,14 @@ record AuditedView(
         served.add(view.id());
       }
       for (Schema.ReplacedView old : schema.replaced()) {
-        untils.put(old.view().id(), ViewOutline.lastEndMicros(schema, old) + 1);
+        lastEnds.put(old.view().id(), ViewOutline.lastEndMicros(schema, old));
         served.add(old.view().id());
       }
       views.keySet().stream()
           .filter(id -> !served.contains(id))
           .forEach(id -> drops.putIfAbsent(id, script.timeMicros() + 1));
     }
-    drops.forEach((id, droppedMicros) -> untils.merge(id, droppedMicros, Math::min));
+
     return views.values().stream()
         .map(
             view ->
@@ -67,7 +67,7 @@ record AuditedView(
                         .shape()
                         .outline(
                             view.name(), view.id(), view.sinceMicros(), newest.schema().fields()),
-                    untils.getOrDefault(view.id(), Micros.NEVER),
+                    lastEnds.getOrDefault(view.id(), Micros.NEVER),
                     drops.getOrDefault(view.id(), Micros.NEVER),
                     new ViewJson(view.newest())))
         .toList();
@@ -79,8 +79,8 @@ record AuditedView(
 
   /** Whether that line has the window, the key's size and the values of one of its alerts. */
   boolean mayHave(JsonNode alert, long endMicros) {
-    long startMicros = endMicros - outline.sizeMicros();
-    return outline.endFrom(endMicros) == endMicros
+    long startMicros = outline.startMicros(endMicros);
+    return Math.min(outline.endFrom(endMicros), lastEndMicros) == endMicros
         && alert.path("key").size() == outline.keyColumns().size()
         && IntStream.range(0, outline.keyColumns().size())
             .filter(place -> outline.keyColumns().get(place).type() != Field.Type.STRING)
@@ -93,7 +93,9 @@ record AuditedView(
 
   /** The ends of its windows. */
   Ranges life() {
-    return Ranges.of(outline.firstEndMicros(), Micros.NEVER).within(Micros.BEGINNING, untilMicros);
+    long firstEnd = Math.min(outline.firstEndMicros(), lastEndMicros);
+    return Ranges.of(Math.max(firstEnd, outline.sinceMicros() + 1), Micros.NEVER)
+        .within(Micros.BEGINNING, Math.min(lastEndMicros + 1, droppedMicros));
   }
 
   /** The ends of the windows whose alerts depend on those times, give or take a margin. */

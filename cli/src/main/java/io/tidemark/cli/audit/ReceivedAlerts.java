@@ -136,7 +136,7 @@ final class ReceivedAlerts {
             one -> ambiguous.computeIfAbsent(one, unused -> new ArrayList<>()).add(readings));
         return;
       }
-      if (json.required("window_start").asLong() != endMicros - view.outline().sizeMicros()
+      if (json.required("window_start").asLong() != view.outline().startMicros(endMicros)
           || json.path("partial").asBoolean() != view.outline().isPartial(alert.result())) {
         report("it has " + json + ", but that window makes it ", alert);
       }

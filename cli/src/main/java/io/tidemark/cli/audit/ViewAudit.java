@@ -136,7 +136,8 @@ final class ViewAudit {
     List<AlertReplay.Target> targets = new ArrayList<>();
     for (AuditedView view : views) {
       Range ends = scope.endsOf(view).list().get(0);
-      targets.add(new AlertReplay.Target(view.live(), ends.from(), ends.until()));
+      targets.add(
+          new AlertReplay.Target(view.live(), ends.from(), ends.until(), view.lastEndMicros()));
     }
     long shareBytes = ParallelJobs.BUDGET_BYTES;
     var resources =

@@ -145,8 +145,9 @@ class ViewAuditTest {
     var both = new WindowSpan(START, START + 33 * SECOND);
     assertThat(audit(source, both, AuditPart.WHOLE, got).findings()).isEmpty();
 
-    for (long fromMicros : List.of(START, old.untilMicros() - 7 * SECOND, old.untilMicros() - 1)) {
-      var cut = new WindowSpan(fromMicros, old.untilMicros());
+    for (long fromMicros :
+        List.of(START, old.lastEndMicros() + 1 - 7 * SECOND, old.lastEndMicros())) {
+      var cut = new WindowSpan(fromMicros, old.lastEndMicros() + 1);
       List<String> lines = new ArrayList<>(got);
       assertThat(lines.removeIf(line -> line.contains("cards") && cut.contains(endOf(line))))
           .isTrue();
@@ -188,6 +189,28 @@ class ViewAuditTest {
     assertThat(audit(source, span, AuditPart.WHOLE, lines).findings())
         .singleElement()
         .satisfies(found -> assertThat(found.detail()).contains("it lacks"));
+  }
+
+  @Test
+  void theLogsGiveTheWindowsThatWereCutShort() throws IOException {
+    String sql =
+        """
+        CREATE OR REPLACE VIEW cut AS SELECT COUNT(DISTINCT id) AS n, SUM(amount) AS total
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '%d' SECONDS))
+        GROUP BY card, window_start, window_end HAVING n > 0""";
+    received.clear();
+    for (int seconds : List.of(3_600, 60, 1)) {
+      cluster.run(sql.formatted(seconds));
+      follow(3 + received.size());
+      pay(4);
+    }
+    cluster.world.runFor(20 * SECOND);
+
+    assertThat(received.values()).allMatch(alerts -> alerts.size() > 10);
+    var span = new WindowSpan(START, cluster.world.nowMicros() - 10 * SECOND);
+    AuditReport report = audit(folders(), span, AuditPart.WHOLE, receivedLines());
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.alerts().compared()).isEqualTo(receivedLines().size());
   }
 
   @Test

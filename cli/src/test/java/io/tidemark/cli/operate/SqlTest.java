@@ -60,20 +60,21 @@ class SqlTest {
   }
 
   @Test
-  void aViewThatBeginsMuchLaterIsSaidToAndKeepsNoOtherScriptWaiting() throws Exception {
+  void aScriptIsAnsweredLongBeforeTheNextWindow() throws Exception {
     long hour = 3_600 * Micros.SECOND;
     var settings = Map.of("window", "1h", "horizon", "2h");
     nodes =
         LocalCluster.start(new LocalSpec(dir).nodes(1).settings(settings).detached(true))
             .awaitReady()
             .addresses();
-    // The view must begin later than any call waits.
+    // The edge must be further off than any call waits.
     while (now() % hour > hour - 90 * Micros.SECOND) {
       Thread.sleep(1_000);
     }
 
-    assertThat(post(0, "/v1/sql", SCRIPT.replace("MINUTE", "HOUR")).path("detail").asText())
-        .contains("are saved", "begin only at");
+    long before = now();
+    JsonNode answer = post(0, "/v1/sql", SCRIPT.replace("MINUTE", "HOUR"));
+    assertThat(answer.at("/views/0/since").asLong()).isBetween(before, now());
     assertThat(post(0, "/v1/sql", "ALTER TABLE events ADD till STRING").path("fields")).hasSize(3);
   }
 

@@ -78,8 +78,15 @@ class StaleNodeAlertsTest {
 
   @Test
   void itGivesNoIdThatLeadsToBeforeTheReadersStart() {
-    assertThat(stale.ids(ALERTS + "?from=" + from)).isEmpty();
-    assertThat(stale.ids(ALERTS, "Last-Event-ID", from + "-")).isEmpty();
+    List<String> ids =
+        Stream.concat(
+                stale.ids(ALERTS + "?from=" + from), stale.ids(ALERTS, "Last-Event-ID", from + "-"))
+            .toList();
+    for (String id : ids) {
+      assertThat(sound.ids(ALERTS + "?to=" + to, "Last-Event-ID", id))
+          .isNotEmpty()
+          .allMatch(next -> AlertPosition.parse(next).endMicros() >= from);
+    }
   }
 
   @Test

@@ -147,8 +147,20 @@ class ViewReadersTest {
     List<String> alerts = new ArrayList<>();
     AlertPosition stored = AlertPosition.before(0);
     try (TidemarkClient client = connect()) {
-      assertThat(client.view("passed", AlertPosition.before(last)).outline().valueNames())
-          .containsExactly("former");
+      for (long from : List.of(last - Micros.SECOND + 1, last)) {
+        assertThat(client.view("passed", AlertPosition.before(from)).outline().valueNames())
+            .containsExactly("former");
+      }
+      OneAlert over = new OneAlert(client.view("passed", stored), AlertPosition.before(last + 1));
+      assertThatThrownBy(over.alert::join).hasMessageContaining("dropped");
+      assertThat(
+              SharedClusters.node(0)
+                  .get(
+                      "/v1/views/passed/alerts?to=" + (last + 2),
+                      "Last-Event-ID",
+                      over.stream.join().position().format())
+                  .body())
+          .doesNotContain("latter");
       while (alerts.size() < 4) {
         ViewReader view = client.view("passed", stored);
         OneAlert one = new OneAlert(view, stored);
@@ -176,6 +188,54 @@ class ViewReadersTest {
     assertThat(run("alerts", "passed", "--from=" + (last + 1), "--to=" + (last + 2)))
         .matches(after -> after.exit() == 0 && after.out().isEmpty());
     sql("DROP VIEW passed");
+  }
+
+  @Test
+  void aDayThatIsCutShortIsGivenToThoseWhoStartByItsEndAndToNoOthers() throws IOException {
+    String sql =
+        """
+        CREATE OR REPLACE VIEW cut AS SELECT id, COUNT(*) AS n
+        FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' %s, INTERVAL '1' DAY))
+        WHERE key = 'cut' GROUP BY id, window_start, window_end HAVING n > 0""";
+    long day = 86_400 * Micros.SECOND;
+    SharedClusters.await(() -> SharedClusters.now() % day < day - 30 * Micros.SECOND);
+    try (TidemarkClient client = connect()) {
+      sql(sql.formatted("DAY"));
+      ViewReader daily = client.view("cut");
+      pay("a-before");
+      sql(sql.formatted("SECOND"));
+      long cut = client.view("cut").outline().sinceMicros();
+      pay("a-after");
+      long late = pay("a-late");
+
+      assertThat(run("alerts", "cut", "--from=" + cut, "--to=" + (cut + 1), "--json").out())
+          .hasLineCount(1)
+          .contains("a-before", "\"window_start\":" + cut / day * day, "\"window_end\":" + cut);
+      assertThat(run("alerts", "cut", "--from=0", "--to=" + (late + 1), "--json").out())
+          .hasLineCount(3);
+      assertThat(firstKey(client, AlertPosition.before(cut))).isEqualTo("a-before");
+      assertThat(firstKey(client, AlertPosition.before(cut + 1))).isEqualTo("a-after");
+      OneAlert over = new OneAlert(daily, AlertPosition.before(late - Micros.SECOND + 1));
+      assertThatThrownBy(over.alert::join).hasMessageContaining("dropped");
+      assertThat(firstKey(client, over.stream.join().position())).isEqualTo("a-late");
+    }
+    sql("DROP VIEW cut");
+  }
+
+  /** Returns the end of its window, once that has passed. */
+  private static long pay(String id) {
+    HttpTestClient node = SharedClusters.node(0);
+    long start = SavedEventsFixture.holdFreshWindow(node, "cut");
+    ArrayNode events = HttpTestClient.JSON.createArrayNode();
+    SavedEventsFixture.add(events, "cut", id, start, 100, 104).put("amount", 1);
+    SavedEventsFixture.save(node, events);
+    node.call("DELETE", "/v1/holds/cut", "");
+    SharedClusters.await(() -> SharedClusters.now() > start + Micros.SECOND);
+    return start + Micros.SECOND;
+  }
+
+  private static Object firstKey(TidemarkClient client, AlertPosition from) {
+    return new OneAlert(client.view("cut", from), from).alert.join().key().values().get(0);
   }
 
   @Test

@@ -122,9 +122,14 @@ public record ModelView(
         : Optional.empty();
   }
 
+  /** A window that was cut short starts where it would have. */
+  long startOf(long end) {
+    return end + Math.floorMod(-end, stepMicros) - sizeMicros;
+  }
+
   /** The final, from all of the key's events. */
   ViewResult result(List<Object> key, List<Event> events, long end) {
-    long start = end - sizeMicros;
+    long start = startOf(end);
     List<Event> touching =
         events.stream()
             .filter(
@@ -153,7 +158,7 @@ public record ModelView(
   private boolean holds(List<Event> touching, long end, int forAbove, int forBelow) {
     Predicate<Limit> isMet =
         one -> {
-          long[] measures = one.of().of(touching, end - sizeMicros, end);
+          long[] measures = one.of().of(touching, startOf(end), end);
           return one.isAbove()
               ? measures[forAbove] > one.limit()
               : measures[forBelow] <= one.limit();

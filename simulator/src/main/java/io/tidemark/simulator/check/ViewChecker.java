@@ -49,9 +49,23 @@ public final class ViewChecker {
     }
 
     ViewResult result(List<Object> key, long end) {
-      return requireNonNull(revisions.lowerEntry(end))
+      return requireNonNull(revisions.lowerEntry(first().startOf(end) + first().sizeMicros()))
           .getValue()
           .result(key, events.getOrDefault(key, List.of()), end);
+    }
+
+    /** Those of a last window that ends there, within a step. */
+    List<ViewResult> alertsOfCut(long end) {
+      long previous = end - end % first().stepMicros();
+      return events.keySet().stream()
+          .filter(
+              key ->
+                  result(key, end).grade()
+                      != (previous > revisions.firstKey()
+                          ? result(key, previous).grade()
+                          : AlertGrade.NONE))
+          .map(key -> result(key, end))
+          .toList();
     }
 
     /**
@@ -97,6 +111,9 @@ public final class ViewChecker {
   /** The ends whose alerts some owner has called incomplete. */
   private final Map<Share, Ranges> incompleteEnds = new HashMap<>();
 
+  /** For each view, wherever a statement has put its last end. */
+  private final Map<Long, Set<Long>> lastEnds = new HashMap<>();
+
   private final List<Runnable> checks = new ArrayList<>();
   private long resultsChecked;
 
@@ -140,10 +157,7 @@ public final class ViewChecker {
       }
       if (found.status() == Status.INCOMPLETE && query instanceof Query.Alerts alerts) {
         long until =
-            found.next().endMicros()
-                + (found.next().after() == null
-                    ? 0
-                    : requireNonNull(outlines.get(query.view())).stepMicros());
+            requireNonNull(outlines.get(query.view())).endFrom(lastEndOf(query, found) + 1);
         incompleteEnds.merge(
             new Share(query.view(), query.partition()),
             Ranges.of(alerts.from().endMicros(), until),
@@ -160,6 +174,16 @@ public final class ViewChecker {
                                 query.view(), one, found.completeBeforeMicros(), now, what)));
       }
     }
+  }
+
+  /** The end of the last window that an answer covers. */
+  private long lastEndOf(Query.OfView query, Answer.ViewResults answer) {
+    return lastEndBefore(answer.next(), requireNonNull(outlines.get(query.view())).stepMicros());
+  }
+
+  private static long lastEndBefore(AlertPosition place, long stepMicros) {
+    long end = place.endMicros();
+    return place.after() != null ? end : end - (end % stepMicros == 0 ? stepMicros : 1);
   }
 
   /** Whether its view exists, or has been replaced and has those alerts among its last. */
@@ -276,7 +300,7 @@ public final class ViewChecker {
     }
     long end =
         query instanceof Query.Alerts alerts
-            ? alerts.from().endMicros()
+            ? requireNonNull(outlines.get(query.view())).endFrom(alerts.from().endMicros())
             : ((Query.KeyOfView) query).endMicros();
     long keep = world.layout().settings().keepMicros();
     long now = world.nowMicros();
@@ -322,6 +346,11 @@ public final class ViewChecker {
     for (Proposal accepted : last.history()) {
       layout = layout.after(accepted);
       layout.schema().views().forEach(view -> saved.put(view.id(), view));
+      for (Schema.ReplacedView old : layout.schema().replaced()) {
+        lastEnds
+            .computeIfAbsent(old.view().id(), unused -> new HashSet<>())
+            .add(ViewOutline.lastEndMicros(layout.schema(), old));
+      }
     }
     for (Schema.SavedView view : saved.values()) {
       long leastMicros =
@@ -365,15 +394,18 @@ public final class ViewChecker {
   private void judge(
       Query.OfView query, Answer.ViewResults answer, long heardAtMicros, String what) {
     ViewOutline view = requireNonNull(outlines.get(query.view()));
-    long last = answer.next().endMicros() - (answer.next().after() == null ? view.stepMicros() : 0);
-    long first = query instanceof Query.Alerts alerts ? alerts.from().endMicros() : last;
+    long last = lastEndOf(query, answer);
+    long first =
+        query instanceof Query.Alerts alerts
+            ? Math.min(last, view.endFrom(alerts.from().endMicros()))
+            : last;
     Promise.NOT_EARLY.require(
         !answer.isFinal() || replication.closedAt(last) <= heardAtMicros,
         "%s was final too soon",
         what);
     for (long end = first; end <= last && !answer.isFinal(); end += view.stepMicros()) {
       Promise.INCOMPLETE_ONLY_WHERE_LOST.require(
-          losses.mayTouch(end - view.sizeMicros(), end) || losses.mayLackStatementAt(end),
+          losses.mayTouch(view.startMicros(end), end) || losses.mayLackStatementAt(end),
           "%s is incomplete at %d",
           what,
           end);
@@ -429,8 +461,23 @@ public final class ViewChecker {
         got.stream().collect(Collectors.groupingBy(ViewResult::endMicros));
     Set<Long> ends = new TreeSet<>(byEnd.keySet());
     ends.addAll(truth.alerts().subMap(from.endMicros(), true, to.endMicros(), true).keySet());
+    long last = lastEndBefore(to, view.stepMicros());
+    if (last % view.stepMicros() != 0
+        && from.endMicros() <= last
+        && world.layout().settings().windowOf(last) == last) {
+      promise.require(
+          lastEnds.getOrDefault(id, Set.of()).contains(last),
+          "%s: no statement ends a window at %d",
+          what,
+          last);
+      ends.add(last);
+    }
     for (long end : ends) {
-      long start = end - view.sizeMicros();
+      long start = view.startOf(end);
+      List<ViewResult> all =
+          end == last && end % view.stepMicros() != 0
+              ? truth.alertsOfCut(end)
+              : truth.alerts().getOrDefault(end, List.of());
       List<ViewResult> given = byEnd.getOrDefault(end, List.of());
       if (incomplete.contains(end)) {
         continue;
@@ -439,7 +486,7 @@ public final class ViewChecker {
       Stream<ViewResult> expected =
           losses.mayTouch(start - view.stepMicros(), start)
               ? given.stream().map(alert -> truth.result(alert.key().values(), end))
-              : truth.alerts().getOrDefault(end, List.of()).stream()
+              : all.stream()
                   .filter(alert -> isWanted.test(alert.key()))
                   .filter(alert -> from.compareTo(AlertPosition.behind(alert)) < 0)
                   .filter(alert -> AlertPosition.behind(alert).compareTo(to) <= 0);

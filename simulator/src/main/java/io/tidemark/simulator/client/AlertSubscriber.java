@@ -33,12 +33,12 @@ public final class AlertSubscriber {
   }
 
   public long nextEndMicros() {
-    return subscription.position().endMicros();
+    return view.endFrom(subscription.position().endMicros());
   }
 
   void moveTo(HedgedReads other) {
     subscription.cancel();
-    subscribe(other, AlertPosition.parse(subscription.position().format()));
+    subscribe(other, AlertPosition.parse(subscription.place().format()));
   }
 
   /** Ends the subscription, and hands in all that it delivered for checking. */

@@ -60,7 +60,10 @@ public final class SqlChange {
     if (added.isEmpty() && dropped.isEmpty() && views.isEmpty()) {
       return Optional.empty();
     }
-    var change = new MemberChange.Define(schema.version(), 0, clockMicros, added, dropped, views);
+    boolean beginsWithinWindow = settings.windowMicros() > Micros.SECOND;
+    var change =
+        new MemberChange.Define(
+            schema.version(), 0, clockMicros, added, dropped, views, beginsWithinWindow);
     // Its proposer looks for it among the accepted ones, so it must equal what is read back.
     return Optional.of(
         (MemberChange.Define)

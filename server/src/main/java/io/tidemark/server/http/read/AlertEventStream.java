@@ -80,8 +80,7 @@ final class AlertEventStream implements HttpReply.Chunks {
     this.call = call;
     this.toMicros = toMicros;
     later = plans.iterator();
-    ViewPlan first = later.next();
-    follow(first, from.within(first.outline(), engine.layout().schema()));
+    follow(later.next(), from);
   }
 
   /** On the node's loop. */
@@ -89,7 +88,7 @@ final class AlertEventStream implements HttpReply.Chunks {
     view = plan.outline();
     json = new ViewJson(plan.definition());
     subscription = new AlertSubscription(engine.viewReads(call.caller()), view, from);
-    reached = subscription.position();
+    reached = subscription.place();
   }
 
   /** The replaced views whose alerts that reader has not all had, and then the present one. */
@@ -108,22 +107,38 @@ final class AlertEventStream implements HttpReply.Chunks {
   private static boolean isPast(
       AlertPosition seen, long toMicros, String name, Layout layout, NodeService service) {
     Schema schema = layout.schema();
-    AlertPosition place =
-        seen.nextView(schema, name).map(next -> seen.within(next, schema)).orElse(seen);
-    int order = place.compareTo(AlertPosition.before(toMicros));
+    long nextEnd =
+        seen.nextView(schema, name)
+            .map(next -> nextEndMicros(seen, next, schema))
+            .orElse(Micros.NEVER);
+    int order = seen.compareTo(AlertPosition.before(toMicros));
     // Just behind a window, a successor may yet have one with the same end.
-    return order > 0 || (order == 0 && knowsViewsBefore(toMicros, layout, service));
+    return order > 0
+        || (order == 0 && nextEnd >= toMicros && knowsViewsBefore(toMicros, layout, service));
+  }
+
+  /** The end of the first window that has alerts after that place, in that view or a later one. */
+  private static long nextEndMicros(AlertPosition place, ViewOutline view, Schema schema) {
+    Stream<ViewOutline> later =
+        schema.replaced(view.name()).stream()
+            .filter(old -> old.view().id() >= view.id())
+            .map(old -> ViewOutline.of(schema, old.successor()));
+    return Stream.concat(Stream.of(view), later)
+        .mapToLong(one -> one.nextEndMicros(place.within(one).endMicros(), schema))
+        .filter(end -> end != Micros.NEVER)
+        .findFirst()
+        .orElse(Micros.NEVER);
   }
 
   /**
-   * Whether this node knows every view that has a window that ends before that time. A view begins
-   * no sooner than at the end of the cluster's window in which it was proposed.
+   * Whether this node knows every view that has a window that ends before that time. A statement
+   * ends no window before the cluster's window in which it was proposed.
    */
   private static boolean knowsViewsBefore(long toMicros, Layout layout, NodeService service) {
     long knownMicros = service.status().changesKnownBeforeMicros();
     Settings settings = layout.settings();
     return EngineGateway.isKnown(knownMicros)
-        && settings.windowOf(knownMicros) + settings.windowMicros() + 1 >= toMicros;
+        && settings.windowOf(knownMicros) + settings.windowMicros() >= toMicros;
   }
 
   /** A place in a later view means nothing in this one. No id is less than its proposal's time. */
@@ -136,8 +151,8 @@ final class AlertEventStream implements HttpReply.Chunks {
     }
   }
 
-  private String idLine(AlertPosition place) {
-    return "id: " + place.in(view.id()).format() + "\n";
+  private static String idLine(AlertPosition place) {
+    return "id: " + place.format() + "\n";
   }
 
   static CompletableFuture<HttpReply> open(EngineGateway engine, HttpCall call, ViewPlan plan) {
@@ -145,10 +160,8 @@ final class AlertEventStream implements HttpReply.Chunks {
         Optional.ofNullable(call.header("Last-Event-ID"))
             .filter(id -> !id.isEmpty())
             .map(AlertEventStream::parse);
-    Schema schema = engine.layout().schema();
     String name = plan.outline().name();
-    Optional<AlertPosition> from =
-        lastSeen.or(() -> call.time("from").map(time -> AlertPosition.before(time, schema, name)));
+    Optional<AlertPosition> from = lastSeen.or(() -> call.time("from").map(AlertPosition::before));
     long to = call.time("to").orElse(Micros.NEVER);
     return engine.call(
         service -> {
@@ -175,11 +188,7 @@ final class AlertEventStream implements HttpReply.Chunks {
           List<ViewPlan> plans =
               from.map(place -> plansFrom(place, plan, engine.layout())).orElse(List.of(plan));
           AlertEventStream stream = new AlertEventStream(engine, call, plans, start, to);
-          if (from.isPresent() && start.endMicros() > stream.view.sinceMicros()) {
-            // If this view was replaced before that start, an id in it would lead to an earlier
-            // one.
-            stream.told = stream.reached;
-          }
+
           engine.cancelWith(call, () -> stream.subscription.cancel());
           engine.cancelWith(call, engine.loop().every(Timing.REFRESH_MICROS, stream::endIfCutOff));
           return HttpReply.stream(HttpReply.EVENT_STREAM, stream);
@@ -203,7 +212,7 @@ final class AlertEventStream implements HttpReply.Chunks {
     } else if (ended) {
       return CompletableFuture.completedFuture(null);
     }
-    if (reached.endMicros() >= toMicros) {
+    if (isAtEndOfSpan()) {
       return engine
           .call(this::awaitViewsOfSpan)
           .thenCompose(known -> known)
@@ -212,9 +221,15 @@ final class AlertEventStream implements HttpReply.Chunks {
     } else if (!reached.equals(told)) {
       // Without this, a quiet stream's place would grow old.
       told = reached;
-      return text(idLine(told.earliest(view.stepMicros())) + "\n");
+      return text(idLine(told) + "\n");
     }
     return nextBatch();
+  }
+
+  /** A window that is cut short may still end in it. */
+  private boolean isAtEndOfSpan() {
+    return Math.max(view.firstEndMicros(), view.endFrom(reached.within(view).endMicros()))
+        >= toMicros;
   }
 
   private CompletableFuture<byte[]> nextBatch() {
@@ -237,7 +252,7 @@ final class AlertEventStream implements HttpReply.Chunks {
   private void checkViewsOfSpan(NodeService service, CompletableFuture<Void> known) {
     Layout layout = engine.layout();
     if (knowsViewsBefore(toMicros, layout, service)
-        || ViewOutline.firstEndAfter(layout.schema(), view) < toMicros) {
+        || nextEndMicros(reached, view, layout.schema()) < toMicros) {
       taker = null;
       known.complete(null);
     } else if (!known.isDone() && !call.isOver()) {
@@ -246,9 +261,11 @@ final class AlertEventStream implements HttpReply.Chunks {
   }
 
   private CompletableFuture<byte[]> endSpan() {
-    // If a later view has windows in the span, this one is over, as its next batch will say.
-    ended = ViewOutline.firstEndAfter(engine.layout().schema(), view) >= toMicros;
-    return ended ? text(idLine(AlertPosition.before(toMicros)) + "event: end\n\n") : nextBatch();
+    // If the span has further windows, this view is replaced, so its next batch is not far off.
+    ended = nextEndMicros(reached, view, engine.layout().schema()) >= toMicros;
+    return ended
+        ? text(idLine(AlertPosition.before(toMicros).in(view.id())) + "event: end\n\n")
+        : nextBatch();
   }
 
   private CompletableFuture<byte[]> goOnWithNextView() {
@@ -256,8 +273,7 @@ final class AlertEventStream implements HttpReply.Chunks {
         .call(
             service -> {
               subscription.cancel();
-              follow(later.next(), AlertPosition.before(Micros.BEGINNING));
-              told = null;
+              follow(later.next(), reached);
               return this;
             })
         .thenCompose(AlertEventStream::next);
@@ -299,7 +315,7 @@ final class AlertEventStream implements HttpReply.Chunks {
     }
     unsent =
         batch.alerts().stream().filter(alert -> alert.endMicros() < toMicros).toList().iterator();
-    reached = batch.position();
+    reached = batch.position().in(view.id());
     String notices =
         batch.incomplete().stream()
             .filter(span -> span.fromMicros() < toMicros)
@@ -317,7 +333,7 @@ final class AlertEventStream implements HttpReply.Chunks {
   private void writeSome(JsonGenerator out) throws IOException {
     for (int written = 0; written < ALERTS_PER_CHUNK && unsent.hasNext(); written++) {
       ViewResult alert = unsent.next();
-      told = AlertPosition.behind(alert);
+      told = AlertPosition.behind(alert).in(view.id());
       out.writeRaw(idLine(told) + "data: ");
       json.write(out, alert, view.sinceMicros(), 0);
       out.writeRaw("\n\n");
