@@ -113,6 +113,8 @@ All disks of three holders are out of date, and look current. Each search has tw
 | 6 | were given up | the other three, who may be silent | 1,537 |
 | 5 | were given up, with a fourth | the cold store | 98,305 |
 | 5 | were given up, with a fourth | a notice that two have saved | 13 |
+| 5 | were given up, with a fourth | what the cold store showed them before a restart | 12,289 |
+| 6 | were given up, after they had replaced one node | the other three, who may be silent | 1,537 |
 
 | `WITHOUT_` | The rule |
 |---|---|
@@ -121,9 +123,11 @@ All disks of three holders are out of date, and look current. Each search has tw
 | `NEW_TERM` | It does not follow a leader that has slept through it all |
 | `HEARING_MOST`, `LOSS_IN_STORE` | It needs most members, and all if the store shows an unknown loss |
 | `SAVED_NOTICE` | The notice of a record outlasts a restart |
-| `WITNESS` | No rule, but the assumption that whoever can tell is not away. Its two violations are [the reverted machines](bugs/reverted-snapshots-give-wrong-finals.md) and [the given-up folders](bugs/given-up-folders-save-events.md) |
+| `SAVED_LOSS_IN_STORE` | So does a loss that the store has shown, until all members have answered |
+| `ALL_BUT_ONE_REPLACED` | Half of the members will do only if the lane had replaced all others but one |
+| `WITNESS` | No rule, but the assumption that whoever can tell is not away. Its violations are [the reverted machines](bugs/reverted-snapshots-give-wrong-finals.md) and [the given-up folders](bugs/given-up-folders-save-events.md) |
 
-The model has no regions and no stand-ins.
+The model has no regions, and its holders do not change during a search.
 
 ## The record of a loss
 

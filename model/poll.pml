@@ -32,6 +32,12 @@
 #ifndef TOLD /* the given-up nodes that have had a notice of the record before the search begins */
 #define TOLD 0
 #endif
+#ifndef SHOWN /* those that the store has shown the loss before then */
+#define SHOWN 0
+#endif
+#ifndef FORMER /* the nodes that the lane had replaced by its present holders */
+#define FORMER 0
+#endif
 
 #define bit(n) (1 << (n))
 #define has(s, n) ((s) >> (n) & 1)
@@ -42,12 +48,12 @@ typedef Holder {
   unsigned version : 3; /* of the configuration, which is ordered by term and then by this */
   unsigned doubt : 1;
   unsigned missed : 1; /* it has a notice of a record */
+  unsigned storeShowsLoss : 1;
   unsigned leads : 1; /* the rest is lost at a restart */
   unsigned caughtUp : 1;
   unsigned spent : 1; /* it has not left the term that it found at its start */
   unsigned answered : 7;
-  unsigned lacks : 1;
-  unsigned storeShowsLoss : 1
+  unsigned lacks : 1
 }
 
 Holder H[HOLDERS];
@@ -74,11 +80,14 @@ hidden byte i;
 #endif
 #define hasHeardAll(p) (!awaits(p, 3) && !awaits(p, 4) && hasHeardStore(p))
 #define silent(p) (NODES - count(H[p].answered))
+#define replaced(p) count(FORMER & ~H[p].answered)
 
 #ifdef WITHOUT_HEARING_MOST
 #define isFew(p) true
+#elif defined(WITHOUT_ALL_BUT_ONE_REPLACED)
+#define isFew(p) (2 * silent(p) < NODES || 2 * silent(p) == NODES && replaced(p) > 0)
 #else
-#define isFew(p) (2 * silent(p) < NODES)
+#define isFew(p) (2 * silent(p) < NODES || 2 * silent(p) == NODES && silent(p) - replaced(p) <= 1)
 #endif
 #ifdef WITHOUT_LOSS_IN_STORE
 #define hasHeardMost(p) isFew(p)
@@ -96,7 +105,10 @@ inline endPoll(p) {
 
 inline restart(p) {
   H[p].leads = false; H[p].caughtUp = false; H[p].spent = true;
-  H[p].lacks = false; H[p].storeShowsLoss = false; endPoll(p);
+  H[p].lacks = false; endPoll(p);
+#ifdef WITHOUT_SAVED_LOSS_IN_STORE
+  H[p].storeShowsLoss = false;
+#endif
 #ifdef WITHOUT_SAVED_NOTICE
   H[p].missed = false
 #endif
@@ -152,6 +164,7 @@ proctype Node(byte p) {
 #endif
   WITH(0) WITH(1) WITH(2)
   :: d_step { H[p].leads && H[p].doubt && hasHeardAll(p) && !H[p].lacks -> H[p].doubt = false; versions++; H[p].version = versions }
+  :: d_step { H[p].storeShowsLoss && silent(p) == 0 -> H[p].storeShowsLoss = false }
   :: d_step { restarts < RESTARTS -> restarts++; restart(p) }
   od
 }
@@ -160,7 +173,7 @@ proctype Node(byte p) {
 init {
   atomic {
     d_step {
-      for (i : 0 .. HOLDERS - 1) { restart(i); H[i].missed = has(TOLD, i) }
+      for (i : 0 .. HOLDERS - 1) { restart(i); H[i].missed = has(TOLD, i); H[i].storeShowsLoss = has(SHOWN, i) }
       H[2].leads = GIVEN_UP == 0; H[2].caughtUp = GIVEN_UP == 0; H[2].spent = GIVEN_UP != 0
     }
     run Node(0); run Node(1); run Node(2)

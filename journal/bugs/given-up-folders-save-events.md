@@ -24,7 +24,7 @@ and a restarted quorum led its lane after 600 ms, however few members had answer
 | all but what `survive` names | the survivors fit into that | three machines of 400 are dead after a power cut |
 | every member | all were given up, as before `restore --cold` | one is dead, which breaks Progress |
 
-We first asked for a strict majority. `HolderChangesTest.standInsGoOnAfterAPowerCutOfAll` then failed: three of six nodes die in turn, and the rest lose power. So half will do where the lane's own holders show such earlier failures.
+We first asked for a strict majority. `HolderChangesTest.standInsGoOnAfterAPowerCutOfAll` then failed: three of six nodes die in turn, and the rest lose power. So half will do where the lane's own holders show those earlier failures.
 
 **Two faults of that fix,** found by reading it:
 
@@ -41,12 +41,33 @@ An ordinary outage is far more common than folders that are started against the 
 **The cold store** may be in reach when no survivor is. A restarted quorum now [asks it first](reverted-snapshots-give-wrong-finals.md), and needs every member if the lane's newest upload is from after a loss that it has not heard of (`theColdStoreTellsFoldersThatAreMostMembers`).
 It does not take the record from there, since a rehearsal may have made that.
 
-**Why some remainder is impossible to remove.** Take folders G that never heard of the loss, and the other members S. In one run, G loses power and S dies. In another, G loses power, S accepts its loss and goes on,
-and G is started where nothing from S arrives, not even through a cold store. G has the same disks, clocks and messages in both, so it acts alike. If S is one node or one region, Progress demands receipts in the first run, and so they are given in the second.
-If S is any other minority, so does the promise that other lanes still save in a stall.
-S can't count those events later: its finals for their windows are out. If S is empty, no rule at all helps.
+**Two cases that could be told from a restart,** found by writing the proof below:
+
+- Half of the members were enough if the lane had replaced *one* of the others. But if one of six had failed, and two more fall silent at once, nothing promises progress. The lane must now have replaced all the silent ones but as many as `survive` names.
+  That costs an operator's `--gone` if exactly half of a cluster has died in turn, and a lane that saw too few of those deaths restarts. The limits of 0.2.0 allow for that.
+- The store showed a loss only with the lane's next upload, up to six minutes later. A node that installs a record now uploads as soon as finals flow. That costs one early round of uploads.
+
+**Why no rule removes the rest.** Take folders G that never heard of the loss, and the other members S, with any past in common. Then take two runs.
+
+1. G loses power, S dies, and G starts again. The cold store is down, or has nothing new.
+2. G loses power, and S accepts its loss. G is started where nothing from S arrives, neither directly nor through the store, and on no machine whose note has seen a later folder.
+
+G has the same disks, notes, clocks and messages in both, so it acts alike. S can't count G's events later, since its finals for their windows are out.
+So G confirms events in vain wherever the first run must give receipts. These are all the cases in which `hasHeardMost` lets a lane go on, with what 0.2.0 promised for the first run:
+
+| S is | The first run must give receipts, since |
+|---|---|
+| empty, declared gone, or only joining | A power cut needs no operator, no start waits for a node that is declared gone, and no final for one that is joining |
+| as many nodes or regions as `survive` names | Progress. If some lane of three holders has to wait for S, the others still save |
+| a larger minority, whose deaths leave every lane a quorum | A silent member "is waited for until it counts as away". The limits let a restarted lane save nothing only "if half or more are silent" |
+| a larger minority that has most holders of some lane | The same limit, and in a stall "other lanes still save events" |
+| half, of which the lane had replaced all but what `survive` names | "Nodes and regions may fail one after another", and `HolderChangesTest.standInsGoOnAfterAPowerCutOfAll` of 0.2.0 requires a receipt within 3 s in just this run |
+
+The first two rows follow from the guarantees themselves. The next two follow from their stated limits, and the undone rule shows that they bite: it stalled clusters in which no disk was lost.
+The last row rests on a fault test, since the limits alone would allow a stall there. A system that promised less could close the last three rows, but not the first two.
+Waiting for a store that is down would not help either, since no receipt may depend on the store.
+
 Nothing is deleted even then: such a folder moves its entries to `given-up/` when it meets the cluster, or is left as it is.
 
-A second reader found that proof sound only where S is one node or one region. For other minorities it is still a choice, in favour of going on after failures.
-
-**Tests.** `ReturningHoldersTest`. Its two tests `norIfTheyAreMostMembers...` are the remainder, and are expected to fail. `model/poll.pml` has the rules.
+**Tests.** `ReturningHoldersTest`, where `norDoHalfOfTheMembersSaveIfOnlyOneOfTheOthersHadFailedBefore` and `theColdStoreShowsALossWithinSecondsThoughItsPeriodIsMinutes` fail without the last two fixes.
+Its two tests `norIfTheyAreMostMembers...` are the remainder, and are expected to fail. `model/poll.pml` has the rules.

@@ -9,7 +9,7 @@
 **Cause.** From the larger side, a cut looks like dead machines. Status offers `--gone` there only if the disks are lost for good, and the command refuses any node that it or a peer can reach.
 
 **Fix, with a cold store.** The survivors' next uploads name the loss. The other side already saw that, and stopped its own uploads, but went on confirming events.
-A node that has seen such an upload now takes no events while any member is away. If all members answer, none has the record, so a restore or a rehearsal has taken the store, and the node goes on.
+A node that has seen such an upload now takes no events while any member is silent. If all members answer, none has the record, so a restore or a rehearsal has taken the store, and the node goes on.
 
 **Why no fix is possible for the rest.** Let G be the side that is cut off, with most holders of some lane, and S the others. Take three runs.
 
@@ -23,6 +23,6 @@ A store that both reach is a way across, but the first run must finish without a
 
 Nothing is deleted: the nodes exit when the cut heals, and `audit --given-up` exports their events.
 
-**Cost.** A cluster whose store a rehearsal has taken refuses events while a member is away, until that is declared gone or `cold` is unset.
+**Cost.** A cluster whose store a rehearsal has taken refuses events while a member is silent, until that is declared gone or `cold` is unset.
 
 **Tests.** In `ReturningHoldersTest`, `theColdStoreTellsNodesThatWereOnlyCutOff`. Its `norIfTheyWereOnlyCutOffWhenTheyWereGivenUp` is expected to fail.

@@ -83,7 +83,7 @@ final class ColdSeries implements RemoteSeries {
             ? head(Manifest.none(id, epoch), sequences, Source.READ)
             : headAt(sequences, before);
     if (!epoch.follows(head.stored.epoch())) {
-      store.noteUnknownLoss();
+      store.noteUnknownLoss(head.stored.epoch().sinceMicros());
     }
     known.updateAndGet(
         other -> other.filter(one -> one.stored.sequence() > newest).or(() -> Optional.of(head)));

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -81,7 +82,7 @@ public final class ColdStore {
   private volatile String root = "";
   private volatile ClusterTimes clusterTimes = ClusterTimes.UNKNOWN;
   private volatile boolean honoursConditions;
-  private volatile boolean hasShownUnknownLoss;
+  private volatile LongConsumer onUnknownLoss = lossMicros -> {};
 
   /** It is of no use before {@link #enter}. */
   public ColdStore(ObjectStore objects, Counters counters, long cacheBytes) {
@@ -178,12 +179,12 @@ public final class ColdStore {
   }
 
   /** A manifest was written after a loss that its reader has not heard of. */
-  void noteUnknownLoss() {
-    hasShownUnknownLoss = true;
+  void noteUnknownLoss(long lossMicros) {
+    onUnknownLoss.accept(lossMicros);
   }
 
-  boolean hasShownUnknownLoss() {
-    return hasShownUnknownLoss;
+  void onUnknownLoss(LongConsumer listener) {
+    onUnknownLoss = listener;
   }
 
   boolean isEntered() {

@@ -7,6 +7,7 @@ import io.tidemark.wire.MalformedException;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
 
 /**
  * What the cold store knows that a node's disk may not. It does not go back when machines are
@@ -18,6 +19,8 @@ public final class ColdWitness {
 
   /** It only reads, so it need not wait until this is confirmed. */
   private final IntSupplier identity;
+
+  private boolean hasShownUnknownLoss;
 
   ColdWitness(ColdContext cold, Worker worker, IntSupplier identity) {
     this.identity = identity;
@@ -32,15 +35,12 @@ public final class ColdWitness {
   public void askFrontier(int lane, Consumer<OptionalLong> done) {
     SeriesId id = SeriesId.lane(lane);
     ColdStore store = cold.store().afresh().enter(identity.getAsInt());
+    store.onUnknownLoss(cold.store()::noteUnknownLoss);
     ColdSeries series = new ColdSeries(store, id, cold.cluster().get().epochOf(id));
     worker.submit(
         () -> {
           try {
-            ColdSeries.Head head = series.refresh();
-            if (store.hasShownUnknownLoss()) {
-              cold.store().noteUnknownLoss();
-            }
-            return OptionalLong.of(frontierIn(series.epoch(), head));
+            return OptionalLong.of(frontierIn(series.epoch(), series.refresh()));
           } catch (ColdStoreException | MalformedException e) {
             return OptionalLong.empty();
           }
@@ -72,8 +72,20 @@ public final class ColdWitness {
         .reduce(keptMicros, Math::max);
   }
 
-  /** Whether any read so far has shown a loss that this node has not heard of. */
+  /**
+   * Each read that shows a loss which this node has not heard of passes its time, on any thread.
+   */
+  public void onUnknownLoss(LongConsumer listener) {
+    cold.store().onUnknownLoss(listener);
+  }
+
+  /** For that listener, which also knows what earlier processes were shown. */
+  public void setHasShownUnknownLoss(boolean hasShown) {
+    hasShownUnknownLoss = hasShown;
+  }
+
+  /** Whether a silent member may have the record of such a loss. */
   public boolean hasShownUnknownLoss() {
-    return cold.store().hasShownUnknownLoss();
+    return hasShownUnknownLoss;
   }
 }

@@ -205,7 +205,7 @@ public final class LossStore {
   }
 
   /** Whether it is on its way into other records, and so takes no part in the next. */
-  boolean isInstalling() {
+  public boolean isInstalling() {
     return state.stage() instanceof LossState.Installing
         || saved.stage() instanceof LossState.Installing;
   }

@@ -72,9 +72,7 @@ public record ClusterDescription(String clusterId, Layout layout, LossRecords lo
    */
   @Override
   public long rank() {
-    long cutAtMicros =
-        losses.agreed().stream().mapToLong(ClusterDescription::timeOf).max().orElse(0);
-    long second = Math.max(0, Math.min(cutAtMicros / Micros.SECOND, 1L << 38));
+    long second = Math.max(0, Math.min(lastCutMicros(losses) / Micros.SECOND, 1L << 38));
     return (second << VERSION_BITS) + losses.agreed().size() + layout.version();
   }
 
@@ -113,6 +111,11 @@ public record ClusterDescription(String clusterId, Layout layout, LossRecords lo
     long countedMicros =
         record.cold().endOf(partition).orElse(layout.settings().windowOf(resumedAtMicros));
     return Math.min(Micros.NEVER, Math.max(record.unknownFromMicros(), countedMicros));
+  }
+
+  /** No series has a later cut. It is 0 if none has any. */
+  static long lastCutMicros(LossRecords losses) {
+    return losses.agreed().stream().mapToLong(ClusterDescription::timeOf).max().orElse(0);
   }
 
   private static long timeOf(LossRecord record) {

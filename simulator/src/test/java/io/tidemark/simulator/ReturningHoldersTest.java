@@ -2,6 +2,7 @@ package io.tidemark.simulator;
 
 import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Schema;
@@ -40,6 +41,7 @@ class ReturningHoldersTest {
   private World world;
   private List<Integer> lost;
   private int[] survivors;
+  private Cancellable survivorsCut = () -> {};
 
   @Test
   void onceTheyHaveHeardOfItTheyNeitherSaveNorAnswerEvenAfterARestart() {
@@ -197,13 +199,94 @@ class ReturningHoldersTest {
   @Test
   void whatTheColdStoreHasToldOutlastsARestart() {
     theColdStoreTellsFoldersThatAreMostMembers();
-    lost.forEach(node -> world.machine(node).crash());
     world.store().suffer(SimulatedStore.Trouble.DOWN);
-    lost.forEach(node -> world.machine(node).start());
-    world.runFor(10 * SECOND);
 
-    var receipts = receiptsOfTheLost();
-    KnownBug.expectFailure("restart-forgets-the-stores-loss", () -> assertAllRefused(receipts));
+    for (int start = 0; start < 2; start++) {
+      restartTheLost();
+      assertAllRefused(receiptsOfTheLost());
+      assertThat(lost).allMatch(this::suspectsALoss);
+    }
+  }
+
+  @Test
+  void itEndsOnceTheSilentMembersAreDeclaredGone() {
+    theColdStoreTellsFoldersThatAreMostMembers();
+    world.store().suffer(SimulatedStore.Trouble.DOWN);
+    restartTheLost();
+    world.machine(survivors[0]).crash();
+    world.runFor(10 * SECOND);
+    assertThat(lost).allMatch(this::suspectsALoss);
+
+    tellUntilFinalsFlow(LossStories.setOf(survivors), Declaration.GONE);
+
+    cluster.await("nodes that take events", () -> lost.stream().noneMatch(this::suspectsALoss));
+  }
+
+  /** The survivor's old folder returns too, so it is as if a rehearsal had accepted the loss. */
+  @Test
+  void orForGoodOnceAllMembersHaveAnswered() {
+    bootWithAStore(0, 1, 2, 3);
+    List<Integer> all = cluster.running();
+    all.forEach(node -> world.machine(node).crash());
+    var originals = all.stream().map(node -> world.machine(node).disk().snapshot()).toList();
+    all.forEach(node -> world.machine(node).start());
+    assertAllRefused(receiptsWhereNoSurvivorIsHeard());
+    assertThat(lost).allMatch(this::suspectsALoss);
+    world.store().suffer(SimulatedStore.Trouble.DOWN);
+    all.forEach(node -> world.machine(node).crash());
+    IntStream.of(survivors).forEach(n -> world.machine(n).disk().rollBackTo(originals.get(n)));
+    world.runFor(SECOND);
+    survivorsCut.cancel();
+
+    all.forEach(node -> world.machine(node).start());
+    cluster.await("finals", cluster::finalsFlow);
+    world.runFor(5 * SECOND);
+    assertThat(all).noneMatch(this::suspectsALoss);
+
+    world.machine(survivors[0]).crash();
+    world.runFor(20 * SECOND);
+    restartTheLost();
+    assertThat(receiptsOfTheLost()).anyMatch(receipt -> !(receipt instanceof Receipt.Refused));
+    assertThat(lost).noneMatch(this::suspectsALoss);
+  }
+
+  @Test
+  void theColdStoreShowsALossWithinSecondsThoughItsPeriodIsMinutes() {
+    boot(Map.of("cold", "file:/simulated"), 0, 1, 2, 3);
+    List<SimulatedDisk> givenUp = loseTheDisks();
+    world.runFor(5 * SECOND);
+    tellUntilFinalsFlow(Set.copyOf(lost), Declaration.ACCEPT_LOSS);
+    world.runFor(10 * SECOND);
+    world.network().isolate(survivors);
+    world.runFor(SECOND);
+    bringBack(lost, givenUp);
+
+    assertAllRefused(receiptsOfTheLost());
+  }
+
+  /** So few take themselves to be cut off, and count nobody as away. */
+  @Test
+  void theColdStoreTellsAFewNodesThatWereOnlyCutOff() {
+    bootWithAStore(0, 0, 0, 0, 0, 0, 0);
+    giveUpWhileTheyRun();
+    world.runFor(3 * ColdStore.periodMicros(world.layout().settings()));
+
+    assertAllRefused(receiptsOfTheLost());
+    assertThat(lost).allMatch(this::suspectsALoss);
+  }
+
+  @Test
+  void norDoHalfOfTheMembersSaveIfOnlyOneOfTheOthersHadFailedBefore() {
+    boot(0, 1, 2, 0, 1, 2);
+    int replaced = lost.get(1);
+    world.machine(replaced).crash();
+    world.runFor(20 * SECOND);
+    lost = IntStream.of(requireNonNull(cluster.node(0).lanes().get(0)).holders()).boxed().toList();
+    assertThat(lost).hasSize(3).doesNotContain(replaced);
+    survivors = IntStream.range(0, 6).filter(node -> !lost.contains(node)).toArray();
+    world.machine(replaced).start();
+
+    assertAllRefused(receiptsWhereNoSurvivorIsHeard());
   }
 
   @Test
@@ -307,6 +390,10 @@ class ReturningHoldersTest {
     return cut;
   }
 
+  private boolean suspectsALoss(int node) {
+    return cluster.node(node).status().notReady().toString().contains("may have given it up");
+  }
+
   private boolean asksToBeEmptied(int node) {
     return cluster.node(node).status().notReady().stream()
         .anyMatch(why -> why.endsWith("start it empty."));
@@ -316,7 +403,7 @@ class ReturningHoldersTest {
     List<SimulatedDisk> givenUp = loseTheDisks();
     world.runFor(5 * SECOND);
     acceptTheLoss();
-    world.network().isolate(survivors);
+    survivorsCut = world.network().isolate(survivors);
     world.runFor(SECOND);
     bringBack(lost, givenUp);
     return receiptsOfTheLost();

@@ -108,9 +108,9 @@ final class EvidencePoll {
 
   /**
    * Most members have answered, or all but as many regions as the cluster must survive, which are
-   * never half of them. Half of the members will do if the lane had replaced a silent one, since
-   * they were failing before this start. But if the cold store shows an unknown loss, any member
-   * may have its record.
+   * never half of them. Half of the members will do if the lane had replaced so many of the others
+   * that it must survive the rest. But if the cold store shows an unknown loss, any member may have
+   * its record.
    */
   boolean hasHeardMost() {
     Layout layout = host.layout();
@@ -119,11 +119,15 @@ final class EvidencePoll {
       return silent.length == 0;
     }
     long heard = IntStream.of(layout.members()).filter(this::counts).count() - silent.length;
-    boolean hasReplacedOne =
+    long replaced =
         IntStream.of(layout.holders(holders.lane))
-            .anyMatch(node -> !answered.get(node) && !holders.configuration().hasVoter(node));
+            .filter(node -> !answered.get(node) && !holders.configuration().hasVoter(node))
+            .filter(this::counts)
+            .count();
     return heard > silent.length
-        || (heard == silent.length && hasReplacedOne)
+        || (heard == silent.length
+            && silent.length - replaced <= layout.placement().survive().nodes()
+            && replaced > 0)
         || (regionsOf(silent) <= layout.placement().survive().regions()
             && 2 * regionsOf(silent) < regionsOf(layout.members()));
   }
