@@ -49,15 +49,20 @@ public final class ViewCodec {
     WireReader in = saved.plan();
     ViewShape shape = ViewShape.read(in);
     try {
+      Condition where = readCondition(in, 0);
+      List<Aggregate> aggregates = in.list(ViewCodec::readAggregate);
+      if (shape.valueNames().size() > aggregates.size()) {
+        throw new MalformedException("A saved view names more aggregates than it has.");
+      }
       return new View(
           saved.name(),
           saved.sql(),
           new Hop(shape.stepMicros(), shape.sizeMicros()),
-          readCondition(in, 0),
+          where,
           shape.keyColumns(),
-          in.list(ViewCodec::readAggregate),
+          aggregates,
           shape.valueNames(),
-          readRule(in, 0),
+          readRule(in, aggregates.size(), 0),
           Set.copyOf(in.list(WireReader::natural)));
     } catch (IllegalArgumentException e) {
       throw new MalformedException("A saved view is impossible: " + e.getMessage());
@@ -132,15 +137,16 @@ public final class ViewCodec {
     }
   }
 
-  private static AlertRule readRule(WireReader in, int depth) {
+  private static AlertRule readRule(WireReader in, int aggregates, int depth) {
     int below = deeper(depth);
     if (in.bool()) {
-      return new AlertRule.Threshold(in.natural(), in.oneOf(Comparison.values()), in.zigzag());
+      return new AlertRule.Threshold(
+          in.below(aggregates), in.oneOf(Comparison.values()), in.zigzag());
     }
     boolean all = in.bool();
     AlertRule[] parts = new AlertRule[in.below(MAX_PARTS + 1)];
     for (int i = 0; i < parts.length; i++) {
-      parts[i] = readRule(in, below);
+      parts[i] = readRule(in, aggregates, below);
     }
     return new AlertRule.Junction(all, List.of(parts));
   }

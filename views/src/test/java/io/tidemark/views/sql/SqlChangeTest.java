@@ -10,12 +10,14 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
+import io.tidemark.views.AlertRule;
 import io.tidemark.views.Condition;
 import io.tidemark.views.LiveView;
 import io.tidemark.views.LiveViews;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
 import io.tidemark.views.ViewCodec;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
@@ -80,6 +82,28 @@ class SqlChangeTest {
     run(text, 5 * SECOND);
 
     assertThat(only().newest()).isEqualTo(right);
+  }
+
+  @Test
+  void aSavedViewThatNamesAnAggregateWhichItLacksIsMalformed() {
+    run(CARD + view("card IS NOT NULL", "n > 1"), 0);
+    View right = only().newest();
+
+    for (boolean inRule : List.of(true, false)) {
+      View forged =
+          new View(
+              right.name(),
+              right.sql(),
+              right.hop(),
+              right.where(),
+              right.keyColumns(),
+              List.of(),
+              inRule ? List.of() : right.valueNames(),
+              inRule ? right.having() : AlertRule.never(),
+              right.usedColumns());
+      assertThatThrownBy(() -> ViewCodec.decode(ViewCodec.encode(forged)))
+          .isInstanceOf(MalformedException.class);
+    }
   }
 
   @Test
