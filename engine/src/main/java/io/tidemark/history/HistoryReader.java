@@ -68,6 +68,11 @@ public final class HistoryReader implements Closeable {
         : entry(position).block().header();
   }
 
+  /** The size of {@link #block}, by the index alone. 0 if it is not on this disk. */
+  public int blockBytes(long position) throws IOException {
+    return isRemote(position) ? 0 : entry(position).block().header().contentBytes();
+  }
+
   /** One attachment of the record at a position. */
   public byte[] attachment(long position, int index) throws IOException {
     return attachment(position, index, block -> block.content().array());

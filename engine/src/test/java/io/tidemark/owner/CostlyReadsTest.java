@@ -24,6 +24,7 @@ import io.tidemark.time.Stamp;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ class CostlyReadsTest {
       new Query.Pairs(0, "m", ms(0), Grade.POSSIBLE, null, null, 3);
 
   private long fileReads;
+  private Runnable onLargeRead = () -> {};
 
   @Test
   void readsOfAnOpenWindowThatWaitHoldNoCopyOfIt() {
@@ -103,6 +105,47 @@ class CostlyReadsTest {
     assertThat(answers)
         .hasSize(12)
         .allSatisfy(answer -> assertThat(blocksOf(answer).get(0).toList()).hasSize(keys));
+    assertThat(memory.heldBytes(MemoryBudget.Use.WORK)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key", "totals", "busiest", "stream of a key", "events", "list"})
+  void noReadTakesALargeWindowFromTheDiskBeforeItHasClaimedRoom(String kind) {
+    String key = "0" + "m".repeat(200);
+    List<Event> events =
+        IntStream.range(0, 5_000)
+            .mapToObj(n -> at(ms(1), Event.signal("s", n + "m".repeat(200))))
+            .toList();
+    OwnerFixture fixture = new OwnerFixture(1, ONE_PARTITION, 8 << 20, events, this::countingReads);
+    fixture.settle(ms(60_000));
+    fixture.settle(ms(120_000));
+    MemoryBudget memory = fixture.machine.host().memory();
+    List<Long> claimedAtLargeReads = new ArrayList<>();
+    onLargeRead = () -> claimedAtLargeReads.add(memory.heldBytes(MemoryBudget.Use.WORK));
+    Query query =
+        switch (kind) {
+          case "key" -> new Query.KeyResult(0, key, ms(0));
+          case "totals" -> new Query.RecentTotals(0, List.of(key), ms(0), 1);
+          case "busiest" -> new Query.Busiest(0, 3, ms(1_000));
+          case "events" -> new Query.Events(0, key, ms(0), 1);
+          case "list" -> new Query.Window(0, ms(0));
+          default -> new Query.Finals(0, ms(0), Stage.FINAL, KeyFilter.only(List.of(key)));
+        };
+
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      fixture.owner.ask(query, "token" + i, 0, answers::add);
+    }
+    fixture.world.runFor(Micros.SECOND);
+
+    assertThat(answers).hasSize(4).noneMatch(Answer.Unavailable.class::isInstance);
+    assertThat(claimedAtLargeReads)
+        .isNotEmpty()
+        .allSatisfy(
+            bytes ->
+                assertThat(bytes)
+                    .as("one short read's copies, and a long one's")
+                    .isBetween(3L << 20, 15L << 20));
     assertThat(memory.heldBytes(MemoryBudget.Use.WORK)).isZero();
   }
 
@@ -266,6 +309,10 @@ class CostlyReadsTest {
         : ((Answer.Blocks) answer).blocks();
   }
 
+  private static boolean isLarge(Object argument) {
+    return argument instanceof byte[] buffer && buffer.length > 900_000;
+  }
+
   private Host countingReads(Host host) {
     return spy(Host.class, host, this::counted);
   }
@@ -286,6 +333,10 @@ class CostlyReadsTest {
             new Class<?>[] {type},
             (self, method, args) -> {
               fileReads += method.getName().startsWith("read") ? 1 : 0;
+              if (method.getName().equals("read")
+                  && Arrays.stream(args).anyMatch(CostlyReadsTest::isLarge)) {
+                onLargeRead.run();
+              }
               try {
                 return onResult.apply(method.invoke(real, args));
               } catch (InvocationTargetException e) {

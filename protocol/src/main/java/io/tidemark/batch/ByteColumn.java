@@ -241,7 +241,7 @@ public final class ByteColumn {
 
   /** The same, but it adds only the values from the index {@code from} up to {@code to}. */
   public void read(WireReader in, int values, int leastLength, int mostLength, int from, int to) {
-    int prefix = in.below(MAX_PREFIX_BYTES + 1);
+    int prefix = readPrefixBytes(in);
     int prefixAt = in.skip(prefix);
     IntColumn lengths = IntColumn.read(in, values);
     int least = prefix == 0 ? leastLength : Math.max(leastLength, prefix + 1);
@@ -258,6 +258,11 @@ public final class ByteColumn {
       expand(in.array(), prefixAt, prefix, restsAt, count + to - from);
     }
     count += to - from;
+  }
+
+  /** Reads how many bytes of each value a written column has only once. */
+  public static int readPrefixBytes(WireReader in) {
+    return in.below(MAX_PREFIX_BYTES + 1);
   }
 
   private static int restBytes(

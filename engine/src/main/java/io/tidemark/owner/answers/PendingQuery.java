@@ -38,6 +38,12 @@ public final class PendingQuery {
   /** What an earlier job has found that its answer takes, or 0. */
   long answerBytes;
 
+  /** What its jobs claim, since one has come to large finals on the disk, or 0. */
+  long finalsBytes;
+
+  /** A claim on those, from its grant until a short job takes it. */
+  @Nullable Cancellable claim;
+
   /** Set from when it has proved long until its long turn begins. */
   @Nullable LongRead longRead;
 
@@ -89,6 +95,12 @@ public final class PendingQuery {
 
   JobQueue queue() {
     return requireNonNull(queue);
+  }
+
+  Cancellable takeClaim() {
+    Cancellable taken = claim == null ? Cancellable.NOTHING : claim;
+    claim = null;
+    return taken;
   }
 
   void stopSleeping() {

@@ -13,6 +13,7 @@ import io.tidemark.owner.state.ShardContext;
 import io.tidemark.owner.state.ShardJobs;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,6 +24,9 @@ import java.util.function.Consumer;
  * <p>A read is first tried as a short job, with little memory and a limit on its steps. One that
  * needs more holds nothing until it gets its token's {@link LongTurn}, and then starts again on a
  * worker of its own. Any job stops when its reader has gone.
+ *
+ * <p>A stored window's finals are read whole, even for one key. A job that comes to large ones
+ * stops before it reads them, and starts again with a claim for them.
  *
  * <p>A job can't stop while it waits for the cold store. So such jobs share neither memory nor
  * turns with the others.
@@ -124,11 +128,13 @@ final class QueryJobs {
             }
           }
         };
+    // Of the finals' copies only one is left when the answer is made.
+    long mostBytes = Math.max(turn.bytes, pending.finalsBytes);
     turn.claim =
         context.memory.claimForRead(
             pending.token,
             pending.readsCold,
-            turn.bytes + limits.longJoinBytes() + limits.longEvictedBytes(),
+            mostBytes + limits.longJoinBytes() + limits.longEvictedBytes(),
             () -> context.loop.execute(begin));
   }
 
@@ -216,10 +222,24 @@ final class QueryJobs {
       ShardJobs.Reading<T> reading,
       Consumer<T> done) {
     boolean isLong = isInLongTurn(pending, LongTurn.Stage.BEGINNING);
+    long claimedBytes = isLong || pending.claim != null ? pending.finalsBytes : 0;
+    long roomBytes =
+        pending.readsCold ? StepLimit.NONE : Math.max(claimedBytes, joinBytes(pending));
     StepLimit steps =
-        new StepLimit(context.host, List.of(pending), isLong ? StepLimit.NONE : SHORT_JOB_EVENTS);
-    ShardJobs.Reading<Runnable> job =
-        steps.around(reading, done, () -> putOffAsLong(pending, ifLong));
+        new StepLimit(
+            context.host, List.of(pending), isLong ? StepLimit.NONE : SHORT_JOB_EVENTS, roomBytes);
+    Runnable ifStopped =
+        () -> {
+          long neededBytes = steps.neededBytes();
+          // The next window may be a little larger.
+          pending.finalsBytes = Math.max(pending.finalsBytes, neededBytes + neededBytes / 4);
+          if (isLong || neededBytes == 0) {
+            putOffAsLong(pending, ifLong);
+          } else {
+            againWithClaim(pending, ifLong.again());
+          }
+        };
+    ShardJobs.Reading<Runnable> job = steps.around(reading, done, ifStopped);
     if (isLong) {
       LongTurn turn = requireNonNull(pending.turn);
       turn.stage = LongTurn.Stage.RUNNING;
@@ -228,8 +248,35 @@ final class QueryJobs {
     } else {
       ShortJobs shortJobs = shortJobsLike(pending);
       shortJobs.bytes += ifLong.bytes();
-      start(pending, ShardJobs.Line.QUERY, job, () -> shortJobs.bytes -= ifLong.bytes());
+      Cancellable claim = pending.takeClaim();
+      Runnable over =
+          () -> {
+            shortJobs.bytes -= ifLong.bytes();
+            claim.cancel();
+          };
+      start(pending, ShardJobs.Line.QUERY, job, over);
     }
+  }
+
+  /**
+   * It begins anew once it has the room. A job that only waited would not count as running, so its
+   * pages could be used again meanwhile.
+   */
+  private void againWithClaim(PendingQuery pending, Runnable again) {
+    JobQueue queue = turns.queueOf(pending, ShardJobs.Line.QUERY);
+    queue.running++;
+    jobs.whenGranted(
+        granted -> context.memory.claimForFinals(pending.token, pending.finalsBytes, granted),
+        turns.ending(
+            queue,
+            free -> {
+              // Each large array may cost a collection. The node's loop must run between them.
+              pending.claim = () -> context.host.loop().execute(free);
+              if (!pending.hasEnded()) {
+                again.run();
+              }
+              pending.takeClaim().cancel();
+            }));
   }
 
   /** One search for several look-ups of one queue. They are queued again even if it fails. */
@@ -241,7 +288,8 @@ final class QueryJobs {
         () -> sharing.stream().filter(each -> !each.hasEnded()).forEach(turns::enqueue);
     jobs.tryToRead(
         sharing.get(0).readsCold ? ShardJobs.Line.COLD : ShardJobs.Line.SEARCH,
-        new StepLimit(context.host, sharing, StepLimit.NONE).around(reading, done, () -> {}),
+        new StepLimit(context.host, sharing, StepLimit.NONE, StepLimit.NONE)
+            .around(reading, done, () -> {}),
         turns.ending(
             queue,
             outcome -> {
@@ -258,7 +306,7 @@ final class QueryJobs {
     start(
         pending,
         line,
-        new StepLimit(context.host, List.of(pending), StepLimit.NONE)
+        new StepLimit(context.host, List.of(pending), StepLimit.NONE, StepLimit.NONE)
             .around(reading, done, () -> {}),
         () -> {});
   }

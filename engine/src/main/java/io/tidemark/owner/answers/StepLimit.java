@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Paces a job between two pages, and stops it there once its readers have gone or it has read too
- * many events.
+ * Paces a job between two pages, and stops it there once its readers have gone, it has read too
+ * many events, or it has come to finals for which it has no room.
  */
 final class StepLimit {
   static final long NONE = Long.MAX_VALUE;
@@ -16,8 +16,11 @@ final class StepLimit {
   private final List<PendingQuery> readers;
   private long eventsLeft;
   private volatile boolean stopped;
+  private final long roomBytes;
+  private volatile long neededBytes;
 
-  StepLimit(Host host, List<PendingQuery> readers, long events) {
+  StepLimit(Host host, List<PendingQuery> readers, long events, long roomBytes) {
+    this.roomBytes = roomBytes;
     this.host = host;
     this.readers = readers;
     this.eventsLeft = events;
@@ -35,6 +38,7 @@ final class StepLimit {
               pace.run();
               step(events);
             });
+        archive.beforeFinals(this::requireRoom);
         T value = reading.from(archive);
         return () -> done.accept(value);
       } catch (StoppedException e) {
@@ -48,6 +52,18 @@ final class StepLimit {
   /** May be called on the loop while the job runs. */
   void stop() {
     stopped = true;
+  }
+
+  /** What the job would have needed, if it was stopped for lack of room. Otherwise 0. */
+  long neededBytes() {
+    return neededBytes;
+  }
+
+  private void requireRoom(long bytes) {
+    if (bytes > roomBytes) {
+      neededBytes = bytes;
+      throw new StoppedException();
+    }
   }
 
   private void step(int events) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,12 @@ public final class Archive implements Closeable {
   private static final int FINALS_BYTES_PER_EVENT = 128;
 
   private static final int WINDOWS_WITH_KEYS = 4;
+
+  /** A record is copied as it is decoded, and its finals usually grow as they are unpacked. */
+  private static final long COPIES_OF_RECORD = 5;
+
+  /** Of finals that are unpacked, or of a part that is filtered. */
+  private static final long COPIES_OF_FINALS = 3;
 
   /** Up to so many rows of a page are read sooner one by one. */
   private static final int FEW_ROWS = 8;
@@ -52,6 +59,7 @@ public final class Archive implements Closeable {
   private @Nullable StoredWindow lastRead;
 
   private IntConsumer beforeStep = events -> {};
+  private @Nullable LongConsumer beforeFinals;
 
   public Archive(Catalog catalog, Settings settings, TableHash hash) {
     this(catalog.id().number(), catalog.reader(), settings, hash);
@@ -81,6 +89,15 @@ public final class Archive implements Closeable {
     beforeStep = listener;
   }
 
+  /**
+   * {@code listener} is called before finals are read from the disk or unpacked, with about the
+   * heap that this takes. Every read of a stored window begins with those. It may throw, to end the
+   * job.
+   */
+  public void beforeFinals(LongConsumer listener) {
+    beforeFinals = listener;
+  }
+
   /** For the tables that a job makes. */
   public TableHash hash() {
     return hash;
@@ -96,6 +113,9 @@ public final class Archive implements Closeable {
     int partition = files().partition();
     long lastWindow = position;
     try {
+      if (beforeFinals != null) {
+        beforeFinals.accept(COPIES_OF_RECORD * files().reader().blockBytes(position));
+      }
       Block block = files().reader().block(position);
       for (HistoryRecord record : block.records()) {
         if (record.position() >= position) {
@@ -122,6 +142,9 @@ public final class Archive implements Closeable {
 
   public WindowFinals finals(StoredWindow stored) throws DamagedException {
     try {
+      if (beforeFinals != null) {
+        beforeFinals.accept(COPIES_OF_FINALS * PackedFinals.unpackedBytes(stored.packedFinals()));
+      }
       return stored.unpackFinals();
     } catch (MalformedException e) {
       throw damaged(stored.startMicros(), e);
@@ -209,6 +232,9 @@ public final class Archive implements Closeable {
   byte[] load(long window, WindowFinals.Part part) throws DamagedException {
     beforeStep.accept(part.lengthBytes() / FINALS_BYTES_PER_EVENT);
     byte[] bytes = part.bytes();
+    if (bytes == null && beforeFinals != null) {
+      beforeFinals.accept(COPIES_OF_FINALS * part.lengthBytes());
+    }
     return bytes != null ? bytes : read(window, Objects.requireNonNull(part.location()));
   }
 

@@ -98,9 +98,19 @@ final class PackedFinals {
     return keys;
   }
 
+  /** About the most that {@link #unpack} gives: it adds a length, the prefix and small numbers. */
+  static long unpackedBytes(byte[] packed) {
+    WireReader in = new WireReader(packed);
+    return packed.length == 0
+        ? 0
+        : packed.length + (long) in.count() * (ByteColumn.readPrefixBytes(in) + NUMBERS);
+  }
+
   static byte[] unpack(WireReader in) {
-    WireWriter block = new WireWriter(2 * in.remaining());
     ByteColumn keys = keys(in);
+    WireWriter block =
+        new WireWriter(
+            keys.sizeBytes() + NUMBERS * keys.count() + in.remaining() + MOST_RESULT_BYTES);
     for (int result = 0; result < keys.count(); result++) {
       block.varint(keys.length(result)).raw(keys.bytes(), keys.start(result), keys.length(result));
       int small = in.int8() | in.int8() << Byte.SIZE;

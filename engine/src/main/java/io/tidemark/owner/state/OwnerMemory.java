@@ -23,6 +23,7 @@ public final class OwnerMemory {
   private final ReadMemory longReads;
   private final ReadMemory coldReads;
   private final ReadMemory snapshots;
+  private final ReadMemory storedFinals;
   private final AtomicInteger shards = new AtomicInteger();
 
   /** What the spills that are under way will free. */
@@ -33,6 +34,7 @@ public final class OwnerMemory {
     longReads = new ReadMemory(budget);
     coldReads = new ReadMemory(budget);
     snapshots = new ReadMemory(budget);
+    storedFinals = new ReadMemory(budget);
   }
 
   /**
@@ -43,6 +45,11 @@ public final class OwnerMemory {
     return isCold
         ? coldReads.claim(token, bytes, longReadBytes() / 2, granted)
         : longReads.claim(token, bytes, longReadBytes(), granted);
+  }
+
+  /** For a short job that reads large finals from the disk. It must not wait for long reads. */
+  public Cancellable claimForFinals(String token, long bytes, Runnable granted) {
+    return storedFinals.claim(token, bytes, workBytes() / 8, granted);
   }
 
   /** For all of the node's long reads of its own disk. */

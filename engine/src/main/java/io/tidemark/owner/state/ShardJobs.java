@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,6 +159,12 @@ public final class ShardJobs {
    * first. It is given what frees the room again, which any thread may run.
    */
   public void whenThereIsRoom(Line line, long bytes, Consumer<Runnable> begin) {
+    whenGranted(
+        granted -> context.memory.claimForSnapshot(line == Line.COLD, bytes, granted), begin);
+  }
+
+  /** The same for any claim. {@code claiming} makes it, and is given whom to tell of its grant. */
+  public void whenGranted(Function<Runnable, Cancellable> claiming, Consumer<Runnable> begin) {
     Cancellable[] claim = new Cancellable[1];
     Runnable end =
         () -> {
@@ -171,9 +178,7 @@ public final class ShardJobs {
             begin.accept(() -> context.loop.execute(end));
           }
         };
-    claim[0] =
-        context.memory.claimForSnapshot(
-            line == Line.COLD, bytes, () -> context.loop.execute(granted));
+    claim[0] = claiming.apply(() -> context.loop.execute(granted));
     claims.add(claim[0]);
   }
 
