@@ -72,10 +72,11 @@ def expect_refusal(promise: str, cluster: Cluster, name: str, words: str) -> Non
     expect("and leaves its folder as it was", contents(folder) == before)
 
 
-def has_risen(old: Cluster, name: str) -> bool:
-    """Whether that format has a higher version now. 926ea8bf has no list of them."""
+def has_risen(old: Cluster, name: str, oldest: bool = False) -> bool:
+    """Whether that format's version, or the oldest that is read, is higher now. 926ea8bf has no list of them."""
     files = [one / "protocol/src/main/java/io/tidemark/wire/Format.java" for one in (old.checkout, ROOT)]
-    return not files[0].exists() or len({re.findall(rf" {name}\(.*\)", one.read_text())[0] for one in files}) > 1
+    form = rf" {name}\(.*?, \d+" if oldest else rf" {name}\(.*\)"
+    return not files[0].exists() or len({re.findall(form, one.read_text())[0] for one in files}) > 1
 
 
 def way_back(old: Cluster, new: Cluster) -> None:
@@ -171,7 +172,7 @@ def long_outage(old: Cluster, new: Cluster) -> None:
     expect_counted(new, saved)
 
     sent = old.run("send", ROOT / "examples/events.csv", check=False)
-    if has_risen(old, "CLIENT_PROTOCOL"):
+    if has_risen(old, "CLIENT_PROTOCOL", oldest=True):
         is_told = sent.returncode != 0 and "Upgrade the client" in sent.stderr
         expect("the older Java client is told to upgrade", is_told, sent)
     else:

@@ -490,7 +490,12 @@ public final class TidemarkClient implements AutoCloseable {
             loop,
             onEnd ->
                 new Subscription(
-                    reads, interest, from, new GuardedListener(listener, shown, onEnd)));
+                    reads,
+                    interest,
+                    from,
+                    interest.shownBefore(
+                        System.currentTimeMillis() * Micros.MILLI, layout().settings()),
+                    new GuardedListener(listener, shown, onEnd)));
     streams.add(stream);
     stream.whenOver(() -> streams.remove(stream));
     if (closed) {

@@ -293,6 +293,36 @@ class FinalsInPartsTest {
   }
 
   @Test
+  void theKeysWithOnlyRepeatsInAWindowAreFoundPageByPage() {
+    List<Event> events = new ArrayList<>();
+    List<String> expected = new ArrayList<>();
+    for (int key = 0; key < 6_000; key++) {
+      Event first = Event.signal("s", key(key));
+      events.add(first.withStamp(new Stamp(ms(1), ms(1))));
+      events.add(first.withStamp(new Stamp(ms(1_900), ms(2_100))));
+      if (key % 2 == 0) {
+        events.add(Event.signal("t", key(key)).withStamp(new Stamp(ms(1_500), ms(1_500))));
+      } else {
+        expected.add(ms(1_000) + key(key));
+      }
+      expected.add(ms(2_000) + key(key));
+    }
+    OwnerFixture fixture = owner(2, ROOMY, events, 20_000, 20_000);
+    fixture.settle(ms(4_500));
+
+    List<String> found = new ArrayList<>();
+    String after = "";
+    for (long from = ms(0); from < END; ) {
+      var page =
+          fixture.ask(new Query.Vanished(0, from, END, KeyFilter.ALL, after), Answer.Page.class);
+      page.block().toList().forEach(zeros -> found.add(zeros.window() + zeros.key()));
+      after = page.next() == null ? "" : page.next();
+      from = page.block().window() + (after.isEmpty() ? SETTINGS.windowMicros() : 0);
+    }
+    assertThat(found).isEqualTo(expected.stream().sorted().toList());
+  }
+
+  @Test
   void theBusiestKeysAreFoundInAllParts() {
     List<Event> events = new ArrayList<>();
     for (int key = 0; key < 30; key++) {

@@ -1,6 +1,7 @@
 package io.tidemark.query;
 
 import io.tidemark.result.IncompleteSpan;
+import io.tidemark.result.ProvisionalKeys;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Status;
@@ -43,8 +44,19 @@ final class FinalsPoller {
   /** Whether the last answer was waited for. If not, it was old, and says little of the next. */
   private boolean waited;
 
+  /** Before this, each window's {@linkplain Query.Vanished vanished} keys precede its finals. */
+  private long shownBeforeMicros;
+
+  /** Gives the listener such keys, and goes on. */
+  private @Nullable Runnable takingBack;
+
   FinalsPoller(
-      Subscription subscription, HedgedReads reads, Query.Finals first, boolean takesIncomplete) {
+      Subscription subscription,
+      HedgedReads reads,
+      Query.Finals first,
+      boolean takesIncomplete,
+      long shownBeforeMicros) {
+    this.shownBeforeMicros = shownBeforeMicros;
     this.subscription = subscription;
     this.reads = reads;
     this.loop = reads.loop();
@@ -86,6 +98,7 @@ final class FinalsPoller {
   void askIfIdle() {
     if (asking == null
         && lost == null
+        && takingBack == null
         && undelivered.isEmpty()
         && subscription.mayAskFor(query.fromMicros())) {
       ask();
@@ -110,6 +123,48 @@ final class FinalsPoller {
       subscription.onLost();
       return;
     }
+    askForVanished(query.fromMicros(), "", blocks);
+  }
+
+  private void askForVanished(long fromMicros, String after, Answer.Blocks finals) {
+    long until =
+        Math.min(shownBeforeMicros, Math.min(finals.nextMicros(), subscription.endMicros()));
+    if (fromMicros >= until || subscription.isCancelled()) {
+      take(finals);
+      return;
+    }
+    asking =
+        reads.ask(
+            new Query.Vanished(query.partition(), fromMicros, until, query.keys(), after),
+            Query.Vanished.WAIT_MICROS,
+            answer -> {
+              asking = null;
+              if (answer instanceof Answer.Page page) {
+                takingBack = () -> takeBack(page, finals);
+                deliver();
+              } else {
+                shownBeforeMicros = Micros.BEGINNING;
+                take(finals);
+              }
+            });
+  }
+
+  private void takeBack(Answer.Page page, Answer.Blocks finals) {
+    ResultBlock zeros = page.block();
+    if (zeros.bytes().length > 0) {
+      subscription
+          .listener()
+          .onVanished(ProvisionalKeys.asProvisional(zeros, window), page.owner());
+    }
+    if (page.next() == null) {
+      askForVanished(zeros.window() + window, "", finals);
+    } else {
+      askForVanished(zeros.window(), page.next(), finals);
+    }
+  }
+
+  private void take(Answer.Blocks blocks) {
+    IncompleteSpan span = blocks.incomplete();
     long next = Math.min(blocks.nextMicros(), subscription.endMicros());
     List<ResultBlock> wanted =
         next == blocks.nextMicros()
@@ -186,6 +241,11 @@ final class FinalsPoller {
   }
 
   private void deliver() {
+    Runnable due = takingBack;
+    if (subscription.isFlowing() && due != null) {
+      takingBack = null;
+      due.run();
+    }
     if (subscription.isFlowing() && unannounced != null) {
       IncompleteSpan span = unannounced;
       unannounced = null;

@@ -1,5 +1,6 @@
 package io.tidemark.query;
 
+import io.tidemark.cluster.Settings;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
 import io.tidemark.time.Micros;
@@ -49,5 +50,15 @@ public record Interest(
   // onIncompleteWindows and onIncomplete. See journal/incomplete.md.
   public Interest withIncomplete() {
     return new Interest(stage, keys, provisional, true, toMicros);
+  }
+
+  /**
+   * Before when a reader that subscribes now may hold provisional results that no change will
+   * correct. Later windows are still open when the first changes come, and those have every key.
+   */
+  public long shownBefore(long nowMicros, Settings settings) {
+    return provisional
+        ? nowMicros + settings.maxUncertaintyMicros() + Micros.SECOND
+        : Micros.BEGINNING;
   }
 }

@@ -159,6 +159,19 @@ public sealed interface Query {
    */
   record Page(int partition, long window, KeyFilter keys, String after) implements Query {}
 
+  /**
+   * The keys that have copies in a final window, none of which counts. They have no final there,
+   * but may have had provisional results. Answered by {@link Answer.Page}, with zeros for those of
+   * one window in that span. No window before that one has any.
+   *
+   * @param after as in {@link Page}. If it is not empty, only the first window is looked at
+   */
+  record Vanished(int partition, long fromMicros, long untilMicros, KeyFilter keys, String after)
+      implements Query {
+    /** Finals wait no longer for the answer, since they may outlast the events that it needs. */
+    public static final long WAIT_MICROS = 10 * Micros.SECOND;
+  }
+
   /** Answered by {@link Answer.OneResult}. */
   record KeyResult(int partition, String key, long window) implements OfWindow, OfKey {}
 

@@ -37,6 +37,7 @@ public final class QueryCodec {
   private static final int LOCATE = 9;
   private static final int PAGE = 10;
   private static final int BUSIEST_UNTIL = 11;
+  private static final int VANISHED = 12;
   private static final int RECENT_TOTALS = 20;
 
   private static final int KEY_OF_VIEW = 30;
@@ -58,6 +59,10 @@ public final class QueryCodec {
     } else if (query instanceof Query.Page page) {
       writeFilter(out.int8(PAGE).int64(page.window()), page.keys());
       out.string(page.after());
+    } else if (query instanceof Query.Vanished vanished) {
+      out.int8(VANISHED).int64(vanished.fromMicros()).int64(vanished.untilMicros());
+      writeFilter(out, vanished.keys());
+      out.string(vanished.after());
     } else if (query instanceof Query.KeyResult result) {
       out.int8(KEY_RESULT).string(result.key()).int64(result.window());
     } else if (query instanceof Query.RecentTotals totals) {
@@ -101,6 +106,8 @@ public final class QueryCodec {
       case CHANGES -> new Query.Changes(partition, in.int64(), readFilter(in), in.bool());
       case WINDOW -> new Query.Window(partition, in.int64());
       case PAGE -> new Query.Page(partition, in.int64(), readFilter(in), in.string());
+      case VANISHED ->
+          new Query.Vanished(partition, in.int64(), in.int64(), readFilter(in), in.string());
       case KEY_RESULT -> new Query.KeyResult(partition, in.string(), in.int64());
       case RECENT_TOTALS ->
           new Query.RecentTotals(partition, readKeys(in), in.int64(), in.natural());
@@ -171,6 +178,8 @@ public final class QueryCodec {
       return bytesOf(chained.keys());
     } else if (query instanceof Query.Page page) {
       return bytesOf(page.keys()) + bytesOf(page.after());
+    } else if (query instanceof Query.Vanished vanished) {
+      return bytesOf(vanished.keys()) + bytesOf(vanished.after());
     } else if (query instanceof Query.RecentTotals totals) {
       return bytesOf(totals.keys());
     } else if (query instanceof Query.Pairs pairs) {

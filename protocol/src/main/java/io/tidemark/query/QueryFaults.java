@@ -27,6 +27,11 @@ final class QueryFaults {
           window(page.window(), settings),
           page.keys().fault(),
           page.after().isEmpty() ? null : Names.keyFault("after", page.after()));
+    } else if (query instanceof Query.Vanished vanished) {
+      return first(
+          window(vanished.fromMicros(), settings),
+          vanished.keys().fault(),
+          vanished.after().isEmpty() ? null : Names.keyFault("after", vanished.after()));
     } else if (query instanceof Query.KeyResult result) {
       return first(key(result.key(), query, layout), window(result.window(), settings));
     } else if (query instanceof Query.RecentTotals totals) {

@@ -32,6 +32,13 @@ public final class Subscription implements Cancellable {
     default void onProvisional(ResultBlock block, int owner) {}
 
     /**
+     * Such zeros for keys that an earlier subscription may have shown, before that window's finals.
+     */
+    default void onVanished(ResultBlock zeros, int owner) {
+      onProvisional(zeros, owner);
+    }
+
+    /**
      * With {@link Interest#withIncomplete}: these windows of a partition will have no finals. It
      * comes before their results, and also if they have none.
      */
@@ -92,6 +99,16 @@ public final class Subscription implements Cancellable {
 
   /** Starts at once, and calls the listener in later turns. */
   public Subscription(HedgedReads reads, Interest interest, Position from, Listener listener) {
+    this(reads, interest, from, Micros.BEGINNING, listener);
+  }
+
+  /** The same for a reader that may hold provisional results of the windows before that time. */
+  public Subscription(
+      HedgedReads reads,
+      Interest interest,
+      Position from,
+      long shownBeforeMicros,
+      Listener listener) {
     Settings settings = reads.layout().settings();
     this.listener = listener;
     this.window = settings.windowMicros();
@@ -106,7 +123,8 @@ public final class Subscription implements Cancellable {
                       this,
                       reads,
                       new Query.Finals(partition, next, interest.stage(), keys),
-                      interest.incomplete());
+                      interest.incomplete(),
+                      shownBeforeMicros);
               finals.add(chain);
               if (interest.provisional()) {
                 changes.add(new ChangesPoller(this, reads, chain));

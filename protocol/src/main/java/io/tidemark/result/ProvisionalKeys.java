@@ -123,6 +123,13 @@ public final class ProvisionalKeys<T> {
         .completeBefore(place.window() + windowMicros - 1);
   }
 
+  /** An owner's final zeros, as a stream gives them. */
+  public static ResultBlock asProvisional(ResultBlock zeros, long windowMicros) {
+    return new ResultBlock(
+            zeros.partition(), zeros.window(), Stage.PROVISIONAL, zeros.hasPairs(), zeros.bytes())
+        .completeBefore(zeros.window() + windowMicros - 1);
+  }
+
   /** Its buffers may be half empty. */
   public long memoryBytes() {
     return 2 * memoryBytes;

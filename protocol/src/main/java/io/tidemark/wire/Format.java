@@ -55,7 +55,8 @@ public enum Format {
 
   /** Nodes talk only if they share it. Builds that do can replace each other node by node. */
   PEER_MESSAGES(Scope.PEERS, 10, 10),
-  CLIENT_PROTOCOL(Scope.CLIENTS, 2, 2),
+  /** Version 3 only has a further query. */
+  CLIENT_PROTOCOL(Scope.CLIENTS, 2, 3),
 
   /** The answers under {@code /v1/history}. It rises with each stored format that they contain. */
   SERVED_HISTORY(Scope.CLIENTS, 1, 1),

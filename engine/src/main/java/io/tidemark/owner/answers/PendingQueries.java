@@ -37,6 +37,7 @@ public final class PendingQueries {
   private final OpenQueries counts = new OpenQueries(MAX_QUESTIONS);
   private final WindowAnswers windows;
   private final ChangeAnswers changes;
+  private final VanishedKeys.Answers vanished;
   private final FinalTables tables;
   private final KeyAnswers keys;
   private final TotalsAnswers totals;
@@ -58,6 +59,7 @@ public final class PendingQueries {
 
     int self = context.host.self();
     windows = new WindowAnswers(waits, jobs, limits, state, self);
+    vanished = new VanishedKeys.Answers(waits, jobs, limits, state, self);
     changes = new ChangeAnswers(waits, jobs, limits, state, context.loop, self, incarnation);
 
     tables = new FinalTables(context, state);
@@ -130,6 +132,8 @@ public final class PendingQueries {
       windows.window(pending, window);
     } else if (query instanceof Query.Page page) {
       windows.page(pending, page);
+    } else if (query instanceof Query.Vanished gone) {
+      vanished.answer(pending, gone);
     } else if (query instanceof Query.Busiest busiest) {
       windows.busiest(pending, busiest);
     } else if (query instanceof Query.Digest digest) {

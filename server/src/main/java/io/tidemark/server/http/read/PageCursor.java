@@ -15,9 +15,23 @@ final class PageCursor {
   private final Deque<Map.Entry<Integer, KeyFilter>> partitions;
   private String after = "";
 
+  /** Those whose {@linkplain Query.Vanished vanished} keys are still to come, before all finals. */
+  private final Deque<Map.Entry<Integer, KeyFilter>> vanished = new ArrayDeque<>();
+
   PageCursor(Layout layout, KeyFilter keys, long window) {
     this.window = window;
     partitions = new ArrayDeque<>(Subscription.filtersByPartition(layout, keys).entrySet());
+  }
+
+  PageCursor withVanishedBefore(long timeMicros) {
+    if (window < timeMicros) {
+      vanished.addAll(partitions);
+    }
+    return this;
+  }
+
+  boolean isAtVanished() {
+    return !vanished.isEmpty();
   }
 
   boolean isDone() {
@@ -25,6 +39,10 @@ final class PageCursor {
   }
 
   Query query() {
+    if (isAtVanished()) {
+      return new Query.Vanished(
+          vanished.element().getKey(), window, window + 1, vanished.element().getValue(), after);
+    }
     return new Query.Page(
         partitions.element().getKey(), window, partitions.element().getValue(), after);
   }
@@ -32,7 +50,7 @@ final class PageCursor {
   void pass(Answer.Page page) {
     after = page.next() == null ? "" : page.next();
     if (page.next() == null) {
-      partitions.remove();
+      (isAtVanished() ? vanished : partitions).remove();
     }
   }
 }

@@ -97,7 +97,12 @@ public final class ResultEventStream implements HttpReply.Chunks {
                 "'to' is %d, but the stream starts later, at %d. Give a 'from' that is before 'to'."
                     .formatted(to, start));
           }
-          ResultQueue queue = new ResultQueue(engine, interest, start, call);
+          long shownBefore =
+              from.isPresent()
+                  ? interest.shownBefore(
+                      System.currentTimeMillis() * Micros.MILLI, engine.settings())
+                  : Micros.BEGINNING;
+          ResultQueue queue = new ResultQueue(engine, interest, start, shownBefore, call);
           engine.cancelWith(call, queue);
           return HttpReply.stream(
               HttpReply.EVENT_STREAM,

@@ -106,6 +106,9 @@ final class ResultQueue implements Cancellable {
 
   private long takerBytes;
 
+  /** As {@link Interest#shownBefore}. */
+  private long shownBeforeMicros;
+
   private long completeBeforeMicros;
   private long takenBeforeMicros;
   private @Nullable CompletableFuture<Taken> taker;
@@ -121,7 +124,12 @@ final class ResultQueue implements Cancellable {
   /** When finals last came, or the subscriber was last the one to hold them up. */
   private long waitingSinceMicros;
 
-  ResultQueue(EngineGateway engine, Interest interest, long fromMicros, HttpCall call) {
+  ResultQueue(
+      EngineGateway engine,
+      Interest interest,
+      long fromMicros,
+      long shownBeforeMicros,
+      HttpCall call) {
     this.engine = engine;
     this.caller = call.caller();
     this.lease = call.lease();
@@ -129,6 +137,7 @@ final class ResultQueue implements Cancellable {
     this.completeBeforeMicros = engine.settings().windowOf(fromMicros);
     this.takenBeforeMicros = completeBeforeMicros;
     this.interest = interest;
+    this.shownBeforeMicros = shownBeforeMicros;
     subscribe();
     waitingSinceMicros = engine.loop().nowMicros();
     watchdog = engine.loop().every(WATCH_PERIOD_MICROS, this::endIfBehind);
@@ -136,7 +145,8 @@ final class ResultQueue implements Cancellable {
 
   private void subscribe() {
     Position start = Position.at(completeBeforeMicros);
-    subscriptions.add(new Subscription(engine.reads(caller), interest, start, new Finals()));
+    subscriptions.add(
+        new Subscription(engine.reads(caller), interest, start, shownBeforeMicros, new Finals()));
     if (interest.provisional()) {
       Interest totals =
           new Interest(Stage.TOTALS_FINAL, keys, false).withIncomplete().to(interest.toMicros());
@@ -156,7 +166,13 @@ final class ResultQueue implements Cancellable {
   private void readInPages(long lastWindow) {
     unsubscribe();
     pagedUntilMicros = lastWindow + 1;
-    pages = new PageCursor(engine.layout(), keys, completeBeforeMicros);
+    beginPages();
+  }
+
+  private void beginPages() {
+    pages =
+        new PageCursor(engine.layout(), keys, completeBeforeMicros)
+            .withVanishedBefore(shownBeforeMicros);
   }
 
   /** Or else each of them would be read in pages, after another try that finds no room. */
@@ -165,13 +181,16 @@ final class ResultQueue implements Cancellable {
     Interest finals =
         new Interest(Stage.FINAL, keys, false).withIncomplete().to(interest.toMicros());
     Position start = Position.at(completeBeforeMicros);
-    subscriptions.add(new Subscription(engine.reads(caller), finals, start, new Scout()));
+    subscriptions.add(
+        new Subscription(engine.reads(caller), finals, start, shownBeforeMicros, new Scout()));
   }
 
   private void onPage(PageCursor cursor, Answer answer) {
     askingForPage = null;
     waitingSinceMicros = engine.loop().nowMicros();
-    if (answer instanceof Answer.Page page) {
+    if (cursor.isAtVanished()) {
+      takeVanished(cursor, answer);
+    } else if (answer instanceof Answer.Page page) {
       add(new ComputedBlock(page.block(), engine.name(page.owner())));
       cursor.pass(page);
       if (page.block().pairsStatus() == Status.INCOMPLETE) {
@@ -184,16 +203,29 @@ final class ResultQueue implements Cancellable {
     }
     if (cursor.isDone()) {
       completeBeforeMicros += engine.settings().windowMicros();
-      pages = new PageCursor(engine.layout(), keys, completeBeforeMicros);
+      beginPages();
     }
     handOver();
+  }
+
+  private void takeVanished(PageCursor cursor, Answer answer) {
+    if (answer instanceof Answer.Page page) {
+      ResultBlock zeros =
+          ProvisionalKeys.asProvisional(page.block(), engine.settings().windowMicros());
+      add(new ComputedBlock(zeros, engine.name(page.owner())));
+      cursor.pass(page);
+    } else {
+      shownBeforeMicros = Micros.BEGINNING;
+      beginPages();
+    }
   }
 
   /** Only once the subscriber has been sent all that there is. */
   private void goOnFrom(PageCursor cursor) {
     if (completeBeforeMicros < pagedUntilMicros) {
+      long waitMicros = cursor.isAtVanished() ? Query.Vanished.WAIT_MICROS : Micros.NEVER;
       askingForPage =
-          engine.reads(caller).ask(cursor.query(), Micros.NEVER, answer -> onPage(cursor, answer));
+          engine.reads(caller).ask(cursor.query(), waitMicros, answer -> onPage(cursor, answer));
     } else {
       pages = null;
       subscribe();
@@ -351,6 +383,12 @@ final class ResultQueue implements Cancellable {
     }
 
     @Override
+    public void onVanished(ResultBlock zeros, int owner) {
+      add(new ComputedBlock(zeros, engine.name(owner)));
+      handOver();
+    }
+
+    @Override
     public void onProvisional(ResultBlock block, int owner) {
       if (block.settled() == Stage.PROVISIONAL) {
         preview(block, owner);
@@ -378,6 +416,11 @@ final class ResultQueue implements Cancellable {
   /** Keeps no block. It only finds the first window that may have one, for the pages to begin. */
   private final class Scout extends PassingThrough {
     private long firstMicros = Micros.NEVER;
+
+    @Override
+    public void onVanished(ResultBlock zeros, int owner) {
+      onFinal(zeros, owner);
+    }
 
     @Override
     public void onFinal(ResultBlock block, int owner) {

@@ -14,10 +14,12 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.server.http.call.EngineGateway;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -79,6 +81,24 @@ class ResultQueueTest {
     assertThat(story.read(START, false)).isEqualTo(story.all());
   }
 
+  @Test
+  void vanishedKeysPrecedeTheirWindowsFinalsInPagesToo() {
+    for (int seed = 0; seed < 10; seed++) {
+      Story story = new Story(seed);
+      story.shownBeforeMicros = Story.END;
+      for (long window = START;
+          window < Story.END;
+          window += (1 + story.random.nextInt(9)) * SECOND) {
+        for (var windows : story.stored) {
+          windows.put(window, SIZES.get(1 + story.random.nextInt(3)));
+        }
+      }
+
+      assertThat(story.read(START, true)).isEqualTo(story.all());
+      assertThat(story.takenBack).hasSize(10 * PARTITIONS);
+    }
+  }
+
   private static final class Story extends FakeNode {
     static final long END = START + 30 * SECOND;
 
@@ -91,6 +111,11 @@ class ResultQueueTest {
     boolean isLive;
 
     int wholePagesSent;
+
+    /** Before this, every third window has a vanished key in each partition. */
+    long shownBeforeMicros = Long.MIN_VALUE;
+
+    final Set<Final> takenBack = new HashSet<>();
 
     Story(int seed) {
       random = new Random(seed);
@@ -114,7 +139,8 @@ class ResultQueueTest {
     /** What a reader that is slow now and then gets in a minute. */
     List<Final> read(long fromMicros, boolean provisional) {
       Interest interest = new Interest(Stage.FINAL, KeyFilter.ALL, provisional);
-      ResultQueue queue = new ResultQueue(gateway(), interest, fromMicros, call(Map.of()));
+      ResultQueue queue =
+          new ResultQueue(gateway(), interest, fromMicros, shownBeforeMicros, call(Map.of()));
       List<Final> finals = new ArrayList<>();
       for (long place = fromMicros; place < END && nowMicros() < 60 * SECOND; ) {
         CompletableFuture<ResultQueue.Taken> taken = queue.take(0);
@@ -125,7 +151,10 @@ class ResultQueueTest {
         for (ComputedBlock computed : taken.join().blocks()) {
           ResultBlock block = computed.block();
           assertThat(block.window()).isGreaterThanOrEqualTo(place);
-          if (block.bytes().length > 0) {
+          if (block.bytes().length > 0 && block.stage() == Stage.PROVISIONAL) {
+            assertThat(finals).noneMatch(one -> one.window() == block.window());
+            takenBack.add(new Final(block.window(), block.partition(), 0));
+          } else if (block.bytes().length > 0) {
             finals.add(new Final(block.window(), block.partition(), block.bytes().length));
           }
         }
@@ -141,6 +170,10 @@ class ResultQueueTest {
         int index = page.after().length();
         ResultBlock block = block(query, page.window(), pages.get(index));
         return new Answer.Page(0, block, index + 1 < pages.size() ? page.after() + "k" : null);
+      } else if (query instanceof Query.Vanished vanished) {
+        long window = vanished.fromMicros();
+        return new Answer.Page(
+            0, block(query, window, new byte[window % (3 * SECOND) == 0 ? 9 : 0]), null);
       } else if (query instanceof Query.Finals finals) {
         List<ResultBlock> blocks = new ArrayList<>();
         long untilMicros =
