@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The offset of a source of alerts. It goes by the view's name, and says which view of that name it
@@ -18,6 +19,8 @@ import org.apache.kafka.connect.storage.OffsetStorageReader;
 final class AlertOffsets {
   private static final String VIEW = "view";
   private static final String POSITION = "position";
+
+  private static final String UNREAD = "unread";
 
   record Place(ViewOutline view, AlertPosition position) {}
 
@@ -29,6 +32,15 @@ final class AlertOffsets {
 
   static Map<String, ?> offset(ViewOutline view, AlertPosition position) {
     return Map.of(VIEW, identity(view), POSITION, position.format());
+  }
+
+  /** That of a new source, which only says with which view it began. */
+  static Map<String, ?> unread(ViewOutline view, AlertPosition position) {
+    return Map.of(VIEW, identity(view), POSITION, position.format(), UNREAD, true);
+  }
+
+  static boolean isUnread(@Nullable Map<String, ?> offset) {
+    return offset != null && offset.containsKey(UNREAD);
   }
 
   static AlertPosition position(Map<String, ?> offset) {
@@ -52,7 +64,8 @@ final class AlertOffsets {
       ViewOutline view = views.get(i);
       var offset = stored != null ? stored : reader.offset(Map.of(VIEW, identity(view)));
       if (offset != null && offset.getOrDefault(VIEW, identity(view)).equals(identity(view))) {
-        return Optional.of(new Place(view, position(offset)));
+        return Optional.of(
+            new Place(view, isUnread(offset) ? start.apply(view) : position(offset)));
       }
     }
     return stored == null ? Optional.empty() : Optional.of(new Place(oldest, start.apply(oldest)));

@@ -100,18 +100,22 @@ final class AlertReader implements AlertStream.Listener {
   private void add(String to, String key, Struct value) {
     recordedMicros = reached.endMicros();
     Map<String, ?> offset = AlertOffsets.offset(view, reached);
-    ready.add(
-        new SourceRecord(
-            AlertOffsets.partition(view),
-            offset,
-            to,
-            Schema.STRING_SCHEMA,
-            key,
-            value.schema(),
-            value));
+    ready.add(record(view, offset, to, key, value));
     if (ready.size() >= RECORDS_AHEAD) {
       stream.thenAccept(AlertStream::pause);
     }
+  }
+
+  static SourceRecord record(
+      ViewOutline view, Map<String, ?> offset, String topic, String key, Struct value) {
+    return new SourceRecord(
+        AlertOffsets.partition(view),
+        offset,
+        topic,
+        Schema.STRING_SCHEMA,
+        key,
+        value.schema(),
+        value);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,10 +34,16 @@ public final class AlertsTask extends SourceTask {
   private @Nullable TidemarkClient client;
   private @Nullable AlertReader alerts;
 
-  /** It has no offset and no given start, so it may begin with the oldest alerts that there are. */
+  /**
+   * It has read nothing and has no given start, so it may begin with the oldest alerts that there
+   * are.
+   */
   private boolean isNew;
 
   private long marginMicros = Micros.SECOND;
+
+  /** Carries a new source's offset, until it has been handed over. */
+  private @Nullable SourceRecord opening;
 
   public AlertsTask() {
     this(FirstOffset::store);
@@ -55,7 +62,12 @@ public final class AlertsTask extends SourceTask {
   @Override
   public @Nullable List<SourceRecord> poll() throws InterruptedException {
     progressWatch.done();
-    if (alerts == null || alerts.end() != null) {
+    SourceRecord first = opening;
+    if (first != null) {
+      opening = null;
+      progressWatch.handedOver(options.progressTopic());
+      return new ArrayList<>(List.of(first));
+    } else if (alerts == null || alerts.end() != null) {
       Thread.sleep(ConnectorOptions.CONNECT_AGAIN_MS);
       tryToSubscribe();
       return null;
@@ -80,7 +92,7 @@ public final class AlertsTask extends SourceTask {
         AlertOffsets.offset(view, AlertPosition.before(endMicros)));
   }
 
-  private void tryToSubscribe() {
+  private void tryToSubscribe() throws InterruptedException {
     client = client != null ? client : options.tryToConnect();
     if (client == null) {
       return;
@@ -111,16 +123,39 @@ public final class AlertsTask extends SourceTask {
     return Stream.concat(replaced, Stream.of(newest)).toList();
   }
 
-  private Place firstPlace(List<ViewOutline> views, Schema schema) {
+  private Place firstPlace(List<ViewOutline> views, Schema schema) throws InterruptedException {
     Optional<Place> stored = AlertOffsets.read(context.offsetStorageReader(), views, this::startOf);
     long from = options.getLong(ConnectorOptions.FROM);
-    isNew = stored.isEmpty() && from == 0;
     ViewOutline newest = views.get(views.size() - 1);
+    isNew =
+        from == 0
+            && (stored.isEmpty()
+                || AlertOffsets.isUnread(
+                    context.offsetStorageReader().offset(AlertOffsets.partition(newest))));
+    if (stored.isPresent()) {
+      return stored.get();
+    }
     ViewOutline first =
         from == 0
             ? newest
             : AlertPosition.before(from).nextView(schema, newest.name()).orElse(newest);
-    return stored.orElse(new Place(first, startOf(first)));
+    noteStart(first);
+    return new Place(first, startOf(first));
+  }
+
+  /** The view may be replaced before its first window ends, and the next task must not skip it. */
+  private void noteStart(ViewOutline view) throws InterruptedException {
+    Map<String, ?> offset = AlertOffsets.unread(view, startOf(view));
+    firstOffset.store(context.offsetStorageReader(), AlertOffsets.partition(view), offset);
+    if (!options.progressTopic().isEmpty()) {
+      opening =
+          AlertReader.record(
+              view,
+              offset,
+              options.progressTopic(),
+              view.name(),
+              ResultRecords.toProgress(view.firstEndMicros() - view.stepMicros()));
+    }
   }
 
   /** A view's id is higher than that of any before it. */

@@ -30,6 +30,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.connect.source.SourceTaskContext;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.junit.jupiter.api.Tag;
@@ -178,6 +179,37 @@ class AlertsStartTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSourceHasAnOffsetBeforeItsFirstWindowEnds(boolean isExactlyOnce, @TempDir Path dir)
+      throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      makeView(cluster, "first", "DAY");
+      Map<Object, Object> direct = new HashMap<>();
+      Map<Object, Object> withRecords = new HashMap<>();
+      AlertsTask young = alertSourceWith(cluster, direct);
+      try {
+        while (withRecords.isEmpty()) {
+          Stream.ofNullable(young.poll())
+              .flatMap(List::stream)
+              .forEach(record -> withRecords.put(record.sourcePartition(), record.sourceOffset()));
+        }
+      } finally {
+        young.stop();
+      }
+      assertThat(client.send(Event.signal("early", "m42")).get()).isInstanceOf(Receipt.Saved.class);
+      makeView(cluster, "second");
+
+      AlertsTask restarted = alertSourceWith(cluster, isExactlyOnce ? withRecords : direct);
+      try {
+        assertThat(viewsUpTo("second", restarted, client)).containsExactly("first", "second");
+      } finally {
+        restarted.stop();
+      }
+    }
+  }
+
   private static Set<String> viewsUpTo(String last, AlertsTask source, TidemarkClient client)
       throws InterruptedException {
     Set<String> written = new LinkedHashSet<>();
@@ -232,13 +264,17 @@ class AlertsStartTest {
   }
 
   private static void makeView(LocalCluster cluster, String aggregate) {
+    makeView(cluster, aggregate, "SECOND");
+  }
+
+  private static void makeView(LocalCluster cluster, String aggregate, String step) {
     String sql =
         """
         CREATE OR REPLACE VIEW any_event AS SELECT id, COUNT(*) AS `%s`
-        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' %s))
         GROUP BY id, window_start, window_end HAVING COUNT(*) > 0
         """
-            .formatted(aggregate);
+            .formatted(aggregate, step);
     new MembersClient(cluster.addresses(), null, null)
         .runSql(
             sql.getBytes(StandardCharsets.UTF_8), aggregate, new PrintWriter(new StringWriter()));

@@ -222,6 +222,22 @@ class ViewReadersTest {
     sql("DROP VIEW cut");
   }
 
+  @Test
+  void aSpanIsNotOverJustBecauseItsNextViewHasALongStep() throws IOException {
+    sql(SQL.formatted("longer"));
+    try (TidemarkClient client = connect()) {
+      long formerId = client.view("longer").outline().id();
+      sql(SQL.formatted("longer").replace("CREATE", "CREATE OR REPLACE").replace("SECOND", "HOUR"));
+      long since = client.view("longer").outline().sinceMicros();
+      String span = "/v1/views/longer/alerts?to=" + (since + 3 * Micros.SECOND);
+      String id = AlertPosition.before(since + 1).in(formerId).format();
+
+      assertThat(SharedClusters.node(0).get(span, "Last-Event-ID", id).body())
+          .contains("event: end");
+    }
+    sql("DROP VIEW longer");
+  }
+
   /** Returns the end of its window, once that has passed. */
   private static long pay(String id) {
     HttpTestClient node = SharedClusters.node(0);

@@ -1,0 +1,12 @@
+# A source that restarted before its first window ended skipped a replaced view
+
+**Found by** an independent tester of clients, on an exactly-once worker. Within its first step of 40 s, a view was replaced and the task restarted. The old view's alert never reached the topic.
+
+**Cause.** A source had no offset until its first record, and not even progress comes before a window ends. The next task took itself for new, and began with the newest view.
+
+**Fix.** A new source stores an offset as it subscribes, and writes a progress record with it, which is the only way on an exactly-once worker.
+That offset says that nothing has been read yet, so the source may still move on to the oldest window that `keep` has left.
+
+**Test.** `AlertsStartTest.aSourceHasAnOffsetBeforeItsFirstWindowEnds`.
+
+**Left,** by reading. An exactly-once worker stores offsets only with records. So with `tidemark.progress.topic` set to nothing, the source has none until its first alert.
