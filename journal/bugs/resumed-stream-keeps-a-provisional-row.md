@@ -6,7 +6,7 @@ The resumed stream gave that window's final, and nothing for the later one. A re
 **Cause.** Only the first stream knew which keys it had shown. A key without counted events has no final.
 
 **Fix.** Owners keep the copies that do not count, so they can name every key that may have been shown (`Query.Vanished`). A stream with provisional results asks for those in the windows from its start up to the present, and gives their zeros before the finals.
-HTTP and Java share that code, except where HTTP reads a large window in pages.
+HTTP and Java share that code, except where HTTP reads a large window in pages. The first version went through empty windows one by one, and `ResultStreamTest` showed that `from=0` then got nowhere.
 
 | Also weighed, by reading | Against |
 |---|---|

@@ -44,10 +44,10 @@ final class VanishedKeys {
         return;
       }
       Settings settings = state.settings();
-      long windows = query.after().isEmpty() ? limits.size(SizeLimit.ANSWER_WINDOWS) : 1;
+      int mostWindows = query.after().isEmpty() ? limits.size(SizeLimit.ANSWER_WINDOWS) : 1;
       long until =
           Math.min(
-              Math.min(query.untilMicros(), from + windows * settings.windowMicros()),
+              query.untilMicros(),
               Math.min(state.finalBeforeMicros(), state.gaps().firstFrom(from)));
       long last = settings.windowOf(Math.max(from + 1, until) - 1);
       long end = last + settings.windowMicros();
@@ -61,7 +61,8 @@ final class VanishedKeys {
             pending,
             pageBytes,
             scope.known(),
-            archive -> new VanishedKeys(settings, query, scope, mostKeys).find(archive, last, self),
+            archive ->
+                new VanishedKeys(settings, query, scope, mostKeys).find(archive, mostWindows, self),
             pending::answer);
       }
     }
@@ -80,12 +81,16 @@ final class VanishedKeys {
     this.mostKeys = mostKeys;
   }
 
-  /** Stops at the first window whose pages it has to read, or else at that last one. */
-  Answer find(Archive archive, long lastWindow, int owner) throws IOException {
+  /** Stops at the first window whose pages it has to read, or else after so many. */
+  Answer find(Archive archive, int mostWindows, int owner) throws IOException {
+    long last = scope.untilMicros() - settings.windowMicros();
     long window = query.fromMicros();
     List<PageView> pages = touching(archive, window);
-    while (window < lastWindow && pages.stream().noneMatch(VanishedKeys::hasRepeats)) {
-      window += settings.windowMicros();
+    for (int seen = 1;
+        seen < mostWindows && window < last && pages.stream().noneMatch(VanishedKeys::hasRepeats);
+        seen++) {
+      long following = window + settings.windowMicros();
+      window = pages.isEmpty() ? Math.min(last, skipEmpty(archive, following)) : following;
       pages = touching(archive, window);
     }
     for (PageView page : pages) {
@@ -107,6 +112,15 @@ final class VanishedKeys {
     }
     return new Answer.Page(
         owner, new ResultBlock(query.partition(), window, Stage.FINAL, true, rows.toBytes()), next);
+  }
+
+  /** Passes one stretch of windows that have no pages. */
+  private long skipEmpty(Archive archive, long fromMicros) throws IOException {
+    long until =
+        fromMicros < scope.keptFromMicros()
+            ? Math.min(archive.firstFrom(fromMicros).endMicros(), scope.keptFromMicros())
+            : scope.untilMicros();
+    return scope.within(fromMicros, until).firstWithPages(archive);
   }
 
   private List<PageView> touching(Archive archive, long window) throws IOException {
