@@ -22,6 +22,7 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import io.tidemark.testkit.KnownBug;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -87,6 +88,24 @@ class StandInOwnersTest {
 
     IntStream.of(owners).forEach(owner -> world.machine(owner).start());
     checkResults();
+  }
+
+  @Test
+  void anOldWindowIsComputedThoughHalfOfTheClusterDiesUnderAHold() {
+    boot(6, Map.of("horizon", "30s"));
+    world.runFor(12 * SECOND);
+    long start = settings().windowOf(world.nowMicros());
+    Runnable hold = () -> IntStream.range(0, 6).filter(node -> !owns(node)).forEach(node -> simulatedCluster.call(node, one -> one.hold("producer", start + 2 * SECOND, "token")));
+    hold.run();
+    world.loop().every(SECOND, hold);
+    world.runFor(3 * SECOND);
+    crashInTurn(owners);
+
+    SimulatedSubscriber late = subscribe(World.EPOCH_MICROS, true);
+    boolean isServedSoon = world.runUntil(() -> late.completeBeforeMicros() > start, 15 * SECOND);
+
+    assertThat(world.runUntil(() -> late.completeBeforeMicros() > start, 30 * SECOND)).isTrue();
+    KnownBug.expectFailure("hold-delays-stand-ins-for-half-the-cluster", () -> assertThat(isServedSoon).isTrue());
   }
 
   @Test

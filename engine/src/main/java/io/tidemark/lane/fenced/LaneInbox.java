@@ -105,7 +105,9 @@ final class LaneInbox {
     Incarnation newest = own.merge(theirs.incarnationOf(host.self()));
     if (own.number() > 0 && !newest.equals(own)) {
       // A fence may be the work of an earlier process, so it is no reason to halt.
-      if (lane.recovery.admitted() && !newest.isFenced()) {
+      // Two that start at once may each win in some lane, so only their own lane decides that.
+      boolean decides = id == host.self() || newest.isGone() || lane.shared.directory().wasFilled();
+      if (lane.recovery.admitted() && !newest.isFenced() && decides) {
         haltAsReplaced(newest);
         return false;
       }

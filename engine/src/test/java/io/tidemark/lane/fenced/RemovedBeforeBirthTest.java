@@ -14,6 +14,8 @@ import io.tidemark.testkit.world.World;
 import io.tidemark.wire.WireReader;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import io.tidemark.node.DiskLoss;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -73,6 +75,26 @@ class RemovedBeforeBirthTest {
     KnownBug.expectFailure(
         "joiner-loses-most-holders",
         () -> assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.ACTIVE));
+  }
+
+  @Test
+  void aNodeThatHasLostBothJoinsOnceTheirLossIsAccepted() {
+    loseBothHolders();
+
+    await(
+        () -> {
+          for (int node : world.layout().members()) {
+            world
+                .machine(node)
+                .host()
+                .loop()
+                .execute(
+                    () -> nodes[node].considerGone(Set.of(), DiskLoss.Declaration.ACCEPT_LOSS, true, loss -> {}));
+          }
+          return world.layout().state(JOINER) == MemberState.ACTIVE;
+        });
+    awaitWholeNodesAndFinals();
+    assertThat(nodes[JOINER].lossRecords().incomplete().anywhere().pairs().isEmpty()).isTrue();
   }
 
   /** They die one after the other, so that the other lanes go on. */
