@@ -51,6 +51,8 @@ class TwoStartsTest {
   }
 
   private Cancellable cutOffLane(int lane) {
-    return world.network().drop((from, to, message) -> (from == 1 || to == 1) && LaneFixture.isAbout(lane, message));
+    return world
+        .network()
+        .drop((from, to, message) -> (from == 1 || to == 1) && LaneFixture.isAbout(lane, message));
   }
 }

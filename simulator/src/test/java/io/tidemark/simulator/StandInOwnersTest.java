@@ -15,6 +15,7 @@ import io.tidemark.simulator.client.QueryClient;
 import io.tidemark.simulator.client.SimulatedProducer;
 import io.tidemark.simulator.client.SimulatedSubscriber;
 import io.tidemark.simulator.fault.RandomDraws;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
@@ -22,7 +23,6 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import io.tidemark.testkit.KnownBug;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -95,7 +95,14 @@ class StandInOwnersTest {
     boot(6, Map.of("horizon", "30s"));
     world.runFor(12 * SECOND);
     long start = settings().windowOf(world.nowMicros());
-    Runnable hold = () -> IntStream.range(0, 6).filter(node -> !owns(node)).forEach(node -> simulatedCluster.call(node, one -> one.hold("producer", start + 2 * SECOND, "token")));
+    Runnable hold =
+        () ->
+            IntStream.range(0, 6)
+                .filter(node -> !owns(node))
+                .forEach(
+                    node ->
+                        simulatedCluster.call(
+                            node, one -> one.hold("producer", start + 2 * SECOND, "token")));
     hold.run();
     world.loop().every(SECOND, hold);
     world.runFor(3 * SECOND);
@@ -105,7 +112,8 @@ class StandInOwnersTest {
     boolean isServedSoon = world.runUntil(() -> late.completeBeforeMicros() > start, 15 * SECOND);
 
     assertThat(world.runUntil(() -> late.completeBeforeMicros() > start, 30 * SECOND)).isTrue();
-    KnownBug.expectFailure("hold-delays-stand-ins-for-half-the-cluster", () -> assertThat(isServedSoon).isTrue());
+    KnownBug.expectFailure(
+        "hold-delays-stand-ins-for-half-the-cluster", () -> assertThat(isServedSoon).isTrue());
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
 import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
@@ -15,7 +16,6 @@ import io.tidemark.wire.WireReader;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.tidemark.node.DiskLoss;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -89,7 +89,9 @@ class RemovedBeforeBirthTest {
                 .host()
                 .loop()
                 .execute(
-                    () -> nodes[node].considerGone(Set.of(), DiskLoss.Declaration.ACCEPT_LOSS, true, loss -> {}));
+                    () ->
+                        nodes[node].considerGone(
+                            Set.of(), DiskLoss.Declaration.ACCEPT_LOSS, true, loss -> {}));
           }
           return world.layout().state(JOINER) == MemberState.ACTIVE;
         });
