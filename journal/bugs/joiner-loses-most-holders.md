@@ -19,4 +19,7 @@ A third was built, and not kept. The joining node founds its lane again, but onl
 The node then joins in the test below. But a blank copy proves too little: the node may have been declared gone meanwhile, or its disk may be old. The removed holders may then have had a leader,
 whose configuration outranks the new one whenever it turns up, even after events have been saved. Nor does it help a node that is no longer blank. That would risk saved events to spare an operator one command.
 
-**Test.** `RemovedBeforeBirthTest.theRemovalOfBothWaitsUntilTheLaneHasMovedToOthers`. For dead holders, `aNodeThatHasLostBothCanBeRemoved` shows the way out, and `aNodeThatHasLostBothSaysSo` the status. `aNodeThatHasLostBothJoinsAllTheSame` is expected to fail.
+The record of an accepted loss does end such a lane safely, and needs to name no node. In simulation the node then joins, and no window is incomplete. The nodes could make that record by themselves.
+That was not chosen: all members stand still for a record, and if one dies meanwhile they wait for it or for an operator. A node that stays joining stops nothing.
+
+**Test.** `RemovedBeforeBirthTest.theRemovalOfBothWaitsUntilTheLaneHasMovedToOthers`. For dead holders, `aNodeThatHasLostBothCanBeRemoved` and `aNodeThatHasLostBothJoinsOnceTheirLossIsAccepted` show the ways out, and `aNodeThatHasLostBothSaysSo` the status. `aNodeThatHasLostBothJoinsAllTheSame` is expected to fail.

@@ -13,10 +13,11 @@
 | `--accept-loss` waits without need for a joiner that never started | dismissed | It does wait, and must. Such a node looks like one that ran beside the lost nodes, and has the only copy of a change that they accepted. The command and status name it, and starting it or naming it ends the wait: `MembersAfterLossTest.aJoinerThatNeverStartedIsAskedForAndMayBeStartedOrNamed` |
 | The choice of a forced lane's successor has no test | already fixed | `SuccessorTest.aForcedLaneChoosesAmongAllItsVoters`, with the plant `forced-successor-from-a-quorum` |
 | A process that hung while it was starting need not count as a lost disk | dismissed | One that hung before its first message has left no trace. To every node it is a new start from an old disk, which is how a backup is restored. `UnfinishedClaimTest` covers one that had been heard |
-| Two processes that start under one name can both exit with 78, and nothing starts the node again | dismissed | By argument only. [The guarantees](../../docs/reference/guarantees.md#nodes) say so, and it leaves one node down, which loses nothing. A code on which systemd starts them again would have two machines oust each other for ever, each time with an older disk |
+| Two processes that start under one name can both exit with 78, and nothing starts the node again | fixed | [two-starts-both-exit](../bugs/two-starts-both-exit.md) |
 | Old news of a dead node looks new | fixed | [old-news-looks-new](../bugs/old-news-looks-new.md) |
 | Nodes whose lists of changes differ can't reconnect | already fixed | [accept-loss-splits-members](../bugs/accept-loss-splits-members.md) |
 | A node keeps the certificate of a mistyped host | already fixed | [stale-certificate](../bugs/stale-certificate.md) |
 | Three nodes with thousands of partitions never get whole | already fixed | [many-partitions-never-ready](../bugs/many-partitions-never-ready.md) |
 | The web page calls `grace` a stall, calls a frontier that is ahead flowing, and has others stand in for a joiner that never started | fixed | [All three were seen in Chromium.](../bugs/page-says-false-things.md) |
 | Leaving asks open while a node stops can strand a reader, or delay a final | dismissed | The timer ends every open ask before the process may exit, and later asks end when the node stops answering. [60 more seeds](../bugs/planned-restart-outlier.md) broke no promise. Three were 51 to 65 ms late, through a stand-in relay |
+| While half of the cluster is silent and the frontier stands still, no further dead node counts as away | open | [Shown under a hold](../bugs/hold-delays-stand-ins-for-half-the-cluster.md), where it ends with the horizon |
