@@ -175,6 +175,7 @@ public final class PendingQueries {
 
   public void close() {
     List.copyOf(open).forEach(pending -> pending.answer(CATCHING_UP));
+    jobs.close();
     tables.close();
   }
 }
