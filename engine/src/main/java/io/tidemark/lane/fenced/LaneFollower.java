@@ -182,7 +182,10 @@ final class LaneFollower extends LaneRole {
   private boolean givesUp(long deadlineMicros) {
     long term = replica.log.term();
     long silenceMicros = timeouts.silenceTimeoutMicros() + 2 * holders.delayMicros();
-    return (holders.ownsTerm() ? term <= spentTerm : holders.ownerIsOut(term, silenceMicros))
-        || clock.nowMicros() >= deadlineMicros;
+    boolean ownerIsOut =
+        holders.ownsTerm()
+            ? term <= spentTerm || holders.isOutvoted(silenceMicros)
+            : holders.ownerIsOut(term, silenceMicros);
+    return ownerIsOut || clock.nowMicros() >= deadlineMicros;
   }
 }
