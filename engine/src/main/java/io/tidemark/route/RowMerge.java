@@ -241,7 +241,9 @@ final class RowMerge {
 
     Source(int lane) {
       this.lane = lane;
-      holders = host.layout().holders(lane, context.failureDetector());
+      // A joiner stands in for nobody, so it finds none while all members are away.
+      int[] available = host.layout().holders(lane, context.failureDetector());
+      holders = available.length > 0 ? available : host.layout().holders(lane);
       holdersAtMicros = host.loop().nowMicros();
       consumer = context.streams().follow(this, sink);
     }

@@ -106,6 +106,30 @@ class ChangingMembersTest {
   }
 
   @Test
+  void aJoinerToWhichAllMembersAreAwayGoesOnOnceTheyAreBack() {
+    boot(3);
+    var hubs = new MemberChange.Configure(Map.of("owner_regions", "us-west,london,virginia"));
+    assertThat(decide(1, hubs)).isInstanceOf(ChangeOutcome.Accepted.class);
+    world.runFor(10 * SECOND);
+    assertThat(decide(1, join(1))).isInstanceOf(ChangeOutcome.Accepted.class);
+    world.machine(3).start();
+    world.runFor(500 * Micros.MILLI);
+    assertThat(world.layout().state(3)).isEqualTo(MemberState.JOINING);
+
+    // It becomes its own relay when the last of these, its neighbour, stops.
+    List<SimulatedMachine> founders = IntStream.of(0, 2, 1).mapToObj(world::machine).toList();
+    for (SimulatedMachine founder : founders) {
+      world.loop().schedule(2 * SECOND, simulatedCluster.shutDown(founder));
+      world.runFor(200 * Micros.MILLI);
+    }
+    world.runFor(3 * SECOND);
+    founders.forEach(SimulatedMachine::start);
+
+    await(3, MemberState.ACTIVE);
+    checkResults();
+  }
+
+  @Test
   void aClusterOfOneNodeRefusesToGrowAndRestartsAlone() {
     boot(1);
     assertThat(decide(0, join(1)))
