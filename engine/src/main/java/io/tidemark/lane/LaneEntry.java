@@ -61,7 +61,7 @@ public record LaneEntry(byte[] array, int offset, int sizeBytes) {
 
   /**
    * A time that had passed when the entry was written, by the leader's clock. That may be wrong, so
-   * nothing is decided by it.
+   * it decides nothing but how much of a term a rollback costs.
    */
   public long writtenAfterMicros() {
     WireReader in = new WireReader(array, offset, sizeBytes);

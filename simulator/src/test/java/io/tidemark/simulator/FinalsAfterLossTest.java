@@ -6,16 +6,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.PartitionSet;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.node.DiskLoss;
 import io.tidemark.simulator.check.Inventory;
 import io.tidemark.simulator.fault.GoneCommand;
 import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What readers are told once saved events have really been lost. All times are simulated. */
@@ -247,6 +255,88 @@ class FinalsAfterLossTest {
     assertThat(story.readOnAllOwners(key, window))
         .allMatch(answer -> answer.endsWith(" 1200") || (!isFed && answer.equals("INCOMPLETE 0")));
     story.end();
+  }
+
+  /** A busy leader that is cut off fills the places of the lost entries with its own. */
+  @ParameterizedTest
+  @CsvSource({"2, false, false", "0, false, true", "0, true, false", "0, true, true"})
+  void aRevertBySecondsSpoilsNoMoreOfALongTerm(int cutOff, boolean isBusy, boolean areOthersAway) {
+    var story = new LossStory(5, "2s");
+    List<Integer> holders = story.holders(0);
+    List<Integer> reverted = holders.stream().filter(n -> !n.equals(holders.get(cutOff))).toList();
+    long early = story.save(0, "early", KEY, 3);
+    story.world.runFor(60 * SECOND);
+    List<SimulatedDisk> snapshots = story.backUp();
+    long lostWindow = story.world.layout().settings().windowOf(story.world.nowMicros());
+    story.world.network().isolate(holders.get(cutOff));
+    for (int step = 0; step < 300; step++) {
+      if (isBusy) {
+        Event event = Event.signal("s" + step, "busy").withSent(story.world.nowMicros());
+        story.nodes.submit(0, List.of(event), receipts -> {});
+      }
+      story.world.runFor(5 * MILLI);
+    }
+
+    reverted.forEach(node -> story.nodes.losses().revert(snapshots.get(node)));
+    story.harm(reverted, (node, disk) -> disk.rollBackTo(snapshots.get(node)));
+    story.world.network().heal();
+    if (areOthersAway) {
+      story
+          .world
+          .network()
+          .isolate(IntStream.range(0, 5).filter(n -> !holders.contains(n)).toArray());
+      story.world.runFor(20 * SECOND);
+      story.world.network().heal();
+    }
+    story.world.runFor(12 * SECOND);
+    assertThat(story.nodes.notReady(0).toString()).contains("has gone back");
+    story.acceptLoss(reverted);
+    story.awaitWhole();
+
+    assertThat(story.readOnAllOwners(KEY, early)).containsOnly("FINAL 3");
+    assertThat(story.readOnAllOwners(KEY, lostWindow)).containsOnly("INCOMPLETE 0");
+    // The checks of end() do not expect the finals that the lane gave before it was found out.
+    story.world.runFor(story.world.layout().settings().recomputeMicros() + 3 * SECOND);
+    assertThat(story.readOnAllOwners(KEY, story.save(0, "last", KEY, 7))).containsOnly("FINAL 7");
+  }
+
+  @Test
+  void theLostTimeIsIncompleteThoughTheLaneHasHadSeveralLeadersSinceItWentBack() {
+    var cluster = new BareCluster(Settings.of(Map.of("horizon", "2s")), 0, 1, 2, 3);
+    World world = cluster.world;
+    int witness =
+        IntStream.range(0, 4)
+            .filter(n -> IntStream.of(world.layout().holders(0)).noneMatch(h -> h == n))
+            .findAny()
+            .orElseThrow();
+    List<Integer> reverted = IntStream.of(world.layout().holders(0)).boxed().toList();
+    var snapshots = world.machines().stream().map(machine -> machine.disk().snapshot()).toList();
+    long lostWindow = world.layout().settings().windowOf(world.nowMicros() + 2 * SECOND);
+    Runnable changeLeaders =
+        () -> {
+          world.runFor(10 * SECOND);
+          Cancellable cut = world.network().isolate(0);
+          world.runFor(2 * SECOND);
+          cut.cancel();
+          world.runFor(5 * SECOND);
+        };
+    IntStream.range(0, 4).forEach(turn -> changeLeaders.run());
+    world.machines().forEach(SimulatedMachine::crash);
+    world.runFor(20 * SECOND);
+    for (int node : reverted) {
+      world.machine(node).disk().rollBackTo(snapshots.get(node));
+      world.machine(node).start();
+    }
+    world.runFor(10 * SECOND);
+    changeLeaders.run();
+
+    world.machine(witness).start();
+    world.runFor(15 * SECOND);
+
+    assertThat(cluster.tellAll(Set.copyOf(reverted), DiskLoss.Declaration.DRY_RUN).get(0).tails())
+        .filteredOn(tail -> tail.lane() == 0)
+        .singleElement()
+        .satisfies(tail -> assertThat(tail.fromMicros()).isLessThan(lostWindow));
   }
 
   @Test

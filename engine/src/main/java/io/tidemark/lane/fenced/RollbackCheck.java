@@ -3,11 +3,13 @@ package io.tidemark.lane.fenced;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Holds a lane's committed entries against what others have seen of them. If most of its disks go
@@ -286,8 +288,41 @@ final class RollbackCheck {
     // An entry from after a loss that this copy has forgotten does not show where they parted.
     long term = isSinceLastLoss(entry) ? Math.min(lane.termAt(place), entry.term() + 1) : 0;
     long kept = lastEntryBelow(term, place);
+    if (term <= 0 || term >= Math.min(entry.term(), lane.termAt(log.committed()))) {
+      stopBefore(entry, kept);
+      return;
+    }
+    // A term that ran long before the entry was written is not from after the rollback. Only its
+    // end differs, which its leader wrote while it was cut off.
+    long longBeforeMicros =
+        entry.frontierMicros()
+            - Timing.GIVE_UP_MICROS
+            - lane.shared.host().layout().settings().maxUncertaintyMicros();
+    read(
+        (kept + place + 1) / 2,
+        middle -> {
+          boolean isOlder =
+              middle
+                  .map(LaneEntry::writtenAfterMicros)
+                  .filter(time -> time > 0 && time < longBeforeMicros)
+                  .isPresent();
+          stopBefore(entry, isOlder && entry.frontierMicros() < Micros.NEVER ? place - 1 : kept);
+        });
+  }
+
+  /** The lane may have had several terms since it went back. Their frontiers pass the entry's. */
+  private void stopBefore(CommitPoint entry, long atMost) {
     // A lane's first entry has no events, and none at all would mean that its whole past is lost.
-    stopAfter(lane.termAt(kept) == Lane.NO_TERM ? 1 : Math.max(1, kept));
+    long kept = lane.termAt(atMost) == Lane.NO_TERM ? 1 : Math.max(1, atMost);
+    read(
+        kept,
+        last -> {
+          if (kept > 1 && frontierOf(last) - Timing.GIVE_UP_MICROS > entry.frontierMicros()) {
+            stopBefore(entry, lastEntryBelow(lane.termAt(kept), kept));
+          } else {
+            stop(lane.holders.configuration().generation(), kept, frontierOf(last));
+          }
+        });
   }
 
   private long lastEntryBelow(long term, long atMost) {
@@ -304,15 +339,25 @@ final class RollbackCheck {
   }
 
   private void stopAfter(long kept) {
+    read(kept, last -> stop(lane.holders.configuration().generation(), kept, frontierOf(last)));
+  }
+
+  private static long frontierOf(Optional<LaneEntry> entry) {
+    return entry.map(LaneEntry::frontier).orElse(Micros.BEGINNING);
+  }
+
+  /** It does not call back once the lane has another generation. */
+  private void read(long number, Consumer<Optional<LaneEntry>> done) {
     int generation = lane.holders.configuration().generation();
     log.reader()
         .read(
-            kept - 1,
-            kept,
+            number - 1,
+            number,
             1,
             entries -> {
-              long frontier = entries.isEmpty() ? Micros.BEGINNING : entries.get(0).frontier();
-              stop(generation, kept, frontier);
+              if (generation == lane.holders.configuration().generation()) {
+                done.accept(entries.stream().findFirst());
+              }
             });
   }
 
