@@ -8,4 +8,4 @@
 
 **Fix.** It was undone. Asking for an answer from every member would have mended this case, but the exemption would still never expire.
 
-**Test.** `LostDisksTest` again requires that the same word is refused once the named nodes have their data.
+**Test.** `InterruptedLossTest.aWordThatTheNodesHaveCarriedOutAloneIsKnownAgainButAllowsNothing` requires that nodes refuse the same word once the named ones have their data, in a cut too.

@@ -8,7 +8,7 @@ import java.util.Optional;
 /**
  * One attempt to agree on the next record. A node works only for the highest that it has seen.
  *
- * @param id a random number, which orders the attempts of one round
+ * @param id as {@link Word#ballotId} draws it. It orders the attempts of one round
  */
 record Ballot(int round, long id, int coordinator, Word word) {
   static final Comparator<Ballot> ORDER =

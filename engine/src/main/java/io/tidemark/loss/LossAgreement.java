@@ -228,7 +228,8 @@ public final class LossAgreement {
         && records().madeBy(word.run()).isEmpty()
         && node.clock().passedMicros() != Micros.BEGINNING) {
       store.frozen().ifPresent(own -> highestRound = Math.max(highestRound, own.ballot().round()));
-      var ballot = new Ballot(++highestRound, host.random().nextLong(), host.self(), word);
+      var ballot =
+          new Ballot(++highestRound, word.ballotId(host.random().nextLong()), host.self(), word);
       attempt = Optional.of(new Attempt(node, records(), calls, ballot, this::announce));
       attempt.get().start();
     }

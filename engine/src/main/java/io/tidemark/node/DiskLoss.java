@@ -12,6 +12,8 @@ import java.util.Set;
  *
  * @param intact the named nodes that answered and still have their data, unless the word is
  *     repeated
+ * @param isRecorded whether the last record came of a word with these names, and all that took part
+ *     in it answer and lack nothing. It only explains a refusal, and allows no word
  * @param unheard the members that were not named and did not answer
  * @param tails the lanes that have lost a majority, and so perhaps their newest entries
  * @param history older entries that no node which answered has, unless their loss was accepted
@@ -22,6 +24,7 @@ import java.util.Set;
  */
 public record DiskLoss(
     List<Integer> intact,
+    boolean isRecorded,
     List<Integer> unheard,
     List<Tail> tails,
     List<LostEntries> history,

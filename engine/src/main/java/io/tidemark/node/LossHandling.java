@@ -8,6 +8,8 @@ import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.fenced.LaneRemains;
 import io.tidemark.loss.Holdings;
 import io.tidemark.loss.LossAgreement;
+import io.tidemark.loss.LossRecord;
+import io.tidemark.loss.LostEntries;
 import io.tidemark.loss.Remains;
 import io.tidemark.loss.Word;
 import io.tidemark.membership.ChangeLog;
@@ -67,6 +69,8 @@ final class LossHandling {
             .boxed()
             .toList();
     List<LaneRemains> stranded = remains.lanes().stream().filter(LaneRemains::isStranded).toList();
+    List<LostEntries> lostHistory = remains.lostHistory();
+    boolean isUnfinished = heard.values().stream().anyMatch(Holdings::frozen);
     var loss =
         new DiskLoss(
             seen.stream()
@@ -77,13 +81,17 @@ final class LossHandling {
                             && one.copies().hasItsData())
                 .map(PeerStatus::node)
                 .toList(),
+            stranded.isEmpty()
+                && lostHistory.isEmpty()
+                && !isUnfinished
+                && isLastWord(named, heard.keySet()),
             silent.stream().filter(node -> !named.contains(node)).toList(),
             stranded.stream()
                 .filter(LaneRemains::mayHaveEvents)
                 .map(lane -> new DiskLoss.Tail(lane.lane(), lane.cut(Long.MAX_VALUE).fromMicros()))
                 .toList(),
-            remains.lostHistory(),
-            heard.values().stream().anyMatch(Holdings::frozen),
+            lostHistory,
+            isUnfinished,
             blocker(
                     telling,
                     named,
@@ -157,6 +165,15 @@ final class LossHandling {
     gossip.declareGone(named);
     changes.forgetListsOf(named);
     lanes.declareGone(absent);
+  }
+
+  /** Whether the last record named just those, and all its members are heard. */
+  private boolean isLastWord(Set<Integer> named, Set<Integer> heard) {
+    List<LossRecord> agreed = agreement.records().agreed();
+    return Word.lastNamed(agreement.records(), named)
+        && agreed.get(agreed.size() - 1).participants().keySet().stream()
+            .filter(host.layout()::isMember)
+            .allMatch(heard::contains);
   }
 
   /** Such a node's new disk may have new entries, so the word does not cover it. */

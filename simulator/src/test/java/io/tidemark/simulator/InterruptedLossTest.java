@@ -10,7 +10,6 @@ import io.tidemark.node.NodeService;
 import io.tidemark.simulator.check.FaultAllowances;
 import io.tidemark.simulator.fault.GoneCommand;
 import io.tidemark.simulator.fault.HeldMessages;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +49,7 @@ class InterruptedLossTest {
   }
 
   @Test
-  void aWordThatTheNodesHaveCarriedOutAloneCanBeRepeated() {
+  void aWordThatTheNodesHaveCarriedOutAloneIsKnownAgainButAllowsNothing() {
     var story = new LossStory(3, "1s");
     loseAnEntryThatTheSurvivorWasFed(story);
     story.acceptLoss(LOST);
@@ -62,8 +61,16 @@ class InterruptedLossTest {
         SURVIVOR, node -> node.considerGone(Set.copyOf(LOST), word, false, answers::add));
 
     assertThat(story.world.runUntil(() -> !answers.isEmpty(), 5 * SECOND)).isTrue();
-    KnownBug.expectFailure(
-        "accept-loss-exits-1", () -> assertThat(answers.get(0).allows(word)).isTrue());
+    assertThat(answers.get(0).isRecorded()).isTrue();
+    assertThat(answers.get(0).allows(word)).isFalse();
+
+    story.world.network().isolate(SURVIVOR);
+    story.nodes.call(
+        LOST.get(0), node -> node.considerGone(Set.copyOf(LOST), word, false, answers::add));
+
+    assertThat(story.world.runUntil(() -> answers.size() == 2, 5 * SECOND)).isTrue();
+    assertThat(answers.get(1).isRecorded()).isFalse();
+    assertThat(answers.get(1).allows(word)).isFalse();
   }
 
   @ParameterizedTest

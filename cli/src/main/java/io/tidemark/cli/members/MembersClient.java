@@ -308,6 +308,13 @@ public final class MembersClient {
   }
 
   /** A refusal that every node would repeat fails by {@link SetupException}. */
+  /** The nodes have recorded the loss of just those disks, and filled a named node again. */
+  static final class AlreadyRecorded extends SetupException {
+    AlreadyRecorded(String message) {
+      super(message);
+    }
+  }
+
   private static JsonNode bodyOf(HttpResponse<String> response) {
     JsonNode body;
     try {
@@ -321,6 +328,8 @@ public final class MembersClient {
     } else if (response.statusCode() == 401) {
       throw new SetupException(
           "This cluster wants a valid token. Give --token, or set TIDEMARK_TOKEN.");
+    } else if (response.statusCode() == 409 && body.path("recorded").asBoolean()) {
+      throw new AlreadyRecorded(body.path("detail").asText());
     } else if (response.statusCode() == 409) {
       throw new ChangeRejected(body.path("detail").asText());
     } else if (response.statusCode() != 200) {

@@ -35,15 +35,25 @@ public final class RemoveGoneMembers {
 
   public RemoveGoneMembers(
       MembersClient client, List<String> names, boolean acceptLoss, PrintWriter progress) {
+    this(client, names, acceptLoss, new RetryLoop(progress));
+  }
+
+  private RemoveGoneMembers(
+      MembersClient client, List<String> names, boolean acceptLoss, RetryLoop waiting) {
     this.client = client;
     this.names = names;
     this.acceptLoss = acceptLoss;
-    waiting = new RetryLoop(progress);
+    this.waiting = waiting;
   }
 
   /** Says what would be done. Fails by {@link SetupException} if it would be refused. */
   public ObjectNode dryRun() {
-    EventsAtRisk risk = requireAllowed();
+    EventsAtRisk risk;
+    try {
+      risk = requireAllowed();
+    } catch (MembersClient.AlreadyRecorded refusal) {
+      return finish(refusal, true);
+    }
     if (risk.hasEvents()) {
       waiting.say("These saved events may be lost:" + risk.describe());
     }
@@ -61,7 +71,12 @@ public final class RemoveGoneMembers {
 
   /** Returns once finals flow, and the nodes that can be removed have been. */
   public ObjectNode declare() {
-    EventsAtRisk lost = requireAllowed();
+    EventsAtRisk lost;
+    try {
+      lost = requireAllowed();
+    } catch (MembersClient.AlreadyRecorded refusal) {
+      return finish(refusal, false);
+    }
     int lossesBefore = lost.losses();
     if (lost.hasEvents()) {
       String doubt =
@@ -89,6 +104,29 @@ public final class RemoveGoneMembers {
             ? body(List.of())
             : removal(removable).remove(() -> tellAll(list(), false));
     return outcome(moved, removable, lost).put("dry_run", false);
+  }
+
+  /**
+   * What is left of a run that the nodes have finished by themselves: to remove the silent nodes.
+   * It names none that answers, and accepts no loss.
+   */
+  private ObjectNode finish(MembersClient.AlreadyRecorded refusal, boolean dryRun) {
+    List<String> silent = names.stream().filter(name -> !back.contains(name)).toList();
+    if (!acceptLoss || silent.equals(names)) {
+      throw refusal;
+    }
+    EventsAtRisk recorded = survey(list(), body(names).put("repeated", true).put("dry_run", true));
+    waiting.say(
+        "The loss of those disks is complete, as record number %d. These have run since, so nothing was changed for them: %s."
+            .formatted(recorded.losses(), String.join(", ", back)));
+    if (!silent.isEmpty()) {
+      var rest = new RemoveGoneMembers(client, silent, false, waiting);
+      rest.back.addAll(back);
+      return dryRun ? rest.dryRun() : rest.declare();
+    } else if (!dryRun) {
+      waiting.until(() -> awaited(client.poll(), new EventsAtRisk()));
+    }
+    return outcome(body(List.of()), List.of(), recorded).put("dry_run", dryRun);
   }
 
   private MembersResponse list() {
@@ -258,6 +296,7 @@ public final class RemoveGoneMembers {
 
   private ObjectNode outcome(ObjectNode moved, List<String> removed, EventsAtRisk risk) {
     Set<String> staying = new TreeSet<>(names);
+    staying.addAll(back);
     removed.forEach(staying::remove);
     staying.forEach(moved.putArray("stay_members")::add);
     return risk.addTo(moved);

@@ -76,8 +76,12 @@ class LostDisksTest {
       cluster.awaitReady();
       String node = cluster.address(0);
       until(() -> calls.get(node + "/v1/members").get("whole").asBoolean());
-      assertThat(gone("virginia-0", "us-west-0", "--accept-loss").err())
-          .contains("is complete, as record number 1", "nothing was changed");
+      OperatorCalls.Outcome again = gone("virginia-0", "us-west-0", "--accept-loss");
+      assertThat(again.err()).contains("is complete, as record number 1", "nothing was changed");
+      assertThat(again.exit()).as(again.err()).isZero();
+      assertThat(again.err()).doesNotContainPattern(RECORDED);
+      assertThat(gone("virginia-0", "us-west-0").exit()).isEqualTo(1);
+      assertThat(gone("virginia-0", "--accept-loss").exit()).isEqualTo(1);
       calls.awaitFinalSum(node, before, 7);
       long endMicros =
           calls.get(node + "/v1/status").findValues("until").stream()

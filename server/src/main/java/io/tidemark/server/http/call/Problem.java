@@ -27,6 +27,7 @@ public final class Problem extends RuntimeException {
   private @Nullable String field;
   private @Nullable Absence absence;
   private @Nullable Place place;
+  private boolean isRecorded;
 
   public Problem(int status, String code, String detail) {
     super(detail, null, false, false);
@@ -113,6 +114,12 @@ public final class Problem extends RuntimeException {
     return this;
   }
 
+  /** For a word about lost disks that is refused since it has been carried out. */
+  public Problem recorded(boolean already) {
+    isRecorded = already;
+    return this;
+  }
+
   public ObjectNode toJson() {
     ObjectNode json =
         Json.object()
@@ -126,6 +133,9 @@ public final class Problem extends RuntimeException {
                 status >= 500
                     || status == 429
                     || (absence != null && absence.status() == Status.PROVISIONAL));
+    if (isRecorded) {
+      json.put("recorded", true);
+    }
     if (absence != null) {
       json.put("looked_from", absence.lookedFromMicros())
           .put("final", absence.status() == Status.FINAL);

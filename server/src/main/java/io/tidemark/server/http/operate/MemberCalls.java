@@ -126,7 +126,7 @@ public final class MemberCalls {
         .thenApply(
             loss -> {
               if (!loss.intact().isEmpty()) {
-                throw ChangeProposals.objection(describeIntact(loss));
+                throw ChangeProposals.objection(describeIntact(loss)).recorded(loss.isRecorded());
               } else if (loss.refusal().isPresent()) {
                 throw ChangeProposals.objection(loss.refusal().get());
               }
