@@ -72,19 +72,16 @@ final class OuterMark {
     return !paths(folder).stream().allMatch(path(id)::equals);
   }
 
-  /**
-   * Sets the mark to that place, even if it was further. Those of other folders go once the journal
-   * has a record. Until then, this folder may be a mount point whose volume is still to come.
-   */
+  /** Sets the mark to that place, even if it was further. */
   static OuterMark begin(Disk folder, long id, SyncedMark mark) throws IOException {
-    OuterMark begun = new OuterMark(fill(folder, path(id), mark));
-    if (mark.isBeyond(SyncedMark.START)) {
-      begun.deleteOthers();
-    }
-    return begun;
+    return new OuterMark(fill(folder, path(id), mark));
   }
 
-  private void deleteOthers() throws IOException {
+  /** From then on, no other data folder of this node passes for current. */
+  void deleteOthers() throws IOException {
+    if (isAlone) {
+      return;
+    }
     for (String other : paths(held.disk())) {
       if (!other.equals(held.path())) {
         held.disk().delete(other);
@@ -101,9 +98,6 @@ final class OuterMark {
 
   /** It may be repeated after a failure. */
   void write(SyncedMark mark, boolean mustLast) throws IOException {
-    if (!isAlone) {
-      deleteOthers();
-    }
     if (held.isDisplaced()) {
       HeldFile previous = held;
       held = fill(held.disk(), held.path(), mark);

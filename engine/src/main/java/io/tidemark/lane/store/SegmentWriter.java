@@ -62,6 +62,10 @@ final class SegmentWriter {
       size = first.offset();
       previous.file().close();
     }
+    // Until then, this may be a backup or a mount point, which only waits for the real folder.
+    if (outerMark.isPresent() && batch.stream().anyMatch(JournalRecord::outdatesOtherFolders)) {
+      outerMark.get().deleteOthers();
+    }
     SyncedMark end = new SyncedMark(last.segment(), last.end());
     // Written again, the zeros after each piece would for a moment hide records that a mark covers.
     if (!end.equals(syncedUpTo)) {
