@@ -1,6 +1,6 @@
 # Disks that are reverted to block snapshots can give a wrong final
 
-**Open** for a revert in place that takes the note back too, while nothing that answers knows better.
+**Open** for a revert in place that takes the note back too and boots the machine, while nothing that answers knows better.
 
 **How it shows.** Two of a lane's three holders save an event of 1,200 cents while the third is cut off. Both disks are then reverted to earlier block snapshots, and `mark_dir` is unset.
 If no other running node has heard of the event, its window is final with 0. The same happens if one disk is reverted, and the event's bytes are damaged on the other.
@@ -16,6 +16,7 @@ If no other running node has heard of the event, its window is final with 0. The
 |---|---|
 | Other members | Used. A restarted quorum [hears most of them first](given-up-folders-save-events.md), and the rest until they are away |
 | [A note outside the folder](../copied-folders.md#a-note-outside-the-folder), and `mark_dir` | Used. The note [follows each receipt](unseen-rollback.md) |
+| **The machine's memory** | Built (`MemoryNotes`). By default the note lies beside the data, so `zfs rollback` or a merged LVM snapshot takes both back, and needs no boot. The note now has a twin in `/dev/shm` |
 | **The ids of the drives** | Built (`Drives`, `DriveStamps`). A snapshot that is restored to a new volume is a copy. We had feared false alarms, but one drive in common will do, a drive without an id says nothing, and the ids are noted every 10 s |
 | **The cold store** | Built (`ColdWitness`). We had dismissed it as minutes behind, but most snapshots are hours old. A restarted quorum asks it like a member, and stops the lane if it has a later frontier |
 | The ids of partitions, logical volumes and file systems | They are in the snapshot |
@@ -30,7 +31,10 @@ A loop device has no id, so one was put in its place in sysfs.
 |---|---|---|
 | another id | final 0 | All wait as copies. After `restore`, the window is `incomplete` |
 | the same id, and a cold store has the event | final 0 | The lanes stop. After the loss is accepted, the window is `incomplete`, with its 1,200 |
-| the same id, and there is no store | final 0 | final 0 |
+| the same id, and there is no store | final 0 | All wait as old copies, unless the machine was booted. After `restore`, the window is `incomplete` |
+
+The twin is named after the path and the ctime of an empty file among the notes. So only the very same folder finds it, and no drill beside a cluster condemns that. Deleting the notes still ends the check, as the way back to 0.2.0 needs.
+Any user can write to `/dev/shm`, so a folder there is used only if it is the node's user's alone.
 
 **Why no fix is possible for the rest.** Take two runs that are the same up to a moment t, after which the members W are silent. W is one node, or none.
 
@@ -42,10 +46,17 @@ So they act alike. The first run has only a power cut and one silent node, so it
 Only a write outside H and W before each receipt makes the runs differ. That is `mark_dir`, or one more holder, to which the same argument then applies.
 
 If one holder is reverted and the other's copy is damaged, the first run has that same damage in an entry that never left its leader. For a snapshot of a running machine's memory, the first run has a pause in place of the power cut.
-There the `uevent` could tell, on a hypervisor that changes the id. It was not built: Java has no way to receive it, and the resumed node runs before it arrives.
+There the `uevent` could tell, on a hypervisor that changes the id. It was not built, for these reasons, which are from reading:
+
+- Java 17 can't open a netlink socket, so each node would need a child such as `udevadm monitor`, or the right to read the kernel's log.
+- The resumed node runs before the event arrives, so it would narrow the case, and not close it.
+- The id also changes when a machine is resumed from its *latest* snapshot, which loses nothing. So the event could only make the node restart and poll. That tells more only where a member or the store has not gone back, and such a member's gossip stops the lane already.
+
+What is left to gain is a whole cluster that is resumed from memory, with a cold store that knows better. We had no hypervisor to test that on.
 
 **Cost.** Most holders of a lane that all get other drive ids while they are stopped need `adopt`, as after a move with `cp`. Each new seal reads the ids once.
+The job that notes a batch makes one more write, to memory, and no receipt waits for it. A twin takes one page until the next boot, and a user has at most 1,000.
 When most holders of a lane restart together, it makes two requests of the cold store. If that does not answer, its receipts and finals wait for 3 s.
 
-**Tests.** In `CopiedFoldersTest`, the cases `SNAPSHOT_ON_A_NEW_VOLUME` and `theColdStoreShowsThatEveryMachineHasGoneBack`. `FolderGuardTest`, `DrivesTest`, and `BackupsTest` on real processes.
+**Tests.** In `CopiedFoldersTest`, the cases `SNAPSHOT_ON_A_NEW_VOLUME` and `theColdStoreShowsThatEveryMachineHasGoneBack`. `FolderGuardTest`, `DrivesTest`, `MemoryNotesTest`, and `BackupsTest` on real processes.
 These show the rest, and are expected to fail: the two `BARE_SNAPSHOT` cases in `CopiedFoldersTest`, and `JournalDamageTest.norToSuchASnapshotWithoutMarkDir`.

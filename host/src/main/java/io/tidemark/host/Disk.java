@@ -49,6 +49,14 @@ public interface Disk {
    */
   Optional<Disk> noteFolder();
 
+  /**
+   * A twin of that folder in the machine's memory, which no snapshot of a disk takes back. It is
+   * empty after a boot, and once the note folder has been deleted. Ask anew for each new file.
+   */
+  default Optional<Disk> noteFolderInMemory(boolean mayCreate) {
+    return Optional.empty();
+  }
+
   /** The ids of the drives that a folder is on, which no snapshot has. None if unknown. */
   default Set<String> drives(String folder) {
     return Set.of();

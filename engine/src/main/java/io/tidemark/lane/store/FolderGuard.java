@@ -49,6 +49,8 @@ public final class FolderGuard {
   /** Empty with a {@code mark_dir}, which says the same. */
   private final Optional<JournalNote> journalNote;
 
+  private final JournalNote journalNoteInMemory;
+
   private SyncedMark notedUpTo = SyncedMark.START;
   private boolean isNoting;
   private boolean hasWarnedOfNote;
@@ -123,7 +125,8 @@ public final class FolderGuard {
         host.disk()
             .noteFolder()
             .filter(any -> host.disk().markFolder().isEmpty())
-            .map(JournalNote::new);
+            .map(folder -> new JournalNote(() -> Optional.of(folder)));
+    journalNoteInMemory = new JournalNote(() -> host.disk().noteFolderInMemory(true));
     damagedPaths = QuarantinedSegments.damagedPaths(host.disk());
     finding = seal.facts().finding();
     isNewlyLost = finding.countsAsLost() && !seal.facts().isInJournal();
@@ -204,7 +207,7 @@ public final class FolderGuard {
       notedUpTo = synced;
       Seal present = seal;
       worker.submit(
-          () -> journalNote.get().write(present, synced),
+          () -> noteJournal(present, synced),
           unnoted -> {
             unnoted.ifPresent(this::warnOfNote);
             isNoting = false;
@@ -302,7 +305,13 @@ public final class FolderGuard {
   /** Blocks. It makes the journal's note too, since making a file takes longer than a receipt. */
   private Optional<String> note(Seal durable) {
     return SealNote.write(host.disk(), durable)
-        .or(() -> journalNote.flatMap(note -> note.write(durable, durable.facts().synced())));
+        .or(() -> noteJournal(durable, durable.facts().synced()));
+  }
+
+  /** Blocks. Memory comes first, since no disk can hold that up. */
+  private Optional<String> noteJournal(Seal present, SyncedMark synced) {
+    journalNote.ifPresent(any -> journalNoteInMemory.write(present, synced));
+    return journalNote.flatMap(note -> note.write(present, synced));
   }
 
   private void endRenewal() {

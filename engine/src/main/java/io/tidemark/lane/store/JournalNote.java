@@ -4,6 +4,7 @@ import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,17 +17,24 @@ import org.jspecify.annotations.Nullable;
 final class JournalNote {
   private static final String PREFIX = "journal-";
 
-  private final Disk folder;
+  private final Supplier<Optional<Disk>> place;
   private @Nullable HeldFile held;
 
-  JournalNote(Disk folder) {
-    this.folder = folder;
+  /** The serial of the last seal under which there was no place for it. */
+  private long placelessSerial = -1;
+
+  JournalNote(Supplier<Optional<Disk>> place) {
+    this.place = place;
   }
 
   /** The start of the journal, if nothing has been noted under that seal. */
   static SyncedMark read(Disk data, Seal seal) {
+    return readFrom(data.noteFolder(), seal)
+        .orFurther(readFrom(data.noteFolderInMemory(false), seal));
+  }
+
+  private static SyncedMark readFrom(Optional<Disk> folder, Seal seal) {
     try {
-      Optional<Disk> folder = data.noteFolder();
       Optional<Disk.File> found =
           folder.isEmpty() ? Optional.empty() : folder.get().openExisting(path(seal));
       if (found.isEmpty()) {
@@ -46,6 +54,11 @@ final class JournalNote {
       HeldFile previous = held;
       if (previous != null && previous.path().equals(path(seal)) && !previous.isDisplaced()) {
         synced.writeAt(previous.file(), 0);
+        return Optional.empty();
+      }
+      Disk folder = seal.serial() == placelessSerial ? null : place.get().orElse(null);
+      if (folder == null) {
+        placelessSerial = seal.serial();
         return Optional.empty();
       }
       held = HeldFile.open(folder, path(seal));

@@ -32,8 +32,11 @@ final class SealNote {
 
   /** 0 if there is none, or it can't be read. */
   static long read(Disk data) {
+    return Math.max(readFrom(data.noteFolder()), readFrom(data.noteFolderInMemory(false)));
+  }
+
+  private static long readFrom(Optional<Disk> folder) {
     try {
-      Optional<Disk> folder = data.noteFolder();
       List<String> names = folder.isPresent() ? folder.get().list("") : List.of();
       return names.stream()
           .filter(name -> name.matches(PREFIX + "\\d{1,18}"))
@@ -50,7 +53,7 @@ final class SealNote {
     try {
       Optional<Disk> folder = data.noteFolder();
       Optional<Disk.FileTimes> times =
-          folder.isPresent() ? folder.get().times(PREFIX + read(data)) : Optional.empty();
+          folder.isPresent() ? folder.get().times(PREFIX + readFrom(folder)) : Optional.empty();
       return times
           .map(one -> TimeUnit.NANOSECONDS.toMicros(one.changedNanos()))
           .orElse(Micros.NEVER);
@@ -61,8 +64,14 @@ final class SealNote {
 
   /** For a seal that is durable. Returns why it could not be noted, if so. */
   static Optional<String> write(Disk data, Seal seal) {
-    Optional<Disk> folder = data.noteFolder();
-    long noted = read(data);
+    Optional<String> unnoted = writeTo(data.noteFolder(), seal);
+    // A machine need not have such a place, so its failure is no news.
+    writeTo(data.noteFolderInMemory(true), seal);
+    return unnoted;
+  }
+
+  private static Optional<String> writeTo(Optional<Disk> folder, Seal seal) {
+    long noted = readFrom(folder);
     try {
       if (folder.isPresent() && noted == 0) {
         folder.get().open(PREFIX + seal.serial()).close();

@@ -214,6 +214,25 @@ class FolderGuardTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 25})
+  void theNoteInMemoryShowsASnapshotThatTookTheOtherBack(long seconds) throws IOException {
+    SimulatedDisk notes = disk.addNoteDevice();
+    disk.addMemoryForNotes();
+    begin();
+    SimulatedDisk snapshot = disk.snapshot();
+    SimulatedDisk notesSnapshot = notes.snapshot();
+    saveAnEntry();
+    world.runFor(SECOND / 100 + seconds * SECOND);
+    machine.kill();
+    disk.rollBackTo(snapshot);
+    notes.rollBackTo(notesSnapshot);
+
+    machine.start();
+
+    assertThat(log().standing()).isEqualTo(Standing.OUTDATED);
+  }
+
   /** The first machine's note is from a long life of an earlier folder. */
   @ParameterizedTest
   @ValueSource(longs = {0, 86_400})
@@ -484,6 +503,34 @@ class FolderGuardTest {
     assertStartFinds(FolderFinding.NONE);
     startEmptyAndThenMount(snapshot);
     assertStartFinds(FolderFinding.OLD_COPY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"waits, NONE", "catches up, NO_MARK", "takes an entry, NO_MARK"})
+  void aStartOnABackupLeavesTheOriginalsMarkAloneWhileItOnlyWaits(
+      String backupDoes, FolderFinding finding) {
+    disk.addMarkDevice();
+    begin();
+    SimulatedDisk backup = disk.snapshot();
+    saveAnEntry();
+    machine.crash();
+    SimulatedDisk original = disk.snapshot();
+    disk.restoreFiles(backup);
+    for (int start = 0; start < 2; start++) {
+      assertStartFinds(FolderFinding.OLD_COPY);
+      world.runFor(11 * SECOND);
+    }
+    switch (backupDoes) {
+      case "catches up" -> log().setStanding(Standing.CURRENT);
+      case "takes an entry" -> saveAnEntry();
+      default -> {}
+    }
+    world.runFor(SECOND);
+
+    machine.crash();
+    disk.rollBackTo(original);
+
+    assertStartFinds(finding);
   }
 
   @Test

@@ -77,6 +77,7 @@ public final class SimulatedDisk implements Disk {
   private Predicate<String> unreadable = path -> false;
   private @Nullable SimulatedDisk markDevice;
   private @Nullable SimulatedDisk noteDevice;
+  private @Nullable SimulatedDisk notesInMemory;
   private Set<String> drives = Set.of();
 
   /** The file system's clock. It moves a second with each change, and never goes back. */
@@ -178,6 +179,16 @@ public final class SimulatedDisk implements Disk {
       noteDevice = new SimulatedDisk(0);
     }
     return noteDevice;
+  }
+
+  @Override
+  public Optional<Disk> noteFolderInMemory(boolean mayCreate) {
+    return Optional.ofNullable(notesInMemory);
+  }
+
+  /** Gives the notes a twin, which only a power cut empties. */
+  public void addMemoryForNotes() {
+    notesInMemory = new SimulatedDisk(0);
   }
 
   @Override
@@ -383,6 +394,9 @@ public final class SimulatedDisk implements Disk {
     files.values().forEach(file -> file.losePower(random));
     if (markDevice != null) {
       markDevice.losePower();
+    }
+    if (notesInMemory != null) {
+      notesInMemory.wipe();
     }
   }
 
