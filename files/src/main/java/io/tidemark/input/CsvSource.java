@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class CsvSource implements RawRow.Source {
   private static final char NO_BREAK_SPACE = 0xA0;
 
-  private final LineReader in;
+  private static final int MAX_LIVE_ROW_LENGTH = 16 * LineReader.MAX_LINE_LENGTH;
+
+  /** It is read only if the input is live. */
+  private final RowLines in;
+
   private final boolean live;
   private final ColumnMap columns;
   private final CsvHeader header;
@@ -31,13 +35,13 @@ final class CsvSource implements RawRow.Source {
   /** {@code in} is somewhere below the header. */
   CsvSource(LineReader in, boolean live, ColumnMap columns, CsvHeader header, int[] cellByColumn)
       throws IOException {
-    this.in = in;
+    this.in = new RowLines(in);
     this.live = live;
     this.columns = columns;
     this.header = header;
     this.cellByColumn = cellByColumn;
     cellsRead = (int) IntStream.of(cellByColumn).filter(cell -> cell >= 0).count();
-    rows = parse(live ? in : in.rest());
+    rows = parse(live ? this.in : in.rest());
   }
 
   @Override
@@ -54,7 +58,7 @@ final class CsvSource implements RawRow.Source {
           "The row is not valid CSV: a quote is never closed, text follows a closing quote, or a"
               + " cell has over a million characters.";
       if (live) {
-        in.skipRestOfLine();
+        in.goOnFromSecondLine();
       }
       rows = live ? parse(in) : Collections.emptyIterator();
       return new RawRow(line, columns.newCells(), live ? fault : fault + " The rest was not read.");
@@ -96,6 +100,9 @@ final class CsvSource implements RawRow.Source {
 
     @Override
     protected void handleField(int column, char[] text, int offset, int length, boolean quoted) {
+      if (in.rowLength() > MAX_LIVE_ROW_LENGTH) {
+        throw new CsvParseException("The row does not end.");
+      }
       int from = offset;
       int to = offset + length;
       while (!quoted && from < to && isSpace(text[from])) {
@@ -123,6 +130,7 @@ final class CsvSource implements RawRow.Source {
 
     @Override
     protected @Nullable RawRow buildRecord() {
+      in.endRow();
       boolean isHeader = !blank && isHeader();
       if (blank || (isHeader && repeatsHeader())) {
         return null;
