@@ -9,7 +9,7 @@ which takes 10 s for a bad sector, and on a full disk waits for room. It then vo
 
 **Fix.** It is saved in the series' file `suspect`. A start takes those positions for unreadable, so it reads them at once, and finds the trouble again or drops the note.
 
-**What is left.** The note is written a moment after the read, and not on a disk without a single free block.
+**What is left.** The note is written a moment after the read, and [not on a disk without a single free block](whole-despite-damage.md).
 
 **Test.** `ScrubberTest.aRestartDoesNotForgetWhatAReadHasFound`.
 

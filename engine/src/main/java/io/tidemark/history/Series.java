@@ -136,6 +136,11 @@ final class Series {
               .formatted(
                   folder, new Range(unreadable.firstFrom(Micros.BEGINNING), unreadable.end())));
     }
+    if (catalog.suspects().mayHaveForgottenAnyOf(catalog.coverage().local())) {
+      return Optional.of(
+          "It had found damage in %s, and could not note where, so it reads all of that again."
+              .formatted(folder));
+    }
     return catalog.repair().isListed()
         ? Optional.empty()
         : Optional.of(

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -19,23 +18,23 @@ import java.util.concurrent.atomic.AtomicReference;
 final class SuspectRanges {
   private static final String SUSPECT_FILE = "suspect";
 
-  /** What a failed write leaves. No later one need come and replace it. */
+  /** What a failed write leaves, even on a disk without a free block. */
   private static final String UNFINISHED_SUSPECT_FILE = SUSPECT_FILE + ".new";
 
   private final Disk disk;
   private final SeriesId id;
-  private final Set<String> leftovers;
   private final AtomicReference<Ranges> damaged = new AtomicReference<>(Ranges.NONE);
   private final AtomicReference<Ranges> unreadable = new AtomicReference<>(Ranges.NONE);
   private final AtomicReference<Ranges> givenUp = new AtomicReference<>(Ranges.NONE);
+  private final AtomicReference<Ranges> unchecked = new AtomicReference<>(Ranges.NONE);
+  private volatile boolean hasUnfinishedFile;
   private volatile Ranges savedSuspects = Ranges.NONE;
   private volatile OptionalLong lastRefused = OptionalLong.empty();
   private volatile boolean hasGivenUpReading;
 
-  SuspectRanges(Disk disk, SeriesId id, Set<String> leftovers) {
+  SuspectRanges(Disk disk, SeriesId id) {
     this.disk = disk;
     this.id = id;
-    this.leftovers = leftovers;
   }
 
   Ranges damaged() {
@@ -86,6 +85,7 @@ final class SuspectRanges {
 
   /** Every byte of that range has just been read, or written anew. */
   void noteRead(Range range) {
+    unchecked.updateAndGet(known -> known.without(range));
     unreadable.updateAndGet(known -> known.without(range));
     givenUp.updateAndGet(known -> known.without(range));
   }
@@ -109,26 +109,46 @@ final class SuspectRanges {
       savedSuspects = saved.orElse(Ranges.of(Range.ALL));
     }
     if (names.contains(UNFINISHED_SUSPECT_FILE)) {
-      leftovers.add(id.folder() + "/" + UNFINISHED_SUSPECT_FILE);
+      hasUnfinishedFile = true;
+      unchecked.set(Ranges.of(Range.ALL));
     }
   }
 
+  /** Whether an earlier run may have found trouble there, and have been unable to say where. */
+  boolean mayHaveForgottenAnyOf(Ranges local) {
+    return !requireNonNull(unchecked.get()).within(local).isEmpty();
+  }
+
+  /** This run has tried to read all that the files had at its start. */
+  void noteAllTried() {
+    unchecked.set(Ranges.NONE);
+  }
+
   boolean isSaved(Ranges local) {
-    return within(local).equals(savedSuspects);
+    return mayHaveForgottenAnyOf(local)
+        || (!hasUnfinishedFile && within(local).equals(savedSuspects));
   }
 
   void save(Ranges local) throws IOException {
+    if (mayHaveForgottenAnyOf(local)) {
+      // The unfinished file stands for all positions, and a write would take it away.
+      return;
+    }
+    noteAllTried();
     Ranges suspects = within(local);
     if (!suspects.equals(savedSuspects)) {
       if (suspects.isEmpty()) {
         disk.delete(suspectFile().path());
       } else {
-        String unfinished = id.folder() + "/" + UNFINISHED_SUSPECT_FILE;
-        leftovers.add(unfinished);
+        hasUnfinishedFile = true;
         suspectFile().write(disk, suspects);
-        leftovers.remove(unfinished);
+        hasUnfinishedFile = false;
       }
       savedSuspects = suspects;
+    }
+    if (hasUnfinishedFile) {
+      disk.delete(id.folder() + "/" + UNFINISHED_SUSPECT_FILE);
+      hasUnfinishedFile = false;
     }
   }
 

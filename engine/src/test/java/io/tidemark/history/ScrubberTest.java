@@ -85,6 +85,40 @@ class ScrubberTest {
     assertThat(paths(restarted.disk, "suspect")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIfTheDiskHadNoBlockLeftForTheNote(boolean isFreedFirst) throws IOException {
+    appendEntries(node.lane(), 2000);
+    node.lane().sync();
+    cluster.runSeconds(1);
+    cluster.nearlyFull.add(0);
+    node.disk.fill(0);
+    node.disk.corrupt(chunk(node, 0), 400);
+    try (HistoryReader reader = node.lane().reader()) {
+      assertThatThrownBy(() -> reader.block(0));
+    }
+    cluster.runSeconds(1);
+    readSlowly();
+    if (isFreedFirst) {
+      node.disk.repair();
+    }
+    TestNode restarted = node;
+    for (int start = 0; start < 2; start++) {
+      restarted = cluster.restart(0);
+      for (int step = 0; step < 50; step++, cluster.runSeconds(0.02)) {
+        assertThat(isWhole(restarted)).isFalse();
+      }
+    }
+
+    appendEntries(cluster.node(1).lane(), 2000);
+    cluster.nearlyFull.clear();
+    restarted.disk.repair();
+    cluster.runSeconds(30);
+    assertThat(isWhole(restarted)).isTrue();
+    assertEntriesAreRight(restarted.lane());
+    assertThat(restarted.disk.paths()).noneMatch(path -> path.contains("suspect"));
+  }
+
   @Test
   void aBadSectorInAnotherBlockOnEveryNodeLosesNothing() throws IOException {
     for (int number = 0; number < 3; number++) {
