@@ -1,7 +1,5 @@
 # With a cold store, a raised `keep` does not bring back finals whose events are still there
 
-**Open.**
-
 **Found by.** The simulation: seed 157 of `simulate --cold` at 7d5efe34. It was not tried on real processes.
 
 **How it showed.** A short `keep` removed some finals on their only owner, and so from the cold store. The node started again with `keep=0`, and its lane still had every event.
@@ -12,9 +10,15 @@ No event is lost, and no final changes. It takes a `keep` that has passed those 
 But `ColdReview.giveUpRemovedStart`, which [lets a restore end](restore-waits-for-removed-history.md), gives it up as far as the store's manifest says, for lanes and archives alike.
 It races with `GapFiller`: in that seed one partition was computed again, and another was not.
 
-**Tried.** With `giveUpRemovedStart` for lanes only, the test below gets its final, and the seed passes. It is not in, since it is not shown to be safe.
-After the loss of every disk, an archive's start would then be given up only once all members with disks have answered, and the lanes have learnt their own removals from the store.
-The windows between the two removals would have to be computed from the store's oldest entries. If any of that fails, a restore does not end, which is worse than this bug.
-So the fix needs stories of a restore under `keep`: with a member that is gone, with a closed lane, and with oldest entries that the store has lost.
+**Fix.** The manifest's word ends a lane's start as before. An archive now follows the lanes, as it does without a store.
 
-**Test.** `RemovedFinalsTest.soTheyAreWithAColdStore`, which is expected to fail. The same story without a store passes.
+**What the first try broke.** With that alone, windows that `keep` had removed, and whose entries were also lost, gave 503 for good on nodes that were `whole`. Two rules cover them:
+
+| The loss is accepted | Those windows |
+|---|---|
+| before the removal | stay removed, with all before them, on the manifest's word |
+| while the owners want them again | become incomplete, since `ColdSurvey` no longer counts them as removed |
+
+**Tests.** `RemovedFinalsTest.soTheyAreWithAColdStore`, and `soTheyAreAfterTheLossOfEveryDisk`: plain, with a closed lane, and with both kinds of loss. A restore with a member that is gone was not tried.
+
+**Cost.** A restore computes the windows between the two removals again, and is `whole` only once every member with a disk has answered.

@@ -17,11 +17,11 @@
 | 0.2.0 on a store that this release has mended; changes to the store without a new version | Shown on the code of 0.2.0, and [fixed](../bugs/mended-manifest-has-no-version.md) |
 | Damage within an object is found only when it is read | Still so, and no read gives wrong bytes (`ColdLossTest`, `ColdAuditTest`). The audit finds it. A patrol that read as fast as the cluster uploads would take 13 months for 13 months, so none was built |
 | `cold-store-only-copy` | [Fixed](../bugs/cold-store-only-copy.md) as far as another copy exists |
-| `whole` with damage that no read has found | By reading, still so: no node can know it sooner than it reads, and `history_scrub` says how far that has come. That a disk without a free block forgets found damage at a restart was not tried |
+| `whole` with damage that no read has found | By reading, still so: no node can know it sooner than it reads, and `history_scrub` says how far that has come. A disk without a free block forgot found damage at a restart, which is [fixed](../bugs/whole-despite-damage.md) |
 | `keep` is late by two horizons | By reading, [as before](../bugs/keep-late-by-two-horizons.md). It keeps data longer, and gives no wrong answer |
 | A long history over a far link is copied one request at a time | Not tried. It costs time only |
 | Reads of old view windows are slow with `keep` | Not tried. It costs time only |
 | `simulate --cold` misses a recovery, as seed 332 once did | No such miss in seeds 101 to 400, nor any violation in seeds 1 to 60 with `--disasters`. Three other seeds failed, as below. Each fails alike at 7d5efe34 |
 | Seed 133 of `--cold`: finals wait for a node that has not started | [The schedule was wrong](../bugs/simulator-overlooks-the-note-at-a-start.md) |
-| Seed 157 of `--cold`: a list is `Removed` where nothing should be | [A bug, which is open](../bugs/raised-keep-leaves-finals-removed.md) |
+| Seed 157 of `--cold`: a list is `Removed` where nothing should be | [A bug, which is fixed](../bugs/raised-keep-leaves-finals-removed.md) |
 | Seed 242 of `--cold`: a node is `whole` with a bad sector in a lane's file | [The check was wrong](../bugs/simulator-reads-a-handover-from-the-disk.md) |

@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param keptFromMicros this node's {@code keep} has passed all before this time
  * @param wanted what the disk lacks, and is to copy if it can
  * @param unoffered the part of that which no other node offers
+ * @param irreplaceable as {@link SeriesRules#lost}
  */
 record ColdReview(
     Catalog catalog,
@@ -23,7 +24,8 @@ record ColdReview(
     long localFromMicros,
     long keptFromMicros,
     Ranges wanted,
-    Ranges unoffered) {
+    Ranges unoffered,
+    Ranges irreplaceable) {
   /** Other series wait while these are listed. */
   private static final int PIECES_AT_ONCE = 1024;
 
@@ -89,8 +91,21 @@ record ColdReview(
             .filter(gap -> Ranges.of(gap.range()).without(unoffered).isEmpty());
     if (removed.isPresent()) {
       // The gap goes further if the store begins with a hole.
-      catalog.removeBefore(removed.get().end().orEarlier(manifest.removed()));
+      catalog.removeBefore(removed.get().end().orEarlier(removedForGood(manifest)));
     }
+  }
+
+  /**
+   * Removed windows are computed again, unless their events are gone too. {@link
+   * SeriesPolicy#removal} finds those whose events {@code keep} has taken, and this those whose
+   * events were lost.
+   */
+  private Boundary removedForGood(Manifest manifest) {
+    if (catalog.id().kind() == SeriesKind.LANE) {
+      return manifest.removed();
+    }
+    Ranges lost = irreplaceable.within(Micros.BEGINNING, manifest.removed().position());
+    return lost.isEmpty() ? catalog.coverage().removed() : Boundary.ofTime(lost.end());
   }
 
   /**

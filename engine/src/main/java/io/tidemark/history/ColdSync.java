@@ -306,7 +306,8 @@ final class ColdSync {
             policy.localFromMicros(),
             policy.keptFromMicros(),
             policy.wanted(),
-            unoffered);
+            unoffered,
+            rules.lost(catalog.id().number()));
     boolean goesFirst = isHurried && (rank() == 0 || witnesses.hasRecomputed());
     lastReview = Optional.of(review);
     reviewedGaps = catalog.coverage().gaps();

@@ -81,7 +81,7 @@ final class ColdSurvey {
       Ranges suspects = dependent.within(Micros.BEGINNING, held.end()).without(held);
       read(
           SeriesId.archive(partition),
-          copy -> windowsOf(copy.without(suspects)),
+          copy -> windowsOf(copy, suspects),
           windows,
           () -> {
             // A description is written before the manifests that vouch for it, so it comes last.
@@ -146,9 +146,11 @@ final class ColdSurvey {
     return copies.stream().map(StoredLane::present).reduce(lacking, Ranges::without);
   }
 
-  private static Ranges windowsOf(ColdCopy archive) {
-    Coverage coverage = archive.coverage();
-    return coverage.present().with(Micros.BEGINNING, coverage.removed().position());
+  /** The owners want the {@code suspects}, even if a shorter {@code keep} once removed them. */
+  private static Ranges windowsOf(ColdCopy archive, Ranges suspects) {
+    Coverage coverage = archive.without(suspects).coverage();
+    Ranges removed = Ranges.of(Micros.BEGINNING, coverage.removed().position());
+    return coverage.present().with(removed.without(suspects));
   }
 
   /** Entries that may be of another chain than the disks' count as if they were not committed. */
