@@ -13,4 +13,4 @@
 **Test.** `ForgedHistoryTest.fieldsCannotBeRenamedOrSwappedNorAViewChanged`.
 
 **A note was too little.** A forger could append a backdated `DROP VIEW` or a laxer `HAVING` to that list, and the audit passed without the alerts.
-An uncounted statement must now be in an entry that the checkpoint's hashes cover, as every honest one is. What remains is to pass off a rejected one as accepted, which gets the note.
+An uncounted statement must now be in an entry that the checkpoint's hashes cover, as every honest one is. Nor may it [have been rejected](checkpoint-passes-rejected-statement.md).

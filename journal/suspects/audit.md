@@ -7,3 +7,6 @@
 | The audit of a flood needs a heap that grows with the flood. | fixed | [audit-of-flood-exhausts-heap](../bugs/audit-of-flood-exhausts-heap.md). It still holds each owner's finals of one window, packed |
 | After a power cut, the audit reports torn finals as damage, although nothing is wrong. | fixed | [audit-fails-after-power-cut](../bugs/audit-fails-after-power-cut.md) |
 | A folder whose logs vanish during the audit is taken for deleted, and damage to its finals is forgotten. | fixed | [audit-forgets-damage-when-logs-vanish](../bugs/audit-forgets-damage-when-logs-vanish.md) |
+| A rejected statement passes a checkpoint as accepted. | fixed | [checkpoint-passes-rejected-statement](../bugs/checkpoint-passes-rejected-statement.md) |
+| The audit does not compare incomplete results. | still so, by reading | The manual says so. An owner may rightly have counted events that the logs have lost, or have dropped their repeats, so the replay bounds it neither way |
+| A Java program that repeats `ask` until the stage is `FINAL` never ends at an incomplete window. | no bug | `ask` returns at once, with the status `INCOMPLETE`, and the other reads throw (`IncompleteResultsTest`) |

@@ -1,6 +1,8 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.cli.audit.Checkpoint.Statements;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Range;
@@ -14,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 
@@ -42,6 +46,11 @@ final class CheckpointCheck {
 
   private final Map<Integer, Lane> lanes = new ConcurrentSkipListMap<>();
 
+  /** The statements in the entries that have been read, whether they were accepted or not. */
+  private final Queue<Proposal> sent = new ConcurrentLinkedQueue<>();
+
+  private final boolean hasUncountedStatements;
+
   private CheckpointCheck(
       Checkpoint checkpoint,
       AuditSource source,
@@ -52,6 +61,9 @@ final class CheckpointCheck {
     this.source = source;
     this.findings = findings;
     fromMicros = Math.max(whole.fromMicros(), Micros.BEGINNING + 1);
+    hasUncountedStatements =
+        Statements.before(checkpoint.frontierMicros(), source.layout()).size()
+            > checkpoint.statements().count();
     isFirstSlice = slice.fromMicros() == whole.fromMicros();
     nextSliceMicros =
         slice.toMicros() < Math.min(whole.toMicros(), checkpoint.frontierMicros())
@@ -130,7 +142,8 @@ final class CheckpointCheck {
 
   /**
    * The checkpoint's source may have had an entry a moment before it had accepted a statement in
-   * it. So one that it does not count must be in an entry that its hashes cover.
+   * it. So one that it does not count must be in an entry that its hashes cover, and no earlier one
+   * may have taken its place.
    */
   private void compareStatements() throws IOException {
     List<Proposal> stated = Statements.before(checkpoint.frontierMicros(), source.layout());
@@ -142,14 +155,31 @@ final class CheckpointCheck {
       String what =
           "the statements of %d (%s)"
               .formatted(other.timeMicros(), other.change().describe(source.layout().cluster()));
-      if (other.timeMicros() >= fromMicros && isInALane(other)) {
+      if (wasOvertaken(other)) {
+        findings.checkpointMismatch(what + " were rejected, since others in the logs came first");
+      } else if (other.timeMicros() >= fromMicros && isInALane(other)) {
         findings.note(
-            "The checkpoint shows that " + what + " were sent, but not that they were accepted.");
+            "The checkpoint shows that "
+                + what
+                + " were sent, and no audited entry overtakes them.");
       } else {
         findings.checkpointMismatch(
             "it does not commit to " + what + ", and the audited logs lack them");
       }
     }
+  }
+
+  /** Judges what was sent since the statement before it, as the nodes' {@code ChangeLog} has. */
+  private boolean wasOvertaken(Proposal statement) {
+    List<Proposal> history = source.layout().history();
+    Layout before =
+        new Layout(source.layout().founding()).upTo(history.subList(0, history.indexOf(statement)));
+    List<Proposal> earlier = Statements.before(Micros.NEVER, before);
+    return sent.stream()
+        .filter(one -> Proposal.ORDER.compare(one, statement) < 0)
+        .filter(one -> earlier.stream().allMatch(old -> Proposal.ORDER.compare(old, one) < 0))
+        .filter(one -> !source.losses().lostStatements().times().contains(one.timeMicros()))
+        .anyMatch(one -> before.objection(one.change()).isEmpty());
   }
 
   /** A proposal has the time of its lane's frontier. */
@@ -234,6 +264,16 @@ final class CheckpointCheck {
     public void entry(StoredEntry entry) throws IOException {
       if (!joinedLater) {
         chain.take(entry);
+      }
+      if (hasUncountedStatements) {
+        entry.entry().events(this::noteSent);
+      }
+    }
+
+    private void noteSent(Proposal proposal) {
+      if (proposal.change() instanceof MemberChange.Define
+          && proposal.timeMicros() >= source.layout().countedFrom(number)) {
+        sent.add(proposal);
       }
     }
 

@@ -237,6 +237,38 @@ class ForgedHistoryTest {
         .matches(one -> one.detail().contains("does not commit to the statements"));
   }
 
+  @Test
+  void norMayItBeOneThatWasRejected(@TempDir Path folder) throws IOException {
+    BusyCluster named = new BusyCluster(3, Map.of("horizon", "1s", "partitions", "1"));
+    named.world.runFor(3 * SECOND);
+    Layout founding = named.world.layout();
+    for (int node = 0; node < 2; node++) {
+      String sql = "ALTER TABLE events ADD %s STRING".formatted(node == 0 ? "payer" : "payee");
+      named.propose(
+          node,
+          SqlChange.compile(sql, Schema.EMPTY, founding.settings(), named.world.nowMicros())
+              .orElseThrow());
+    }
+    named.world.runFor(3 * SECOND);
+    named.export(folder);
+    state(founding, folder);
+    DataFolders lagging = DataFolders.find(List.of(folder));
+    Checkpoint early = new CheckpointMaker(lagging, new AuditFindings()).make().orElseThrow();
+    List<Proposal> sent = new ArrayList<>();
+    for (int lane = 0; lane < 2; lane++) {
+      CommittedLane.forEachCommitted(lagging, lane, 0, entry -> entry.events(sent::add));
+    }
+    assertThat(sent).hasSize(2);
+    assertThat(named.world.layout().history()).hasSize(1);
+
+    for (Proposal one : sent) {
+      state(founding.after(one), folder);
+      assertThat(new Audit(DataFolders.find(List.of(folder))).checkpoint(early).run().findings())
+          .hasSize(named.world.layout().history().contains(one) ? 0 : 1)
+          .allMatch(finding -> finding.detail().contains("were rejected"));
+    }
+  }
+
   private static void state(Layout layout, Path folder) throws IOException {
     for (int node = 0; node < 3; node++) {
       FileTamperer.export(ChangesForger.diskWith(layout), folder.resolve("node-" + node));

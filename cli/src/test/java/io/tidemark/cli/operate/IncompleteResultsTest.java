@@ -16,6 +16,7 @@ import io.tidemark.membership.IncompleteWindows.Windows;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Position;
+import io.tidemark.query.Query;
 import io.tidemark.query.Subscription;
 import io.tidemark.result.Grade;
 import io.tidemark.result.IncompleteSpan;
@@ -161,6 +162,15 @@ class IncompleteResultsTest {
     assertThat(page.isFinal()).isFalse();
     assertThat(leftBy(client.findEvent("m42", Kind.SIGNAL, "s", totalsFrom, wait)))
         .isInstanceOf(Answer.Lost.class);
+  }
+
+  @Test
+  void aRawAskDoesNotWaitAndSaysThatNoFinalWillCome() {
+    var query = new Query.KeyResult(client.layout().partitionOf("m42"), "m42", totalsFrom);
+
+    var one = (Answer.OneResult) client.ask(query, Duration.ofHours(1)).join();
+
+    assertThat(one.result().totalsStatus()).isEqualTo(Status.INCOMPLETE);
   }
 
   @Test
