@@ -9,6 +9,8 @@ import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.store.Journal;
+import io.tidemark.query.Answer;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedStore;
 import java.io.IOException;
@@ -64,6 +66,29 @@ class HarmedColdStoreTest extends LossStories {
       assertThat(finalSum(window, owner)).isEqualTo(7);
       assertThat(nodes[owner].status().cold().orElseThrow().problems()).isEmpty();
     }
+  }
+
+  @Test
+  void savedEventsOutliveTheLossOfTheStoresObjects() {
+    var settings =
+        Map.of("horizon", "1s", "cold", "file:/simulated", "keep_local", "0", "partitions", "1");
+    boot(3, 4 << 10, SizeLimit::usual, settings);
+    long window = save(0, "lost", 7);
+    for (int second = 0; second < 90; second++) {
+      world.runFor(SECOND);
+      save(second % nodes.length, "later-" + second, 1);
+    }
+    world.store().objects().keySet().removeIf(name -> name.contains("/data/"));
+    world.machines().forEach(SimulatedMachine::kill);
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(20 * SECOND);
+    result(window);
+    world.runFor(20 * SECOND);
+    Answer answer = result(window);
+
+    KnownBug.expectFailure(
+        "cold-store-only-copy", () -> assertThat(answer).isInstanceOf(Answer.OneResult.class));
+    assertThat(nodes).noneMatch(node -> node.status().whole());
   }
 
   @Test

@@ -1,0 +1,14 @@
+# A producer can give two lists of pairs one digest
+
+**Open.** [The contract](../../docs/CONTRACT.md) excludes it. No count or sum is affected.
+
+**Found by.** Reading, and then a test.
+
+**How it showed.** From 16,384 ids, two sets with no id in common and the same digest were chosen in under a second.
+
+**Cause.** A digest is a 64-bit sum of public hashes.
+
+**Why it can't be fixed.** 0.2.0 promises the same digests after an upgrade, a restore and an import, so the function can't change.
+Nor would another of 64 bits do: about 2^32 tries give a collision, unless it has a secret, which an import into a new cluster would lack. [Checkpoints](../../docs/reference/audit.md#checkpoints) use SHA-256, and guard against forgery.
+
+**Test.** `ChosenIdsTest.twoListsOfPairsHaveTwoDigests`, which is expected to fail.
