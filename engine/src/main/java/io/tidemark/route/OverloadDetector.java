@@ -53,6 +53,11 @@ final class OverloadDetector {
   private long lastFedMicros = Micros.BEGINNING;
   private long stalledMicros;
   private long excusedUntilMicros = Micros.BEGINNING;
+
+  /** How far the frontier was behind the loop's clock when the excused stall began. */
+  private long offsetBeforeStallMicros;
+
+  private boolean hasCaughtUp;
   private long waitMicros;
 
   /** {@code upstreamMicros} is how long events wait in the relays for this owner's credit. */
@@ -92,10 +97,11 @@ final class OverloadDetector {
       long measured = measure(newDone, now, elapsed) + upstreamMicros.getAsLong();
       boolean queued = measured > Timing.QUEUE_MICROS;
       followStall(queued, now, elapsed);
+      hasCaughtUp |= !queued && hasMadeUpForStall(newDone, now);
       long kept = queued ? gainMicros : Math.max(0, gainMicros - 4 * elapsed);
       long gained = newDone - doneMicros - (long) (GAINING * elapsed);
       gainMicros = Math.max(0, Math.min(CATCH_UP_GAIN_MICROS + MAX_PAUSE_MICROS, kept + gained));
-      boolean excused = gainMicros > CATCH_UP_GAIN_MICROS || isAfterStall();
+      boolean excused = gainMicros > CATCH_UP_GAIN_MICROS || (isAfterStall() && !hasCaughtUp);
       if (queued && !excused && waitMicros <= Timing.QUEUE_MICROS) {
         host.counters().add(Counter.OWNER_OVERLOADS, 1);
       }
@@ -106,9 +112,14 @@ final class OverloadDetector {
     return waitMicros;
   }
 
-  /** Whether the owner still has time to work off what a stall has left. */
+  /** Whether owners still have time to work off what a stall has left. */
   boolean isAfterStall() {
     return host.loop().nowMicros() < excusedUntilMicros;
+  }
+
+  private boolean hasMadeUpForStall(long workedMicros, long nowMicros) {
+    long slackMicros = host.layout().settings().windowMicros() + Timing.SILENCE_MICROS;
+    return workedMicros >= nowMicros - offsetBeforeStallMicros - slackMicros;
   }
 
   private long measure(long workedMicros, long nowMicros, long elapsedMicros) {
@@ -138,6 +149,10 @@ final class OverloadDetector {
     // An idle cluster's frontier moves only once in a window.
     Settings settings = host.layout().settings();
     if (stalledMicros > settings.windowMicros() + settings.paced(Timing.EXPIRY_MICROS)) {
+      if (hasCaughtUp || !isAfterStall()) {
+        offsetBeforeStallMicros = nowMicros - stalledMicros - lastFedMicros;
+      }
+      hasCaughtUp = false;
       // A short stall does not end what a long one has earned.
       excusedUntilMicros =
           Math.max(excusedUntilMicros, nowMicros + Math.min(stalledMicros, MAX_EXCUSE_MICROS));

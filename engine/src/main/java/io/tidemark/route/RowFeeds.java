@@ -259,15 +259,15 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   @Override
   public StreamCredit credit(long bytes) {
     long leadMicros = Math.max(host.layout().settings().paced(MIN_LEAD_MICROS), sink.leadMicros());
-    long waitMicros = overloadDetector.waitMicros() + context.streams().inboundWaitMicros();
-    // A stall's backlog fills the node's link and loop as well as the partitions' queues.
-    boolean isExcused = overloadDetector.isAfterStall();
+    long ownMicros = overloadDetector.waitMicros();
+    long waitMicros = ownMicros + context.streams().inboundWaitMicros();
+    // Any owner's backlog after a stall may fill this node's link and loop.
+    long unexcusedMicros = overloadDetector.isAfterStall() ? ownMicros : waitMicros;
     return new StreamCredit(
         bytes,
         neededFromMicros() + leadMicros,
         sink.storedBeforeMicros(),
-        vote.cast(
-            waitMicros > 0 && !isExcused && sink.maySlowIngest() ? waitMicros : 0, surge.isOn()),
+        vote.cast(unexcusedMicros > 0 && sink.maySlowIngest() ? unexcusedMicros : 0, surge.isOn()),
         context.raisedBarrier().getAsLong());
   }
 

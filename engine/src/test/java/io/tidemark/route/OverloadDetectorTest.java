@@ -62,6 +62,14 @@ class OverloadDetectorTest {
   }
 
   @Test
+  void anOwnerThatHasCaughtUpIsExcusedNoLonger() {
+    assertThat(isEverOverloaded(0, 1, 60 * SECOND)).isFalse();
+    fed += 60 * SECOND;
+    assertThat(isEverOverloaded(1, 20, 8 * SECOND)).isFalse();
+    assertThat(isEverOverloaded(1, 0.5, 2 * SECOND)).isTrue();
+  }
+
+  @Test
   void aFrontierThatWaitsForTheOwnersOwnQueueExcusesNothing() {
     assertThat(isEverOverloaded(1, 0, 5 * SECOND)).isTrue();
     isEverOverloaded(0, 0, 60 * SECOND);
