@@ -13,6 +13,17 @@ All ran on three cores that other clusters shared. The trials had a light load, 
 | 9 allows finals to be 15 ms early while three of six clocks are that far ahead | With three clocks 15 ms ahead, none of 17,378 finals was early. That shows little, since on these cores the quickest came 203 ms after its window's end | It stays. That is one more than `clock_faults`, and all six intervals then hold the false time, so no node can tell it from the true one. With two such clocks, and at all other times, no final may be early |
 | `hubs` failed 62 and 63 on four busy cores, and was run again | Not tried: twelve nodes and the flood don't fit on three cores | Open. `check/run --trial hubs --timed` on idle cores is the case |
 
+## Tests of the engine
+
+These had been changed with no reason given. The strict case ran at 7481fe0c.
+
+| What was changed | The strict case | Verdict |
+|---|---|---|
+| `FoundingTest` overlaps polls on 300 seeds, and no longer 1,000 | All 1,000 passed, in 155 s | Held. It hid no fault |
+| `OwnerPropertiesTest` has a fixed seed | Another seed, with ten times the tries, passed | Held |
+| `IdleWorkTest` allows 450 lane messages a second, and no longer 400 | 420 | It fails. That is a cost, on which no promise rests, so the limit stays |
+| `LongHorizonTest` allows half of the old windows in memory, and no longer a fifth | 313 and 639 of 1,500 | It fails, but the promise is the budget. The test now requires all that stay to be charged, and to fit |
+
 ## Failures on starved cores
 
 While other work took every core, and three clusters shared these three, some clauses failed. None was loosened.
