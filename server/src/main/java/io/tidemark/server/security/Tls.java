@@ -157,7 +157,10 @@ public final class Tls {
     accept(Contexts::serving, channel, CLIENT_HANDSHAKES);
   }
 
-  /** Whether the peer at the other end has shown a certificate in this name. */
+  /**
+   * Whether the peer at the other end has shown a certificate in this name. If so, its network is
+   * no stranger's from now on.
+   */
   public boolean proves(Channel channel, String node) {
     if (this == NONE) {
       return true;
@@ -171,7 +174,11 @@ public final class Tls {
                   .engine()
                   .getSession()
                   .getPeerCertificates()[0];
-      return names(shown.getSubjectX500Principal(), node);
+      boolean isProved = names(shown.getSubjectX500Principal(), node);
+      if (isProved) {
+        PEER_HANDSHAKES.noteNodeAt(ClientLimits.networkOf(channel));
+      }
+      return isProved;
     } catch (SSLPeerUnverifiedException e) {
       return false;
     }

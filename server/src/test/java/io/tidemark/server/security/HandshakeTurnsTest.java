@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 class HandshakeTurnsTest {
   private static final String STRANGER = "10.0.0.1";
   private static final String PEER = "10.0.0.2";
+  private static final String KNOWN_PEER = "10.0.0.3";
   private static final int THREADS = Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
 
   private final BlockingQueue<String> signed = new LinkedBlockingQueue<>();
@@ -55,6 +56,56 @@ class HandshakeTurnsTest {
     }
 
     assertThat(order).contains(PEER);
+  }
+
+  @Test
+  @Timeout(120)
+  void aPeerThatHasOnceProvedItsNameDoesNotWaitForAStrangersManyAddresses(@TempDir Path folder)
+      throws Exception {
+    var security = new SecurityConfig(folder, List.of());
+    CertificateAuthority.create(security).issue("node", "127.0.0.1");
+    Tls tls = Tls.of(security, "node");
+    assertThat(tls.proves(dial(tls, KNOWN_PEER), "node")).isTrue();
+    List<String> order = new ArrayList<>();
+    try {
+      for (int i = 0; i < THREADS + 10; i++) {
+        sayHello(tls, "10.0.1." + i);
+      }
+      while (order.size() < THREADS) {
+        order.add(signed.take());
+      }
+      sayHello(tls, KNOWN_PEER);
+      for (int turn = 0; turn < 2; turn++) {
+        steps.release();
+        order.add(signed.take());
+      }
+    } finally {
+      steps.release(1_000);
+    }
+
+    assertThat(order).contains(KNOWN_PEER);
+  }
+
+  /** A whole handshake with a peer at that address, all on this thread. */
+  private EmbeddedChannel dial(Tls tls, String address) {
+    EmbeddedChannel unused = new EmbeddedChannel();
+    tls.acceptPeer(unused);
+    var peer =
+        new EmbeddedChannel(new SslHandler(unused.pipeline().get(SslHandler.class).engine()));
+    peer.freezeTime();
+    EmbeddedChannel dialing = new Accepted(address);
+    dialing.freezeTime();
+    tls.dialPeer(dialing);
+    dialing.flush();
+    for (int round = 0; round < 3; round++) {
+      for (Object bytes; (bytes = dialing.readOutbound()) != null; ) {
+        peer.writeInbound(bytes);
+      }
+      for (Object bytes; (bytes = peer.readOutbound()) != null; ) {
+        dialing.writeInbound(bytes);
+      }
+    }
+    return dialing;
   }
 
   private void sayHello(Tls tls, String address) {
