@@ -105,6 +105,7 @@ final class RunningNode implements NodeContext {
     file = shared.file();
     name = identity.layout().cluster().name(self);
     entry = identity.entry();
+    ServerHost.requireHeap(identity.layout(), Runtime.getRuntime().maxMemory(), shared.nodes());
     // What a removed node had under way may fail, since its folder may be deleted.
     HaltHandler halt =
         (reason, cause) -> {

@@ -19,9 +19,11 @@ import io.tidemark.server.runtime.NettyLoop;
 import io.tidemark.server.runtime.PoolWorker;
 import io.tidemark.server.runtime.ReadShare;
 import io.tidemark.server.runtime.SecurityConfig;
+import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.ViewPacer;
 import io.tidemark.server.transport.PeerSetup;
 import io.tidemark.time.Loop;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +36,12 @@ final class ServerHost implements Host {
 
   /** What does not shrink with the heap: classes' data, connections, and the collector's needs. */
   private static final long RESERVED_HEAP_BYTES = 48 << 20;
+
+  /** What a partition takes that no spill frees. One without events was measured at 27 KB. */
+  private static final long PARTITION_BYTES = 32 << 10;
+
+  /** So much of the heap may that be, for all partitions. */
+  private static final long MOST_PARTITIONS_PERCENT = 55;
 
   private final ProcessContext shared;
   private final int self;
@@ -83,7 +91,8 @@ final class ServerHost implements Host {
     loop = new NettyLoop(setup.thread(), halt);
     viewPacer = new ViewPacer(loop);
     Settings settings = layout().settings();
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    long heapBytes =
+        heapBesidePartitions(layout(), Runtime.getRuntime().maxMemory(), shared.nodes());
     tuning = Tuning.forHeap(heapBytes / shared.nodes());
     MemoryBudget memory = memory(settings, heapBytes, shared.nodes());
     resources = RunResources.withSecretSeeds(setup.counters(), memory);
@@ -187,6 +196,35 @@ final class ServerHost implements Host {
   @Override
   public RunResources resources() {
     return resources;
+  }
+
+  /** Throws if the partitions would leave the nodes of this process too little to work with. */
+  static void requireHeap(Layout layout, long heapBytes, int nodes) {
+    long partitions = nodes * mostPartitions(layout);
+    if (partitions * PARTITION_BYTES > heapBytes / 100 * MOST_PARTITIONS_PERCENT) {
+      throw new SetupException(
+          "A heap of %d MB is too small to compute %d partitions. Give the process more, such as TIDEMARK_JAVA_OPTS=-Xmx%dm."
+              .formatted(heapBytes >> 20, partitions, (4 * partitions * PARTITION_BYTES) >> 20));
+    }
+  }
+
+  static long heapBesidePartitions(Layout layout, long heapBytes, int nodes) {
+    // An engine that starts again may have more partitions than its process was started with.
+    return heapBytes
+        - Math.min(
+            nodes * mostPartitions(layout) * PARTITION_BYTES,
+            heapBytes / 100 * MOST_PARTITIONS_PERCENT);
+  }
+
+  /** Of any one node, since one that joins has none yet. */
+  private static long mostPartitions(Layout layout) {
+    int[] owned = new int[layout.cluster().size()];
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      for (int owner : layout.owners(partition)) {
+        owned[owner]++;
+      }
+    }
+    return Arrays.stream(owned).max().orElse(0);
   }
 
   /**
