@@ -16,3 +16,6 @@ Marks of forgotten entries beside each run would also have kept the runs short, 
 
 **What is left.** The first copy after each spill, and a batch that brings a better copy than all before it, still read all of the id's remembered copies.
 That is open. `DeduplicatorTest.theFirstCopyAfterASpillOfIdsCostsNoMoreForEachEarlierSpill` shows it, and is expected to fail.
+
+One more way was weighed on paper: read only the newest copy on the disk first, and the others only if that one does not drop the new copy. It would spare the reads for a plain resend.
+But the list of the others must be kept meanwhile, so memory still grows with the spills. Looking them up again would also find copies that came since, and two equal copies could then drop each other.

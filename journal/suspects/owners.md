@@ -22,3 +22,4 @@
 | `reference/results.py` lists only the windows of a stamp's two ends | Dismissed | Its window is a constant of 1 s, and a stamp is at most 500 ms wide with the settings that it states, so none touches a third window |
 | A look-up without `sent` gives an older event of a reused id, though a newer one has been saved | Dismissed | [The contract](../../docs/CONTRACT.md) promises the newest copy that the owner has, and the answer is true of that event |
 | Parking moves an owner's frontier back, so what it called final reads as provisional again | Fixed | [parking-takes-finals-back](../bugs/parking-takes-finals-back.md) |
+| Counting a window whose keys don't fit takes time that grows with their square | Already fixed, by reading | `KeyRanges` deals the events out by key first, and `KeyRangesTest` counts the reads. While the disk refuses the piles, each round still reads the whole window |

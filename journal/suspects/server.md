@@ -19,3 +19,6 @@
 | A stranger can write a line in the log with each connection. | fixed | [stranger-writes-log-lines](../bugs/stranger-writes-log-lines.md). The peer port limits its warnings, and HTTP writes none |
 | A connection that has to give way counts as free while its frames and bodies are still queued. | fixed | [evicted-frames-stay-queued](../bugs/evicted-frames-stay-queued.md) for frames, and [abandoned-bodies](../bugs/abandoned-bodies.md) for bodies |
 | One token's forwarded asks keep an owner from leading its lane. | fixed | [forwarded-asks-cost-owner-its-lane](../bugs/forwarded-asks-cost-owner-its-lane.md) |
+| A stranger with thousands of addresses keeps peers out. | only a delay showed | [peer-port-lockout](../bugs/peer-port-lockout.md#many-addresses) |
+| One token's costly queries get another's events refused. | open | [flood-costs-lane](../bugs/flood-costs-lane.md) |
+| Late reads multiply an overload. | already fixed | [read-retry-collapse](../bugs/read-retry-collapse.md). Not tried again on real processes |

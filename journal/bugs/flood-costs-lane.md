@@ -1,0 +1,14 @@
+# One token's flood of costly queries gets another's events refused for a moment
+
+**Open.** Nothing is lost or wrong, and the refusal says to try another node.
+
+**Found by.** [A probe of floods](../client-limits.md#before-and-after).
+
+**How it shows.** `bench/probes/floods.py costly_queries` sends 12,000 queries a second. In two runs, 2 of 47 and 1 of 49 events of another token were refused as `unavailable`, each time for about a second or less. The three nodes and the flood shared three cores.
+`unread_answers`, which once did the same, had no failure in 30 rounds.
+
+**Cause.** Not known. The collector was suspected, but in the second run the longest pauses, of 295 to 398 ms, came 13 s before the refusal. The node logged nothing.
+
+**What is left to try.** Give each node cores of its own, and record what its loop does when a connection with thousands of open asks closes. No fix has been tried.
+
+**Test.** Only that probe.
