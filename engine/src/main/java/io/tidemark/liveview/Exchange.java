@@ -30,9 +30,16 @@ final class Exchange {
    * @param feed names the asker on its node
    * @param variant as {@link ViewPlan#variant}
    * @param share the keys that are wanted, unless there is an {@code onlyKey}
+   * @param mostRounds how many the asker expects to have room for, from each partition
    */
   record Ask(
-      long feed, long view, long variant, int share, @Nullable ViewKey onlyKey, List<Want> wants) {
+      long feed,
+      long view,
+      long variant,
+      int share,
+      int mostRounds,
+      @Nullable ViewKey onlyKey,
+      List<Want> wants) {
     WireWriter toMessage() {
       return MessageTopic.VIEWS
           .message()
@@ -41,6 +48,7 @@ final class Exchange {
           .int64(view)
           .varint(variant)
           .varint(share)
+          .varint(mostRounds)
           .list(Stream.ofNullable(onlyKey).toList(), (to, key) -> to.bytes(key.bytes()))
           .list(wants, (to, want) -> to.varint(want.partition()).int64(want.fromMicros()));
     }
@@ -51,6 +59,7 @@ final class Exchange {
           in.int64(),
           in.varint(),
           in.below(partitions),
+          in.natural(),
           in.list(one -> ViewKey.parse(one.bytes())).stream().findFirst().orElse(null),
           in.list(one -> new Want(one.below(partitions), Micros.read(one))));
     }

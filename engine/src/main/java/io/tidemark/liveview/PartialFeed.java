@@ -30,6 +30,11 @@ final class PartialFeed {
   /** How long it stays with an owner that it has turned to. */
   private static final long DETOUR_MICROS = Timing.GIVE_UP_MICROS;
 
+  private static final int MOST_ROUNDS = 1 << 20;
+
+  /** For so many rounds that it could keep, it asks for one more at a time. */
+  private static final int ROUNDS_PER_RISE = 16;
+
   /** Where it stands with one partition. */
   private static final class Source {
     final int partition;
@@ -67,6 +72,10 @@ final class PartialFeed {
   private ViewPlan plan;
   private long inboxBytes;
   private long completeBeforeMicros;
+
+  /** How far it had come when it last had to give up partials. */
+  private long crowdedAtMicros = Micros.BEGINNING;
+
   private String trouble = "";
   private Answer.@Nullable Removed removed;
 
@@ -135,6 +144,7 @@ final class PartialFeed {
     long endMicros = plan.startOf(step + 1);
     while (inbox.higherKey(step) != null) {
       inboxBytes -= bytesOf(inbox.pollLastEntry().getValue());
+      crowdedAtMicros = completeBeforeMicros;
     }
     for (Source source : sources.values()) {
       if (source.positionMicros > endMicros) {
@@ -161,6 +171,7 @@ final class PartialFeed {
 
   /** There is no room for it, so it will ask again in a while. */
   void drop(Exchange.Reply reply) {
+    crowdedAtMicros = completeBeforeMicros;
     for (Exchange.Outcome outcome : reply.outcomes()) {
       Source source = sources.get(outcome.want().partition());
       if (source != null && source.positionMicros == outcome.want().fromMicros()) {
@@ -196,7 +207,9 @@ final class PartialFeed {
       }
       if (source.askedAtMicros == Micros.NEVER
           && now >= source.restsUntilMicros
-          && source.positionMicros < wantedBeforeMicros
+          && source.positionMicros
+              < Math.min(
+                  wantedBeforeMicros, completeBeforeMicros + mostRounds() * plan.roundMicros())
           && (!isFull || (waitsForSlowest && source.positionMicros == completeBeforeMicros))) {
         source.turn =
             source.failures == 0 && now - source.turnedAtMicros > DETOUR_MICROS ? 0 : source.turn;
@@ -214,8 +227,21 @@ final class PartialFeed {
                 .network()
                 .send(
                     node,
-                    new Exchange.Ask(id, plan.outline.id(), plan.variant(), share, onlyKey, wants)
+                    new Exchange.Ask(
+                            id,
+                            plan.outline.id(),
+                            plan.variant(),
+                            share,
+                            mostRounds(),
+                            onlyKey,
+                            wants)
                         .toMessage()));
+  }
+
+  /** What it gives up is read again, and without this limit that grows with its lag. */
+  private int mostRounds() {
+    long keptRounds = Math.max(0, completeBeforeMicros - crowdedAtMicros) / plan.roundMicros();
+    return (int) Math.min(MOST_ROUNDS, 1 + keptRounds / ROUNDS_PER_RISE);
   }
 
   /** Takes the hint that a node's process has ended. */

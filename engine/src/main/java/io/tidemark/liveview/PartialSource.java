@@ -162,6 +162,12 @@ final class PartialSource {
     long mostMicros =
         scan.onlyKey() == null ? MOST_MICROS : plan.outline.sizeMicros() + plan.roundMicros();
 
+    long rounds =
+        requireNonNull(waiting.get(scan)).stream()
+            .mapToInt(reply -> reply.ask.mostRounds())
+            .min()
+            .orElseThrow();
+
     Consumer<Exchange.Outcome> end =
         outcome -> {
           over.run();
@@ -172,7 +178,9 @@ final class PartialSource {
         new FinalEvents.Request<Partials>(
             want.fromMicros(),
             plan.roundEnd(want.fromMicros()),
-            plan.settings.windowOf(want.fromMicros() + mostMicros),
+            Math.min(
+                plan.settings.windowOf(want.fromMicros() + mostMicros),
+                plan.roundEnd(want.fromMicros()) + Math.max(0, rounds - 1) * plan.roundMicros()),
             waitMicros,
             urgency(plan, want, shares),
             (archive, scope, until) ->

@@ -356,6 +356,24 @@ class ViewStoriesTest {
     end(subscribers, 10);
   }
 
+  @Test
+  void withLittleMemoryCatchingUpReadsEachEventOnlyAFewTimes() {
+    create("by_device", 120, DEVICE, ID, 1_000);
+    send(60, 200, 200);
+    world.machines().forEach(machine -> machine.setMemoryBudget(256 << 10));
+    IntStream.range(0, nodes.size()).forEach(this::restart);
+    story.awaitWhole();
+    world.runFor(40 * SECOND);
+
+    // Each owner of each share may have the events read for itself.
+    long shards = (long) nodes.size() * world.layout().partitions();
+    assertThat(
+            world.machines().stream()
+                .mapToLong(machine -> machine.host().counters().get(Counter.VIEW_EVENTS_READ))
+                .sum())
+        .isBetween((long) sent, 3 * shards * sent);
+  }
+
   private ViewOutline create(
       String name, int seconds, ModelView.Column group, ModelView.Column counted, long limit) {
     ModelView.Sum distinct = new ModelView.Sum(counted, true, null);
