@@ -7,7 +7,7 @@
 **Cause.** Producers got 4 s after trouble in Kafka. That fits a killed process, whose connections are reset. With a silent leader, a producer waits for `request.timeout.ms`, 30 s, however soon the election was.
 One that was idle still has the old leader in its metadata for `metadata.max.age.ms`, 5 minutes, and begins that wait with its next record.
 
-**Fix.** `LostLeaders` notices a leader's epoch that has changed across 3 s or more without an answer. The holds then trail by 35 s more, until the task has read what Kafka got up to 35 s after the old leader is back in sync, or in the next 335 s if it is not.
+**Fix.** `LostBrokers`, which now [watches every broker](frozen-coordinator-turns-records-into-dead-letters.md), notices a leader's epoch that has changed across 3 s or more without an answer. The holds then trail by 35 s more, until the task has read what Kafka got up to 35 s after the old leader is back in sync, or in the next 335 s if it is not.
 A task that is new to a partition can't know what it missed, so it does the same if a replica is out of sync.
 
 Standing still for 35 s once would have passed the reproduction, but would lose the idle producer's records.

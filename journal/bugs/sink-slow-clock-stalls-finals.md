@@ -13,3 +13,5 @@
 **Cost.** The hold waits for a producer that is catching up only once that is less than a horizon behind. Until then, more of its records grow late.
 
 **What it can't do.** A clock that is slow by less than a horizon looks like such a producer, and still delays finals by its error.
+An independent tester of the clients and connectors saw finals 27 s late with a clock 20 s slow. No fix is possible without a loss: a producer that is 20 s behind writes the same records at the same moments,
+and a hold that moved on would [make dead letters of them all](sink-overlooks-late-records.md). `StreamProgressTest.aSlowClockWithAPartitionToItselfDelaysNoFinals` asks both of one stream, and the second is expected to fail.

@@ -29,3 +29,6 @@
 | `--ca` reads only the first certificate of a bundle | fixed | [ca-reads-one-certificate](../bugs/ca-reads-one-certificate.md) |
 | `tail ""` follows all keys | fixed | [tail-of-empty-key-follows-all](../bugs/tail-of-empty-key-follows-all.md) |
 | The 2 s in which an owner confirms a 404 are too few on slow links | fixed for a slow `pace`, and else dismissed | [look-up-ignores-pace](../bugs/look-up-ignores-pace.md) |
+| Faults make the connectors miscount transactions | held | A tester's one run, with three transactional producers, two workers, and 14 faults and changes: 4,033 committed records counted, and 1,789 aborted ones did not. 2,886 finals and 1,287 alerts came once and in order |
+| Rebalances and crashes during a backlog change counts | held | A tester's one run, with 600,000 records in 40 partitions, and a worker and a node killed: exact counts, and all 1,800 letters |
+| The sink loses records with TLS and tokens while members change | held | A tester's one run, with two nodes killed, one added, one removed, and the broker down for 75 s: 1,909 of 1,909 |

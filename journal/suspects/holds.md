@@ -12,8 +12,13 @@
 | A hold's move is refused while its node does not lead, yet it moves | dismissed | By reading. The producer has asked to let go of that time, and the lane's leader heeds the hold. One that stuck would stall finals |
 | A hold that is renewed at one time is refused once that is a horizon old, and still keeps finals back | dismissed | By reading. It lapses a horizon after it was last set, and keeps finals no further back than that, as the manual says |
 | A hold on one node ends with that node, and is saved only after it is confirmed | as documented | [The guarantees](../../docs/reference/guarantees.md#holds) say both. The sink's are on every node, so only a power cut of all, within about 200 ms of its very first hold, takes them. Not run |
-| A slow clock with a partition to itself delays finals | as documented | Its records are the same as those of a producer that is catching up. Moving on would lose that one's |
-| A changed transform makes a redelivered record count twice, and amounts are checked only in JSON | as documented | The task has neither the old transform nor the converter's format, so it can't work out the earlier event. No fix was tried |
+| A slow clock with a partition to itself delays finals | shows, and no fix is possible | [sink-slow-clock-stalls-finals](../bugs/sink-slow-clock-stalls-finals.md) |
+| A changed transform or converter makes a redelivered record count twice, or a letter too | fixed | [sink-changed-transform](../bugs/sink-changed-transform.md) |
+| Amounts are checked only in JSON, and under their own name | partly fixed | [sink-amount-check-has-gaps](../bugs/sink-amount-check-has-gaps.md) |
+| A dead letter counts after an offset reset | open | [sink-reset-forgets-its-letters](../bugs/sink-reset-forgets-its-letters.md) |
+| A running node that a task can't reach keeps its holds | open | [unreachable-node-keeps-the-sinks-holds](../bugs/unreachable-node-keeps-the-sinks-holds.md) |
+| An offset passes a letter that Kafka did not take | held | A tester's one run: a refused record that was too large for a letter failed the task, and the offset stayed. Another version of Kafka was not tried |
+| After many refusals, a topic that is made again loses good records | held | A tester's one run: after 8,000 refusals, all 8,000 good records counted. No stale note was forced. A deposed leader and a stuck watermark were not tried |
 | The dead-letter topic's retention soon deletes the letter of a record that is stamped long ago | not tried | Kafka's own reporter copies the record's timestamp. The manual now names the topic's setting against it |
 | With `default.api.timeout.ms=10000`, a broker that is down in a rebalance fails the task | not tried | By Kafka's source it can: the worker calls `position` itself, before the task. No offset moves, and the holds stay for a restart |
-| A deleted topic comes back within seconds | not tried | A consumer creates its topics by default, and the sink refreshes its metadata each second |
+| A deleted topic comes back within seconds | not tried | A tester once saw one back within 0.5 s, but had a producer that may have made it. A consumer creates its topics by default, and the sink refreshes its metadata each second |

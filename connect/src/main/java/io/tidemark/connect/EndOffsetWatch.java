@@ -1,5 +1,6 @@
 package io.tidemark.connect;
 
+import io.tidemark.connect.KafkaOffsets.Brokers;
 import io.tidemark.connect.KafkaOffsets.End;
 import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
@@ -34,10 +35,12 @@ final class EndOffsetWatch {
 
   private static final int MAX_UNREACHED = 100;
 
-  private record Question(long atMicros, CompletableFuture<Map<TopicPartition, End>> ends) {}
+  private record Reply(Map<TopicPartition, End> ends, Brokers brokers) {}
+
+  private record Question(long atMicros, CompletableFuture<Reply> reply) {}
 
   private final KafkaOffsets offsets;
-  private final LostLeaders lostLeaders;
+  private final LostBrokers lostBrokers;
   private final StreamProgress<TopicPartition> progress;
   private final Function<Set<TopicPartition>, CompletableFuture<Void>> requireHolds;
 
@@ -61,7 +64,7 @@ final class EndOffsetWatch {
       Function<Set<TopicPartition>, CompletableFuture<Void>> requireHolds) {
     this.requireHolds = requireHolds;
     this.offsets = offsets;
-    this.lostLeaders = new LostLeaders(offsets::lacksReplica);
+    this.lostBrokers = new LostBrokers(offsets::lacksReplica);
     this.progress = progress;
   }
 
@@ -88,10 +91,10 @@ final class EndOffsetWatch {
     } else {
       long ageMicros = Math.abs(nowMicros - open.atMicros());
       // An old answer means that the task was held up, and may have missed an outage.
-      if (ageMicros > (open.ends().isDone() ? RECONNECT_MICROS : OVERDUE_MICROS)) {
+      if (ageMicros > (open.reply().isDone() ? RECONNECT_MICROS : OVERDUE_MICROS)) {
         interrupted();
       }
-      if (!open.ends().isDone() || ageMicros < PERIOD_MICROS) {
+      if (!open.reply().isDone() || ageMicros < PERIOD_MICROS) {
         return;
       }
       takeAnswer(open, nowMicros);
@@ -101,11 +104,12 @@ final class EndOffsetWatch {
   }
 
   /** A leader that is cut off from its controller goes on answering after it has been replaced. */
-  private CompletableFuture<Map<TopicPartition, End>> ask(Set<TopicPartition> partitions) {
+  private CompletableFuture<Reply> ask(Set<TopicPartition> partitions) {
     return offsets
         .ends(partitions)
         .thenCombine(offsets.latestLeaderEpochs(partitions), EndOffsetWatch::fromLatestLeaders)
-        .thenCompose(ends -> requireHolds.apply(offsets.subscribed()).thenApply(held -> ends));
+        .thenCombine(offsets.brokers(), Reply::new)
+        .thenCompose(reply -> requireHolds.apply(offsets.subscribed()).thenApply(held -> reply));
   }
 
   private static Map<TopicPartition, End> fromLatestLeaders(
@@ -123,13 +127,13 @@ final class EndOffsetWatch {
   }
 
   private void takeAnswer(Question question, long nowMicros) {
-    Map<TopicPartition, Integer> epochs = new HashMap<>();
+    Reply reply;
     try {
-      question.ends().join().forEach((partition, end) -> epochs.put(partition, end.leaderEpoch()));
+      reply = question.reply().join();
     } catch (CompletionException e) {
       if (!failing) {
         LOG.warn(
-            "The holds stay where they are, and finals wait, until every partition has a hold and Kafka says where it ends. {}",
+            "The holds stay where they are, and finals wait, until every broker answers, every partition has a hold, and Kafka says where it ends. {}",
             String.valueOf(e.getCause()));
       }
       failing = true;
@@ -137,7 +141,10 @@ final class EndOffsetWatch {
       return;
     }
     failing = false;
-    progress.allowForResendsUntil(lostLeaders.resendsUntilMicros(epochs, nowMicros));
+    Map<TopicPartition, Integer> epochs = new HashMap<>();
+    reply.ends().forEach((partition, end) -> epochs.put(partition, end.leaderEpoch()));
+    progress.allowForResendsUntil(
+        lostBrokers.resendsUntilMicros(reply.brokers(), epochs, nowMicros));
     if (!epochs.equals(leaderEpochs)) {
       // A new leader, which producers have yet to find, or a partition that was not watched.
       leaderEpochs = epochs;
@@ -161,7 +168,7 @@ final class EndOffsetWatch {
   }
 
   private boolean reportIfReached(Question question, Set<TopicPartition> assigned) {
-    Map<TopicPartition, End> ends = question.ends().join();
+    Map<TopicPartition, End> ends = question.reply().join().ends();
     boolean reached =
         ends.entrySet().stream()
             .filter(end -> assigned.contains(end.getKey()))

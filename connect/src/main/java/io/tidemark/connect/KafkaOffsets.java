@@ -12,6 +12,9 @@ interface KafkaOffsets {
   /** {@code leaderEpoch} is that of the leader who gave the offset. It rises with each election. */
   record End(long offset, int leaderEpoch) {}
 
+  /** The ids of the cluster's brokers. The controller has fenced those that are {@code absent}. */
+  record Brokers(Set<Integer> answering, Set<Integer> absent) {}
+
   /** That of the Kafka cluster whose offsets these are. Null if no broker answers in time. */
   @Nullable String clusterId();
 
@@ -29,6 +32,11 @@ interface KafkaOffsets {
   /** Asks each replica that could be elected. It fails unless all of them answer. */
   CompletableFuture<Map<TopicPartition, Integer>> latestLeaderEpochs(
       Set<TopicPartition> partitions);
+
+  /** Asks each broker that is not fenced. It fails unless all of them answer. */
+  default CompletableFuture<Brokers> brokers() {
+    return CompletableFuture.completedFuture(new Brokers(Set.of(), Set.of()));
+  }
 
   /** Whether the consumer has heard that a replica is out of sync. It does not wait. */
   default boolean lacksReplica(TopicPartition partition) {

@@ -45,6 +45,7 @@ final class WorkerOffsets implements KafkaOffsets {
   private final Map<String, Object> settings;
   private final LeaderEpochs epochs;
   private final PartitionEnds ends;
+  private final BrokerRollCall rollCall;
   private final GroupAssignment assignment;
 
   /** Null until it is needed, which without a hold it never is. */
@@ -58,12 +59,16 @@ final class WorkerOffsets implements KafkaOffsets {
     this.metadata = (Metadata) field(field(consumer, "delegate"), "metadata");
     var calls = new BrokerCalls();
     this.epochs = new LeaderEpochs(calls);
+    this.rollCall = new BrokerRollCall(calls);
     this.ends = new PartitionEnds(calls);
     this.assignment = new GroupAssignment(connector);
     this.settings = new HashMap<>(settings);
     // Unlike a consumer, an admin client refuses one below request.timeout.ms. Each call has its
     // own.
     this.settings.remove(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
+    // It gives a call to the least busy broker that it knows, and a frozen one always looks idle.
+    this.settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, LOOK_AGAIN_MICROS / Micros.MILLI);
+    this.settings.put(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG, TIMEOUT_MS);
   }
 
   private Admin admin() {
@@ -102,6 +107,11 @@ final class WorkerOffsets implements KafkaOffsets {
   public CompletableFuture<Map<TopicPartition, Integer>> latestLeaderEpochs(
       Set<TopicPartition> partitions) {
     return epochs.latest(admin(), partitions);
+  }
+
+  @Override
+  public CompletableFuture<Brokers> brokers() {
+    return rollCall.take(admin());
   }
 
   @Override

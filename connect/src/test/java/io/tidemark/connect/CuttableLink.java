@@ -1,6 +1,7 @@
 package io.tidemark.connect;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 
@@ -10,12 +11,16 @@ final class CuttableLink implements AutoCloseable {
   private volatile boolean isCut;
 
   CuttableLink(int port, int targetPort) throws IOException {
-    listener = new ServerSocket(port);
+    this(new ServerSocket(port), new InetSocketAddress(targetPort));
+  }
+
+  CuttableLink(ServerSocket listener, InetSocketAddress target) {
+    this.listener = listener;
     inBackground(
         () -> {
           while (!listener.isClosed()) {
             Socket caller = listener.accept();
-            inBackground(() -> serve(caller, targetPort));
+            inBackground(() -> serve(caller, target));
           }
         });
   }
@@ -28,9 +33,9 @@ final class CuttableLink implements AutoCloseable {
     isCut = cut;
   }
 
-  private void serve(Socket caller, int targetPort) throws IOException {
+  private void serve(Socket caller, InetSocketAddress address) throws IOException {
     try (caller;
-        Socket target = new Socket(listener.getInetAddress(), targetPort)) {
+        Socket target = new Socket(address.getAddress(), address.getPort())) {
       inBackground(() -> copy(target, caller));
       copy(caller, target);
     }

@@ -3,6 +3,8 @@ package io.tidemark.connect;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.connect.KafkaOffsets.Brokers;
+import io.tidemark.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -27,6 +29,7 @@ class StreamProgressTest {
   private final Set<TopicPartition> assigned = new HashSet<>(ends.keySet());
   private CompletableFuture<Void> brokers = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> holds = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Brokers> rollCall = answerOf(Set.of(0, 1), Set.of());
   private boolean lacksReplica;
   private long now = 90 * SECOND;
 
@@ -53,6 +56,11 @@ class StreamProgressTest {
             public CompletableFuture<Map<TopicPartition, Integer>> latestLeaderEpochs(
                 Set<TopicPartition> asked) {
               return CompletableFuture.completedFuture(Map.copyOf(epochs));
+            }
+
+            @Override
+            public CompletableFuture<Brokers> brokers() {
+              return rollCall;
             }
 
             @Override
@@ -238,6 +246,59 @@ class StreamProgressTest {
     pollUntil(120, this::passOnBoth);
 
     assertThat(lowWater()).isBetween(80 * SECOND, 89 * SECOND);
+  }
+
+  /** It may coordinate their transactions. */
+  @Test
+  void producersGetTheirRequestTimeoutForASilentBrokerThatHasNoneOfThePartitions() {
+    pollUntil(100, this::passOnBoth);
+    rollCall = new CompletableFuture<>();
+    pollUntil(110, time -> {});
+    assertThat(lowWater()).as("until it is fenced").isLessThan(100 * SECOND);
+    rollCall.complete(new Brokers(Set.of(0), Set.of(1)));
+
+    pollUntil(131, time -> {});
+    assertThat(lowWater()).as("a producer that was sending").isLessThan(100 * SECOND);
+    pollUntil(231, this::passOnBoth);
+    assertThat(lowWater()).as("one that was idle").isBetween(190 * SECOND, 200 * SECOND);
+
+    rollCall = answerOf(Set.of(0, 1), Set.of());
+    pollUntil(267, this::passOnBoth);
+    assertThat(lowWater()).isEqualTo(now - 2 * SECOND - POLL);
+  }
+
+  @Test
+  void aTaskThatStartsWhileABrokerIsAbsentTakesItForLostButNotForEver() {
+    rollCall = answerOf(Set.of(0), Set.of(1));
+
+    pollUntil(220, this::passOnBoth);
+    assertThat(lowWater()).isBetween(180 * SECOND, 189 * SECOND);
+    pollUntil(426, this::passOnBoth);
+    assertThat(lowWater()).isEqualTo(now - 2 * SECOND - POLL);
+  }
+
+  @Test
+  void aBrokerThatLeavesWithoutASilenceDelaysNothing() {
+    pollUntil(100, this::passOnBoth);
+
+    rollCall = answerOf(Set.of(0), Set.of(1));
+    pollUntil(101, this::passOnBoth);
+
+    assertThat(lowWater()).isEqualTo(now - 2 * SECOND - POLL);
+  }
+
+  /** A producer that is 20 s behind with its work writes the same records at the same moments. */
+  @Test
+  void aSlowClockWithAPartitionToItselfDelaysNoFinals() {
+    pollUntil(150, time -> pass(A, time - 20 * SECOND));
+
+    assertThat(lowWater()).as("if it is behind").isBetween(120 * SECOND, 130 * SECOND);
+    KnownBug.expectFailure(
+        "sink-slow-clock-stalls-finals", () -> assertThat(lowWater()).isGreaterThan(145 * SECOND));
+  }
+
+  private static CompletableFuture<Brokers> answerOf(Set<Integer> answering, Set<Integer> absent) {
+    return CompletableFuture.completedFuture(new Brokers(answering, absent));
   }
 
   @Test

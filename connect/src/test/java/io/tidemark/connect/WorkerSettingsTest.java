@@ -109,6 +109,23 @@ class WorkerSettingsTest {
         .hasMessageContaining("horizon=" + seconds + "s");
   }
 
+  @Test
+  void onlyWhatConvertsRecordsIsInTheConversionsHash() {
+    var own = Map.of("value.converter", "Avro");
+    var inherited = Map.of("value.converter.schemas.enable", "false");
+    long hash = settings(Map.of(), own).conversionHash();
+
+    assertThat(settings(inherited, own).conversionHash()).isEqualTo(hash);
+    assertThat(settings(inherited, Map.of()).conversionHash())
+        .isNotEqualTo(settings(Map.of(), Map.of()).conversionHash());
+    assertThat(List.of("tasks.max", "value.converter.basic.auth.user.info"))
+        .allMatch(
+            name -> settings(Map.of(), with(own, Map.of(name, "2"))).conversionHash() == hash);
+    assertThat(List.of("key.converter", "value.converter.x", "transforms.auth.x", "predicates.p.x"))
+        .allMatch(
+            name -> settings(Map.of(), with(own, Map.of(name, "2"))).conversionHash() != hash);
+  }
+
   private static WorkerSettings settings(Map<String, String> worker, Map<String, String> sink) {
     var distributed =
         Map.of(
