@@ -1,11 +1,13 @@
 package io.tidemark.connect;
 
 import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.runtime.distributed.DistributedConfig;
@@ -111,8 +113,8 @@ class WorkerSettingsTest {
 
   @Test
   void onlyWhatConvertsRecordsIsInTheConversionsHash() {
-    var own = Map.of("value.converter", "Avro");
-    var inherited = Map.of("value.converter.schemas.enable", "false");
+    var own = Map.of("key.converter", "Avro");
+    var inherited = Map.of("key.converter.schemas.enable", "false");
     long hash = settings(Map.of(), own).conversionHash();
 
     assertThat(settings(inherited, own).conversionHash()).isEqualTo(hash);
