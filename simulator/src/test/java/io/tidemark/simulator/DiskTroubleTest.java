@@ -15,6 +15,7 @@ import io.tidemark.node.Node;
 import io.tidemark.node.PeerStatus;
 import io.tidemark.node.Redundancy;
 import io.tidemark.node.ReplicaStatus;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.NodeProgram;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -349,6 +350,20 @@ class DiskTroubleTest {
   @Test
   void aNodeRestartsThoughAnotherProgramHasTakenTheLastBytesOfOneDisk() {
     boot(Map.of());
+    assertThat(lagAfterRestartBesideFullDisk()).isLessThan(2 * Micros.SECOND);
+  }
+
+  @Test
+  void alsoIfThatDiskCannotEvenMakeAnEmptyFile() {
+    boot(Map.of());
+    disk(0).failToOpen(path -> disk(0).freeBytes() == 0 && !disk(0).exists(path));
+    long lagMicros = lagAfterRestartBesideFullDisk();
+    KnownBug.expectFailure(
+        "full-xfs-disk-blocks-a-restart",
+        () -> assertThat(lagMicros).isLessThan(2 * Micros.SECOND));
+  }
+
+  private long lagAfterRestartBesideFullDisk() {
     disk(0).fill(0);
     send(1, 100, 10 * Micros.SECOND);
     world.machine(1).kill();
@@ -359,7 +374,7 @@ class DiskTroubleTest {
     disk(0).repair();
     world.runFor(20 * Micros.SECOND);
     awaitReady();
-    assertThat(lagMicros).isLessThan(2 * Micros.SECOND);
+    return lagMicros;
   }
 
   /** Each word names the nodes that lose power together. */
