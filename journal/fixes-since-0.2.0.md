@@ -21,7 +21,14 @@ The load was `everyday.json` on six nodes, at 2 million events a second for 40 s
 | Totals at p99, ms | 145, 85, 98 | 84, 103, 72 |
 | Pairs at p99, ms | 237, 149, 153 | 155, 167, 148 |
 
-The host was busy during the first run of each table. The others show no cost that three runs can tell from noise.
+| Each run, in order | 8482ce9b | 263539dd |
+|---|---|---|
+| CPU seconds per million events | 3.95, 3.43, 3.40 | 3.63, 3.56, 3.54 |
+| Receipts at p99, ms | 63, 37, 38 | 36, 37, 38 |
+| Totals at p99, ms | 175, 146, 80 | 80, 99, 89 |
+| Pairs at p99, ms | 232, 172, 171 | 153, 156, 163 |
+
+The host was busy during the first run of each table. In the others, 263539dd took 4% more CPU, and the earlier commits nothing that three runs can tell from noise.
 Views, subscribers to provisional results, the cold store and the Kafka sink were not timed.
 
 3546ed62 ran three workloads once each on such a machine, with `--nodes 48 --per-process 4 --rate 240000 --wan`. No answer was wrong, and no event was lost, doubled or shed.
@@ -45,6 +52,13 @@ The second check covered TLS, `keep`, changes of members, `adopt` and restores. 
 
 On the code of 3546ed62, three of that tester's nine scenarios ran once each, and held: changes of members, `keep` with TLS, and progress on five nodes. So did 400 new seeds of the simulation.
 Of the 52 reproductions of the bugs of 0.2.0, 51 held at once. The other could not place its hold, and held when it was run again.
+
+At 7481fe0c another tester ran nine scenarios with 193 faults, Kafka and progress among them, and judged about 579,000 final totals. All held, and the longest gap between finals within `survive` was 1.7 s.
+Its direct tries of other promises found three bugs. Of 276 promises, 25 still have no verdict, and many a partial one.
+It also forged 178 losses in a record with `keep`. The earlier checker noticed none, so its verdicts on `keep` were weak. The mended one notices 172, and a new run held.
+
+7,750 new seeds at 7481fe0c failed 13 times, in four ways: [a leak of memory for reads](bugs/closed-shard-keeps-the-memory-for-reads.md), [a joiner's halt](bugs/joiner-halts-when-all-members-stop.md), [slow elections](bugs/outvoted-owner-is-waited-for.md) and [a loss that marks too much](bugs/loss-marks-windows-that-a-survivor-served.md). The 400 seeds before had shown none of them.
+The fuzzers' 26 targets had [one finding](bugs/forged-view-halts-without-a-reason.md). That target has had no full run since its fix.
 
 Real clusters of 926ea8bf and 8482ce9b, one with a cold store, were upgraded to be0628e6. Their 9,296 finals, 22,680 events, 6,987 pairs, 1,285 cursors and 1,707 alerts were the same afterwards.
 
