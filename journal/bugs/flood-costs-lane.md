@@ -12,3 +12,11 @@
 **What is left to try.** Give each node cores of its own, and record what its loop does when a connection with thousands of open asks closes. No fix has been tried.
 
 **Test.** Only that probe.
+An attempt to show it in simulated time failed. Three nodes that [pay for their work](../charging-for-work.md) took 20,000 events a second. For 10 s one was offered 12,000 such queries a second, and those still open were cancelled each second.
+
+| How the queries entered the loop | Result |
+|---|---|
+| 1 or 12 at a time, with other tasks between, much as `CallScheduler` does it | No refusal and no takeover in five runs, with machines up to three times slower |
+| 12 every millisecond, however far behind the loop was | A takeover, and refusals as `unavailable`, in both runs. The server does not queue calls like that, so this was not kept as a test |
+
+The simulation has no TLS, sockets or garbage, and its nodes don't share cores.
