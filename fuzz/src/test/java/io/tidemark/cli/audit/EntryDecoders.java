@@ -22,19 +22,31 @@ public final class EntryDecoders implements FuzzTarget {
   private static final int PARTITIONS = 1 << 20;
 
   @Override
-  public void read(byte[] sections) {
-    LaneEntry entry = new LaneEntry(LaneEntry.header(0, 0, 0).raw(sections).toBytes());
-    Optional<List<Event>> computed = unlessMalformed(() -> entry.events().toEvents());
-    Optional<List<Event>> audited = unlessMalformed(() -> audit(entry));
+  public void read(byte[] input) {
+    // Messages and logs refuse a shorter entry before it comes to either decoder.
+    if (input.length >= LaneEntry.HEADER_BYTES) {
+      compare(input);
+    }
+    // Few inputs of their own get past the header.
+    compare(LaneEntry.header(0, 0, 0).raw(input).toBytes());
+  }
+
+  private static void compare(byte[] entry) {
+    Optional<List<Event>> computed =
+        unlessMalformed(() -> new LaneEntry(entry).events().toEvents());
+    Optional<List<Event>> audited = unlessMalformed(() -> audit(new LaneEntry(entry)));
     if (computed.isPresent() && audited.isPresent()) {
-      assertThat(audited.get()).containsExactlyInAnyOrderElementsOf(computed.get());
+      assertThat(audited).isEqualTo(computed);
     }
   }
 
   private static List<Event> audit(LaneEntry entry) {
     List<Event> events = new ArrayList<>();
-    var decoder = new EntryDecoder(partition -> partition < PARTITIONS);
+    var decoder = new EntryDecoder(partition -> true);
     for (CopyRow copy = decoder.decode(entry); copy.next(); ) {
+      if (decoder.partition(events.size()) >= PARTITIONS) {
+        throw new MalformedException("LaneScan reports a key in the wrong partition.");
+      }
       events.add(copy.toEvent());
     }
     return events;
