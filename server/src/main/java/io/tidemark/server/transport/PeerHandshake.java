@@ -143,11 +143,12 @@ final class PeerHandshake {
    * A restored copy has the cluster's id and identity, and its history has the addresses of added
    * members. So a caller at a new address needs an operator's word, which is this node's entry in
    * its cluster file, or must have met a process that this node has met too. Or its folder is
-   * current: those of a restore become so only by an accepted loss, which this node would lack.
+   * current without any accepted loss, which those of a restore never are. A greeting does not say
+   * which losses it counts.
    */
   private boolean mayBeOfACopy(PeerHello hello, int sender) {
     return (sender < 0 || !hello.peer().equals(setup.addresses().peer(sender)))
-        && !(hello.current() && 0 <= hello.losses() && hello.losses() <= network.losses())
+        && !(hello.current() && hello.losses() == 0)
         && hello
             .metProcesses()
             .filter(

@@ -31,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -251,6 +252,7 @@ class PeerNetworkTest {
   }
 
   @Test
+  @Tag("slow")
   void aCurrentFolderIsNoProofAfterALossThatTheMemberLacks() throws Exception {
     Layout layout = withNewNode();
     Peer live = fixture.start(file, layout, 3);
@@ -267,7 +269,15 @@ class PeerNetworkTest {
     }
     assertThat(live.received).isEmpty();
 
+    // The live cluster's loss is another one.
     live.loop.execute(() -> live.network.greetAs(() -> SavedIdentity.NONE, () -> 1));
+    for (int tries = 0; tries < 150; tries++) {
+      twin.send(3, "record");
+      Thread.sleep(20);
+    }
+    assertThat(live.received).isEmpty();
+
+    twin.loop.execute(() -> twin.network.greetAs(() -> SavedIdentity.NONE, () -> 0));
     connect(twin, 3, live);
   }
 
