@@ -218,6 +218,16 @@ public final class ColdStore {
         .or(() -> Optional.of(document(first, decoder)));
   }
 
+  /** When a loss last cut a series, by its newest manifest. {@code BEGINNING} if none says so. */
+  public long lastCutMicros(SeriesId id) {
+    try {
+      return new ColdSeries(this, id, Epoch.FIRST).refresh().stored().epoch().sinceMicros();
+    } catch (MalformedException damaged) {
+      // Whoever reads the series reports that.
+      return Micros.BEGINNING;
+    }
+  }
+
   /**
    * Sees to it that the store has a sound copy of a description. It comes before each manifest,
    * since none is of any use without it.

@@ -2,13 +2,18 @@ package io.tidemark.cli.audit;
 
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.result.IncompleteSpan;
+import io.tidemark.server.cold.StoredCluster;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -55,6 +60,46 @@ class AcceptedLossAuditTest {
     assertThat(cluster.prepareAudit(folder).checkpoint(checkpoint).run().findings()).isEmpty();
 
     assertPassesAndNames(cluster.audit(folder), savedFromMicros);
+  }
+
+  @Test
+  void aStoreThatHasLostTheDescriptionWithTheLossIsNeitherAuditedNorRestored() throws IOException {
+    BusyCluster cluster = withAStore();
+    lose(cluster, Set.of(0, 1));
+    assertThat(find(cluster).description().losses().agreed()).isNotEmpty();
+
+    loseTheNewestDescription(cluster);
+
+    assertThatThrownBy(() -> find(cluster)).hasMessageContaining("lost its newest description");
+  }
+
+  @Test
+  void norIsOneThatHasLostTheDescriptionWithAField() {
+    BusyCluster cluster = withAStore();
+    cluster.run("ALTER TABLE events ADD card STRING");
+    cluster.world.runFor(20 * SECOND);
+
+    loseTheNewestDescription(cluster);
+
+    KnownBug.expectFailure(
+        "restore-takes-an-older-description", () -> assertThatThrownBy(() -> find(cluster)));
+  }
+
+  private static BusyCluster withAStore() {
+    var cluster =
+        new BusyCluster(3, Map.of("horizon", "1s", "partitions", "1", "cold", "file:/simulated"));
+    cluster.world.runFor(20 * SECOND);
+    return cluster;
+  }
+
+  private StoredCluster find(BusyCluster cluster) throws IOException {
+    return StoredCluster.find(
+        cluster.exportStore(Files.createTempDirectory(folder, "store")), OptionalInt.empty());
+  }
+
+  private static void loseTheNewestDescription(BusyCluster cluster) {
+    Set<String> names = cluster.world.store().objects().keySet();
+    names.remove(names.stream().filter(one -> one.contains("/cluster/")).findFirst().orElseThrow());
   }
 
   private static void assertPassesAndNames(AuditReport report, long lostFromMicros) {

@@ -28,10 +28,15 @@ public record StoredCluster(int identity, ClusterDescription description) {
     }
     int chosen = identity.orElse(found.get(0));
     try {
-      return new StoredCluster(
-          chosen,
+      ClusterDescription description =
           ClusterDescription.in(objects, chosen)
-              .orElseThrow(() -> new IOException("The cold store does not describe its cluster.")));
+              .orElseThrow(() -> new IOException("The cold store does not describe its cluster."));
+      if (description.isOlderThanManifestsIn(ClusterDescription.storeOf(objects, chosen))) {
+        throw new IOException(
+            "The cold store has lost its newest description: its manifests know of a later accepted loss. Put that object back into %08x/cluster/. A running cluster writes it again."
+                .formatted(chosen));
+      }
+      return new StoredCluster(chosen, description);
     } catch (MalformedException e) {
       throw new IOException(e.getMessage(), e);
     }
