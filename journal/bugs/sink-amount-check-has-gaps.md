@@ -6,12 +6,9 @@
 
 **Cause.** [The check](sink-transform-changes-amount.md) compared the amount only with the member of that name in the record's bytes.
 
-**Fix.** In a sink with `Cast$Value`, a record is `malformed` if its amount is nowhere in its bytes, but is what a cast makes of a number that is. That needs no names, so it also follows `ExtractField` and `Flatten`.
-To require every amount to be in the bytes would shut out transforms that compute one.
+**What was tried.** With `Cast$Value`, a record was `malformed` if its amount was nowhere in its bytes, but was what some cast makes of a number that was. That missed records that are not JSON, and those in which another field equals the result.
 
-**Test.** `TransformsTest.anAmountThatIsRenamedAndCutIsMalformed`.
+**Why it is open.** That was undone, since it [refused valid payments](cast-check-refuses-valid-payments.md). To require every amount to be in the bytes would shut out transforms that compute one.
+Not tried: checking only the casts that the `spec` names, or seeing the record between the worker's transforms.
 
-**Cost.** Such a sink parses each record once more. An amount that one of its transforms computes is refused if it happens to equal the cast of another number. Fields in `tidemark.ignore` are left out of that.
-
-**Still open.** A cut amount counts if the record is not JSON, or if it was renamed and another field equals the result. The same test shows both, as expected to fail.
-The bytes can't settle those. A fix would have to see the record between the worker's transforms, which was not tried.
+**Tests.** In `TransformsTest`, all expected to fail: `anAmountThatIsRenamedAndCutIsMalformed`, `anAmountThatIsCutOutsideJsonIsMalformed` and `aCutAmountIsMalformedThoughAnotherFieldEqualsIt`.

@@ -40,9 +40,6 @@ final class RecordBytes {
   private final boolean hasSchema;
   private final Set<Long> lowBits = new HashSet<>();
 
-  /** Every number and string that has been read, under any name. */
-  private final List<Object> scalars = new ArrayList<>();
-
   private RecordBytes(JsonParser parser, boolean hasSchema) {
     this.parser = parser;
     this.hasSchema = hasSchema;
@@ -96,46 +93,6 @@ final class RecordBytes {
     }
   }
 
-  /**
-   * Throws a {@link DataException} if the amount is nowhere in the record's bytes, but is what
-   * Kafka's {@code Cast} makes of a number that is. Another transform may have renamed that.
-   */
-  static void requireUncutAmount(SinkRecord record, long amount, Predicate<String> ignored) {
-    ConsumerRecord<?, ?> original = originalOf(record);
-    if (original == null || !(original.value() instanceof byte[] value)) {
-      return;
-    }
-    List<Object> written;
-    try (JsonParser parser = JSON.createParser(value)) {
-      var bytes = new RecordBytes(parser, record.valueSchema() != null);
-      if (parser.nextToken() == JsonToken.START_OBJECT) {
-        bytes.readObject(ignored);
-      }
-      written = bytes.scalars;
-    } catch (IOException noJson) {
-      return;
-    }
-    if (written.stream().noneMatch(one -> spells(one, amount))
-        && written.stream().anyMatch(one -> one instanceof Number n && isCastTo(n, amount))) {
-      throw changed("'amount'");
-    }
-  }
-
-  private static boolean spells(Object written, long amount) {
-    return written instanceof Double fraction
-        ? isSame(fraction, amount)
-        : written.toString().equals(Long.toString(amount));
-  }
-
-  private static boolean isCastTo(Number written, long amount) {
-    return amount == written.longValue()
-        || amount == written.intValue()
-        || amount == written.shortValue()
-        || amount == written.byteValue()
-        || amount == (long) written.floatValue()
-        || amount == (long) written.doubleValue();
-  }
-
   /** Leaves out the members that are ignored or null. */
   private Map<String, Object> readObject(Predicate<String> ignored) throws IOException {
     boolean isEnvelope = hasSchema && parser.getParsingContext().getParent().inRoot();
@@ -171,17 +128,12 @@ final class RecordBytes {
         if (number.bitLength() >= Long.SIZE) {
           lowBits.add(number.longValue());
         }
-        yield noted(number);
+        yield number;
       }
-      case VALUE_NUMBER_FLOAT -> noted(parser.getDoubleValue());
-      case VALUE_STRING -> noted(parser.getText());
+      case VALUE_NUMBER_FLOAT -> parser.getDoubleValue();
+      case VALUE_STRING -> parser.getText();
       default -> parser.currentToken();
     };
-  }
-
-  private Object noted(Object scalar) {
-    scalars.add(scalar);
-    return scalar;
   }
 
   private boolean goesOn() {

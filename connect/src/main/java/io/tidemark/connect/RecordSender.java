@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.connect.LateRecords.Late;
 import io.tidemark.event.Event;
-import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.time.Micros;
@@ -104,9 +103,6 @@ final class RecordSender {
       notes.delivered(partitionOf(record), record.originalKafkaOffset());
       try {
         Event event = reader.read(record, client, ignored, time);
-        if (workerSettings.castsValues() && event.kind() != Kind.SIGNAL) {
-          RecordBytes.requireUncutAmount(record, event.amount(), ignored::contains);
-        }
         parsed.add(new Parsed(record, event));
       } catch (DataException e) {
         malformed.add(new DeadLetter(record, e));
@@ -115,7 +111,6 @@ final class RecordSender {
     if (!notes.knows(assigned)) {
       throw new RetriableException(EventsTask.NO_OFFSETS);
     }
-    notes.requireSentUnder(workerSettings.conversionHash());
     if (!records.isEmpty()) {
       List<Event> events = parsed.stream().map(Parsed::event).toList();
       future.prepareFor(events);
@@ -125,8 +120,7 @@ final class RecordSender {
     }
     notes.raiseLimits(
         records.stream().map(EventsTask::partitionOf).collect(Collectors.toSet()),
-        future.sendUntilMicros(),
-        extentOf(parsed));
+        future.sendUntilMicros());
     List<Item> items = new ArrayList<>();
     try {
       for (Parsed one : parsed) {
@@ -157,18 +151,6 @@ final class RecordSender {
           .add(timeOf(item.event()));
     }
     return reached;
-  }
-
-  private Map<TopicPartition, SentRecords> extentOf(List<Parsed> parsed) {
-    Map<TopicPartition, SentRecords> extent = new HashMap<>();
-    for (Parsed one : parsed) {
-      long untilOffset = one.record().originalKafkaOffset() + 1;
-      extent.merge(
-          partitionOf(one.record()),
-          new SentRecords(workerSettings.conversionHash(), untilOffset),
-          SentRecords::and);
-    }
-    return extent;
   }
 
   /**

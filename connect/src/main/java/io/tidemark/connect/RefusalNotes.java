@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,7 +19,6 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a dead letter from counting when it is delivered again, and its time has come or the
  * settings have changed. Before the letter is written, a note goes into the metadata of the
  * partition's committed offset. No task sends a record that the note covers. The same metadata has
- * the partition's {@link SendLimit}, {@link SentRecords} and {@link TopicId}.
+ * the partition's {@link SendLimit} and {@link TopicId}.
  */
 final class RefusalNotes {
   private static final Logger LOG = LoggerFactory.getLogger(RefusalNotes.class);
@@ -156,9 +154,6 @@ final class RefusalNotes {
   /** What the tasks before this one may have sent. */
   private final Map<TopicPartition, SendLimit> inherited = new HashMap<>();
 
-  /** As Kafka has them, or had until the offset passed them. */
-  private final Map<TopicPartition, SentRecords> sent = new HashMap<>();
-
   /** The topic that the partition's offsets belong to, which need not exist any more. */
   private final Map<TopicPartition, TopicId> topics = new HashMap<>();
 
@@ -190,7 +185,6 @@ final class RefusalNotes {
       }
       committedOffsets.put(partition, 0L);
       rewoundOffsets.put(partition, 0L);
-      sent.remove(partition);
       notes.remove(partition);
     }
     topics.put(partition, current);
@@ -216,10 +210,6 @@ final class RefusalNotes {
             committedOffsets.put(partition, last.offset());
           }
           notes.put(partition, noteIn(partition, last));
-          sent.compute(
-              partition,
-              (same, before) ->
-                  last == null || isVoid(partition, last) ? null : SentRecords.of(last));
         }
       }
       return true;
@@ -230,30 +220,10 @@ final class RefusalNotes {
 
   /** One that names an earlier topic is void. Its filter may pass any of the new one's records. */
   private Note noteIn(TopicPartition partition, @Nullable OffsetAndMetadata last) {
-    return last != null && isVoid(partition, last) ? Note.NONE : Note.of(last);
-  }
-
-  private boolean isVoid(TopicPartition partition, OffsetAndMetadata last) {
     TopicId topic = topics.get(partition);
-    return topic != null && topic.replaces(TopicId.of(last));
-  }
-
-  /**
-   * Fails the task if it is to get records that may count as other converters or transforms made
-   * them. It could neither send those events again nor look them up. Only after {@link #knows}.
-   */
-  void requireSentUnder(long conversionHash) {
-    sent.forEach(
-        (partition, records) -> {
-          if (records.conversionHash() != conversionHash) {
-            throw new ConnectException(
-                ("The converters or transforms have changed, but offsets %d to %d of %s may count already as the earlier ones made them, and could count twice."
-                        + " Put the earlier settings back, and change them once the sink has committed those offsets. Finals wait meanwhile."
-                        + " Or stop the connector and set its offsets: past those records to skip them, or where they are to read them again all the same.")
-                    .formatted(
-                        committedOffsets.get(partition), records.untilOffset() - 1, partition));
-          }
-        });
+    return last != null && topic != null && topic.replaces(TopicId.of(last))
+        ? Note.NONE
+        : Note.of(last);
   }
 
   /**
@@ -311,15 +281,12 @@ final class RefusalNotes {
   }
 
   /**
-   * Returns once these partitions' limits in Kafka let this task send what is due until then, among
-   * the records {@code toSend}. It moves no offset on. Kafka refuses the commit from a consumer
-   * that was thrown out, so the next task reads every limit by which this one sends.
+   * Returns once these partitions' limits in Kafka let this task send what is due until then. It
+   * moves no offset on. Kafka refuses the commit from a consumer that was thrown out, so the next
+   * task reads every limit by which this one sends.
    */
-  void raiseLimits(
-      Set<TopicPartition> partitions, long untilMicros, Map<TopicPartition, SentRecords> toSend) {
+  void raiseLimits(Set<TopicPartition> partitions, long untilMicros) {
     Map<TopicPartition, SendLimit> raised = new HashMap<>();
-    Map<TopicPartition, SentRecords> allSent = new HashMap<>(sent);
-    toSend.forEach((partition, records) -> allSent.merge(partition, records, SentRecords::and));
     try {
       for (TopicPartition partition : partitions) {
         // The offsets may have been reset, so the lack of a limit does not mean that none was sent.
@@ -330,9 +297,7 @@ final class RefusalNotes {
                 : noted.seenWith(settingsHash);
         inherited.putIfAbsent(partition, before);
         SendLimit limit = before.raisedTo(untilMicros);
-        if (!limit.equals(noted)
-            || !Objects.equals(allSent.get(partition), sent.get(partition))
-            || rewoundOffsets.containsKey(partition)) {
+        if (!limit.equals(noted) || rewoundOffsets.containsKey(partition)) {
           raised.put(partition, limit);
         }
       }
@@ -346,16 +311,13 @@ final class RefusalNotes {
             OffsetAndMetadata last = committed.get(partition);
             var plain = new OffsetAndMetadata(offsetToKeep(partition, last));
             OffsetAndMetadata noted = noteIn(partition, last).keptIn(plain, raised.size());
-            next.put(
-                partition,
-                limit.addedTo(withSent(allSent.get(partition), withTopic(partition, noted))));
+            next.put(partition, limit.addedTo(withTopic(partition, noted)));
           });
       commit(next);
     } catch (KafkaException e) {
       throw new RetriableException("Kafka has not taken the note of what may be sent yet.", e);
     }
     limits.putAll(raised);
-    sent.putAll(allSent);
   }
 
   /** An offset that has gone was deleted with its topic, and a new one begins at 0. */
@@ -384,13 +346,9 @@ final class RefusalNotes {
     return topic == null ? next : topic.addedTo(next);
   }
 
-  private static OffsetAndMetadata withSent(@Nullable SentRecords records, OffsetAndMetadata next) {
-    return records == null ? next : records.keptIn(next);
-  }
-
   private OffsetAndMetadata withTopicAndLimit(TopicPartition partition, OffsetAndMetadata next) {
     SendLimit limit = limits.get(partition);
-    OffsetAndMetadata named = withSent(sent.get(partition), withTopic(partition, next));
+    OffsetAndMetadata named = withTopic(partition, next);
     return limit == null ? named : limit.addedTo(named);
   }
 
@@ -429,7 +387,6 @@ final class RefusalNotes {
     partitions.forEach(committedOffsets::remove);
     partitions.forEach(rewoundOffsets::remove);
     partitions.forEach(limits::remove);
-    partitions.forEach(sent::remove);
     partitions.forEach(inherited::remove);
     partitions.forEach(topics::remove);
   }

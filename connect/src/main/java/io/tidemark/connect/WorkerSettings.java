@@ -2,15 +2,12 @@ package io.tidemark.connect;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.cluster.KeyHash;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -22,12 +19,6 @@ class WorkerSettings {
 
   private static final String REBALANCE_DELAY = "scheduled.rebalance.max.delay.ms";
   private static final String SESSION_TIMEOUT = "session.timeout.ms";
-
-  /**
-   * How a converter reaches its schemas. That changes no event, and may have to change any time.
-   */
-  private static final Pattern ACCESS =
-      Pattern.compile("(?i)url|endpoint|proxy|ssl|auth|password|secret|token|credential");
 
   /** For a task to start, join its group and begin on the backlog. */
   private static final long RESTART_MS = 15_000;
@@ -41,45 +32,10 @@ class WorkerSettings {
 
   private final AbstractConfig worker;
   private final AbstractConfig connector;
-  private final long conversionHash;
-  private final boolean castsValues;
 
   WorkerSettings(AbstractConfig worker, AbstractConfig connector) {
-    this(worker, connector, connector.originals());
-  }
-
-  /** {@code latest} is what the worker made the converters and transforms from. */
-  WorkerSettings(AbstractConfig worker, AbstractConfig connector, Map<String, ?> latest) {
     this.worker = worker;
     this.connector = connector;
-    Map<String, String> conversion = new TreeMap<>();
-    for (String name : List.of("key.converter", "value.converter", "header.converter")) {
-      copy(name, latest.get(name) == null ? worker.originals() : latest, conversion);
-    }
-    conversion.keySet().removeIf(ACCESS.asPredicate());
-    copy("transforms", latest, conversion);
-    copy("predicates", latest, conversion);
-    conversionHash = KeyHash.hash(conversion.toString());
-    castsValues = conversion.values().stream().anyMatch(type -> type.endsWith("Cast$Value"));
-  }
-
-  private static void copy(String prefix, Map<String, ?> from, Map<String, String> to) {
-    from.forEach(
-        (name, value) -> {
-          String text = Objects.toString(value, "").trim();
-          if ((name.equals(prefix) || name.startsWith(prefix + ".")) && !text.isEmpty()) {
-            to.put(name, text);
-          }
-        });
-  }
-
-  /** Of the converters and transforms, which decide what the task is given for a record's bytes. */
-  long conversionHash() {
-    return conversionHash;
-  }
-
-  boolean castsValues() {
-    return castsValues;
   }
 
   /** The consumer's settings, put together as the worker does it, but for its client id. */

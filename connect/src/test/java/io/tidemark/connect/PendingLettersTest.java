@@ -129,21 +129,6 @@ class PendingLettersTest {
     assertThat(kafka.committed.get(EVENTS).offset()).isEqualTo(7);
   }
 
-  @Test
-  void aRecordThatMayCountIsNoLetterOfAnotherConverter() {
-    var sent = new OffsetAndMetadata(7, "tidemark converted 1 8");
-    kafka.committed.put(EVENTS, sent);
-    failToConvert();
-
-    assertThatThrownBy(() -> task.put(List.of()))
-        .isNotInstanceOf(RetriableException.class)
-        .hasMessageContaining("offsets 7 to 7 of events-0");
-
-    assertThat(task.preCommit(Map.of(EVENTS, new OffsetAndMetadata(10)))).isEmpty();
-    assertThat(kafka.committed).containsEntry(EVENTS, sent);
-    assertThat(notesAtLetters).isEmpty();
-  }
-
   private void failToConvert() {
     operator.execute(
         seventh,

@@ -84,7 +84,7 @@ class RefusalNotesTest {
       notes.delivered(partition, 0);
       notes.add(Map.of(partition, note));
     }
-    notes.raiseLimits(more.keySet(), 5, Map.of());
+    notes.raiseLimits(more.keySet(), 5);
     notes.tryToCommit(next);
 
     for (OffsetAndMetadata committed : kafka.committed.values()) {
@@ -103,7 +103,7 @@ class RefusalNotesTest {
     notes.delivered(PARTITION, 300);
 
     kafka.committed.clear();
-    notes.raiseLimits(Set.of(PARTITION), 5, Map.of());
+    notes.raiseLimits(Set.of(PARTITION), 5);
     assertThat(kafka.committed.get(PARTITION).offset()).isZero();
 
     kafka.committed.clear();
@@ -116,17 +116,17 @@ class RefusalNotesTest {
     var kafka = new SmallBatches();
     var notes = new RefusalNotes(kafka, 0);
     notes.delivered(PARTITION, 0);
-    notes.raiseLimits(Set.of(PARTITION), 5, Map.of());
+    notes.raiseLimits(Set.of(PARTITION), 5);
     notes.tryToCommit(Map.of(PARTITION, new OffsetAndMetadata(300)));
 
     notes.delivered(PARTITION, 0);
-    notes.raiseLimits(Set.of(PARTITION), 5, Map.of());
+    notes.raiseLimits(Set.of(PARTITION), 5);
     assertThat(kafka.committed.get(PARTITION).offset()).isZero();
 
     // From then on it keeps what the worker commits.
     notes.tryToCommit(Map.of(PARTITION, new OffsetAndMetadata(20)));
     notes.delivered(PARTITION, 20);
-    notes.raiseLimits(Set.of(PARTITION), 6, Map.of());
+    notes.raiseLimits(Set.of(PARTITION), 6);
     assertThat(kafka.committed.get(PARTITION).offset()).isEqualTo(20);
   }
 
@@ -134,7 +134,7 @@ class RefusalNotesTest {
   void anOffsetThatLandsOnATopicThatWasMadeAgainSendsTheNextTaskToItsStart() {
     List<BiConsumer<SmallBatches, RefusalNotes>> commits =
         List.of(
-            (kafka, notes) -> notes.raiseLimits(Set.of(PARTITION), 5, Map.of()),
+            (kafka, notes) -> notes.raiseLimits(Set.of(PARTITION), 5),
             (kafka, notes) -> notes.add(Map.of(PARTITION, noteOf(records(301, 1_000)))),
             (kafka, notes) -> notes.tryToCommit(Map.of(PARTITION, new OffsetAndMetadata(300))));
     for (var commit : commits) {
@@ -159,7 +159,7 @@ class RefusalNotesTest {
 
       next.delivered(PARTITION, 0);
       assertThat(next.knows(Set.of(PARTITION))).isTrue();
-      next.raiseLimits(Set.of(PARTITION), 5, Map.of());
+      next.raiseLimits(Set.of(PARTITION), 5);
       assertThat(kafka.committed.get(PARTITION).offset()).isZero();
       assertThat(next.startsOver(PARTITION)).isFalse();
       assertThat(open(kafka).startsOver(PARTITION)).isFalse();

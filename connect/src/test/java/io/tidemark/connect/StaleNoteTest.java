@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connect.RefusalNotes.Note;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicPartition;
@@ -35,7 +34,7 @@ class StaleNoteTest {
     List<SinkRecord> good = records(1_000);
     notes.delivered(EVENTS, 0);
     assertThat(notes.knows(Set.of(EVENTS))).isTrue();
-    notes.raiseLimits(Set.of(EVENTS), 1, Map.of());
+    notes.raiseLimits(Set.of(EVENTS), 1);
 
     assertThat(good.stream().filter(record -> notes.covers(EVENTS, record)).count()).isZero();
     assertThat(Note.of(kafka.committed.get(EVENTS))).isEqualTo(Note.NONE);

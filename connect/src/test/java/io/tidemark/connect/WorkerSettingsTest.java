@@ -1,13 +1,11 @@
 package io.tidemark.connect;
 
 import static io.tidemark.time.Micros.SECOND;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.runtime.distributed.DistributedConfig;
@@ -109,23 +107,6 @@ class WorkerSettingsTest {
         .doesNotThrowAnyException();
     assertThatThrownBy(() -> settings.requireOutagesWithin((seconds - 1) * SECOND))
         .hasMessageContaining("horizon=" + seconds + "s");
-  }
-
-  @Test
-  void onlyWhatConvertsRecordsIsInTheConversionsHash() {
-    var own = Map.of("key.converter", "Avro");
-    var inherited = Map.of("key.converter.schemas.enable", "false");
-    long hash = settings(Map.of(), own).conversionHash();
-
-    assertThat(settings(inherited, own).conversionHash()).isEqualTo(hash);
-    assertThat(settings(inherited, Map.of()).conversionHash())
-        .isNotEqualTo(settings(Map.of(), Map.of()).conversionHash());
-    assertThat(List.of("tasks.max", "value.converter.basic.auth.user.info"))
-        .allMatch(
-            name -> settings(Map.of(), with(own, Map.of(name, "2"))).conversionHash() == hash);
-    assertThat(List.of("key.converter", "value.converter.x", "transforms.auth.x", "predicates.p.x"))
-        .allMatch(
-            name -> settings(Map.of(), with(own, Map.of(name, "2"))).conversionHash() != hash);
   }
 
   private static WorkerSettings settings(Map<String, String> worker, Map<String, String> sink) {
