@@ -15,11 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class CsvSource implements RawRow.Source {
   private static final char NO_BREAK_SPACE = 0xA0;
 
-  private static final int MAX_LIVE_ROW_LENGTH = 16 * LineReader.MAX_LINE_LENGTH;
-
-  /** It is read only if the input is live. */
-  private final RowLines in;
-
+  private final LineReader in;
   private final boolean live;
   private final ColumnMap columns;
   private final CsvHeader header;
@@ -35,13 +31,13 @@ final class CsvSource implements RawRow.Source {
   /** {@code in} is somewhere below the header. */
   CsvSource(LineReader in, boolean live, ColumnMap columns, CsvHeader header, int[] cellByColumn)
       throws IOException {
-    this.in = new RowLines(in);
+    this.in = in;
     this.live = live;
     this.columns = columns;
     this.header = header;
     this.cellByColumn = cellByColumn;
     cellsRead = (int) IntStream.of(cellByColumn).filter(cell -> cell >= 0).count();
-    rows = parse(live ? this.in : in.rest());
+    rows = parse(live ? in : in.rest());
   }
 
   @Override
@@ -58,7 +54,7 @@ final class CsvSource implements RawRow.Source {
           "The row is not valid CSV: a quote is never closed, text follows a closing quote, or a"
               + " cell has over a million characters.";
       if (live) {
-        in.goOnFromSecondLine();
+        in.skipRestOfLine();
       }
       rows = live ? parse(in) : Collections.emptyIterator();
       return new RawRow(line, columns.newCells(), live ? fault : fault + " The rest was not read.");
@@ -100,9 +96,6 @@ final class CsvSource implements RawRow.Source {
 
     @Override
     protected void handleField(int column, char[] text, int offset, int length, boolean quoted) {
-      if (in.rowLength() > MAX_LIVE_ROW_LENGTH) {
-        throw new CsvParseException("The row does not end.");
-      }
       int from = offset;
       int to = offset + length;
       while (!quoted && from < to && isSpace(text[from])) {
@@ -130,7 +123,6 @@ final class CsvSource implements RawRow.Source {
 
     @Override
     protected @Nullable RawRow buildRecord() {
-      in.endRow();
       boolean isHeader = !blank && isHeader();
       if (blank || (isHeader && repeatsHeader())) {
         return null;

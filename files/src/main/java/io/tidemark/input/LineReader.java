@@ -65,7 +65,7 @@ final class LineReader extends Reader {
     for (int next = 0; count < length && next != '\n' && (next = take()) >= 0; ) {
       into[offset + count++] = (char) next;
     }
-    return count == 0 && last < 0 ? -1 : count;
+    return count == 0 && hasEnded() ? -1 : count;
   }
 
   /** All that is left, for a parser that may read ahead. This reader must not be used again. */
@@ -78,6 +78,16 @@ final class LineReader extends Reader {
 
   long linesRead() {
     return linesRead;
+  }
+
+  boolean hasEnded() {
+    return last < 0;
+  }
+
+  void skipRestOfLine() throws IOException {
+    while (last >= 0 && last != '\n' && last != '\r') {
+      take();
+    }
   }
 
   @Override
@@ -93,7 +103,7 @@ final class LineReader extends Reader {
   }
 
   /** Every kind of line end comes out as one line feed, with no wait for what follows it. */
-  int take() throws IOException {
+  private int take() throws IOException {
     int next = in.read();
     last = last == '\r' && next == '\n' ? in.read() : next;
     if (last == '\r' || last == '\n') {

@@ -20,7 +20,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -216,52 +215,6 @@ class EventReaderTest {
         "7: .*quote is never closed",
         "1: This is not valid JSON",
         "2: s2");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"\n", "\r\n", "\r"})
-  void anOpenQuoteInAPipeCostsOnlyItsOwnRow(String lineEnd) throws IOException {
-    modes.add(Mode.LIVE);
-
-    read(
-        """
-        id,key,kind
-
-        a,"Joe's,signal
-        b,m,signal
-
-        c,"m",signal
-        d,"Ann's,signal
-        e,"Tom's,signal
-        f,m,signal
-        g,""m,signal
-        h,m,signal
-        i,m,signal"""
-            .replace("\n", lineEnd));
-
-    assertLines(
-        "3: .*quote is never closed",
-        "4: b",
-        "6: c",
-        "7: .*quote is never closed",
-        "8: .*quote is never closed",
-        "9: f",
-        "10: The row is not valid CSV",
-        "11: h",
-        "12: The row has no line end");
-  }
-
-  @Test
-  void soDoesOneThatOutgrowsTheLongestCell() throws IOException {
-    modes.add(Mode.LIVE);
-    String row = "b,m,signal" + " ".repeat(1_000) + "\n";
-
-    read("id,key,kind\na,\"Joe's,signal\n" + row.repeat(2_000));
-
-    assertLines(
-        IntStream.rangeClosed(2, 2_002)
-            .mapToObj(line -> line + (line == 2 ? ": .*quote is never closed" : ": b"))
-            .toArray(String[]::new));
   }
 
   @Test
