@@ -89,8 +89,10 @@ final class AlertReader implements AlertStream.Listener {
   /** Without these records, a restart would have the owners compute all of a quiet time again. */
   @Override
   public void onCompleteBefore(long endMicros) {
-    if (endMicros > reached.endMicros()) {
-      reached = AlertPosition.before(endMicros).earliest(view.stepMicros());
+    // A window that was cut short lies after the previous edge.
+    AlertPosition complete = AlertPosition.before(endMicros).earliest(view.stepMicros());
+    if (complete.compareTo(reached) > 0) {
+      reached = complete;
     }
     if (!progressTopic.isEmpty() && endMicros - recordedMicros > quietMicros) {
       add(progressTopic, view.name(), ResultRecords.toProgress(endMicros));
