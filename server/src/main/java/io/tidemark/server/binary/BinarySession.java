@@ -248,7 +248,7 @@ final class BinarySession extends ByteToMessageDecoder {
       closeWithError(Frame.ErrorCode.OVERLOADED, full.getMessage());
       return;
     }
-    calls = new BinaryCalls(node, client, caller, scheduler);
+    calls = new BinaryCalls(node, client, caller, scheduler, version);
     long cluster =
         ClusterDirectory.fingerprint(node.host().clusterId(), node.host().layout().founding());
     var welcome =
