@@ -239,7 +239,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [404-while-a-lane-is-in-doubt](bugs/404-while-a-lane-is-in-doubt.md): A look-up denied a saved event while its lane was in doubt
 - [abandoned-bodies](bugs/abandoned-bodies.md): Bodies whose client had gone stayed queued
 - [accept-loss-after-outage-expires-history](bugs/accept-loss-after-outage-expires-history.md): After an outage longer than `keep`, an accepted loss made all earlier windows 410
-- [accept-loss-exits-1](bugs/accept-loss-exits-1.md): A repeated `--accept-loss` exits with 1 if the nodes have finished without it
+- [accept-loss-exits-1](bugs/accept-loss-exits-1.md): A repeated `--accept-loss` exited with 1 if the nodes had finished without it
 - [accept-loss-hides-the-remedy-for-damage](bugs/accept-loss-hides-the-remedy-for-damage.md): `--accept-loss` waited for damaged journals, and did not say what to do
 - [accept-loss-never-returns](bugs/accept-loss-never-returns.md): `--gone --accept-loss` never returned if all three holders came back empty
 - [accept-loss-splits-members](bugs/accept-loss-splits-members.md): After an accepted loss, nodes kept different lists of members
@@ -288,6 +288,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [ca-reads-commented-out-certificate](bugs/ca-reads-commented-out-certificate.md): `--ca` read certificates that were commented out
 - [ca-reads-one-certificate](bugs/ca-reads-one-certificate.md): `--ca` trusted only the first certificate of a bundle
 - [ca-refuses-file-with-key](bugs/ca-refuses-file-with-key.md): `--ca` refused a file with a certificate and a private key
+- [cast-check-refuses-valid-payments](bugs/cast-check-refuses-valid-payments.md): A check for casts refused valid payments
 - [catch-up-exhausts-heap](bugs/catch-up-exhausts-heap.md): The catch-up after a stall ran a node out of memory
 - [catch-up-refuses-events](bugs/catch-up-refuses-events.md): Catching up got new events refused
 - [check-alerts-excuses-a-replaced-views-alerts](bugs/check-alerts-excuses-a-replaced-views-alerts.md): `--check-alerts` passed a file that lacked a replaced view's last window
@@ -298,6 +299,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [checker-forbids-losing-the-end-of-a-move](bugs/checker-forbids-losing-the-end-of-a-move.md): The simulator demanded a change that every disk had lost
 - [checker-refuses-final-beside-incomplete](bugs/checker-refuses-final-beside-incomplete.md): The simulator refused a right final alert beside another partition's incomplete ones
 - [checkpoint-omits-field-names](bugs/checkpoint-omits-field-names.md): A forger could swap `payer` and `payee`, and the checkpoint still held
+- [checkpoint-passes-rejected-statement](bugs/checkpoint-passes-rejected-statement.md): A rejected statement could be passed off as accepted, and the checkpoint held
 - [checkpoint-passes-without-a-closed-lane](bugs/checkpoint-passes-without-a-closed-lane.md): A checkpoint passed a history that lacked all of a removed member's events
 - [chrony-polling-ends](bugs/chrony-polling-ends.md): A passing lack of descriptors made a node refuse events for good
 - [client-accepts-another-cluster](bugs/client-accepts-another-cluster.md): The Java client took another cluster's node for its own
@@ -307,6 +309,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [client-seldom-tries-its-seeds](bugs/client-seldom-tries-its-seeds.md): A client was slow to find a cluster whose addresses had all changed
 - [clock-in-a-comparator-halts-nodes](bugs/clock-in-a-comparator-halts-nodes.md): A sort that read the clock halted nodes of a large cluster
 - [clock-step-back-idles-a-lane](bugs/clock-step-back-idles-a-lane.md): A clock that stepped back a little left a lane without events standing for 100 ms
+- [closed-shard-keeps-the-memory-for-reads](bugs/closed-shard-keeps-the-memory-for-reads.md): An owner that started a partition again never answered a long read again
 - [closing-client-halts-a-restart](bugs/closing-client-halts-a-restart.md): A client that hung up during an accepted loss halted its node
 - [cold-block-reaches-into-local-windows](bugs/cold-block-reaches-into-local-windows.md): A list of events failed where cold history met local history
 - [cold-reads-wait-for-each-other](bugs/cold-reads-wait-for-each-other.md): Reads of cold windows waited up to 24 s for each other
@@ -314,8 +317,10 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [commented-out-authority-trusted-on-jdk-25](bugs/commented-out-authority-trusted-on-jdk-25.md): On JDK 25, an authority that was commented out was still trusted
 - [configure-back-is-ignored](bugs/configure-back-is-ignored.md): `configure` with the old values did nothing, and the change that it should take back took effect
 - [configure-deletes-last-files](bugs/configure-deletes-last-files.md): `configure` deleted the last files of windows that the store had lost
+- [costly-views-delay-totals](bugs/costly-views-delay-totals.md): Far too many costly views delay totals, and get events refused
 - [costly-views-stop-nodes](bugs/costly-views-stop-nodes.md): Costly views exhausted the heap of every node, and could keep half of a disk for good
 - [credit-of-a-sink-without-partitions](bugs/credit-of-a-sink-without-partitions.md): A node without partitions gave more credit than its budget had
+- [csv-cut-in-last-cell](bugs/csv-cut-in-last-cell.md): `send` saves a CSV file that was cut inside its last cell
 - [cut-off-node-never-gossips-again](bugs/cut-off-node-never-gossips-again.md): A node that was cut off during a restore stayed away for good
 - [cut-off-survivor-gives-final-zeros](bugs/cut-off-survivor-gives-final-zeros.md): After an accepted loss, all that a cut-off survivor had missed was read as final zeros
 - [damage-in-the-last-write](bugs/damage-in-the-last-write.md): Damage to the journal's last write passed for a tear
@@ -326,10 +331,11 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [dead-peer-connection-never-redialled](bugs/dead-peer-connection-never-redialled.md): A connection that delivered nothing was never replaced
 - [deleted-topic-leaves-a-hold](bugs/deleted-topic-leaves-a-hold.md): Deleting one of a Kafka sink's topics often left a hold that stopped all finals
 - [demo-ends-without-audit-on-signal](bugs/demo-ends-without-audit-on-signal.md): After Ctrl-C, the demo crashed before its audit
+- [digest-forgeable](bugs/digest-forgeable.md): A producer can give two lists of pairs one digest
 - [digest-holds-all-repeats](bugs/digest-holds-all-repeats.md): A snapshot's digest held all repeats of a window at once
 - [digests-read-the-cold-store](bugs/digests-read-the-cold-store.md): Owners read all cold history again and again, to compare it with itself
 - [direct-buffer-for-each-write](bugs/direct-buffer-for-each-write.md): A slow disk cost a megabyte of direct memory for each waiting write, for good
-- [disk-filled-by-another-program-blocks-a-restart](bugs/disk-filled-by-another-program-blocks-a-restart.md): A disk that another program has filled keeps a restarted node out
+- [disk-filled-by-another-program-blocks-a-restart](bugs/disk-filled-by-another-program-blocks-a-restart.md): A disk that another program had filled kept a restarted node out
 - [duplicate-notices-lack-founding-number](bugs/duplicate-notices-lack-founding-number.md): A replacement that met its old process took a made-up founding number
 - [duration-not-read-back](bugs/duration-not-read-back.md): Some durations were accepted, and could not be read back
 - [emptied-cluster-gives-final-zeros](bugs/emptied-cluster-gives-final-zeros.md): Nodes that all started on empty folders gave final zeros
@@ -366,12 +372,14 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [finals-in-parts-slow-a-subscriber](bugs/finals-in-parts-slow-a-subscriber.md): A distant subscriber fell behind when finals were in parts
 - [finals-of-one-window-exhaust-heap](bugs/finals-of-one-window-exhaust-heap.md): The finals of one window could run a partition's owners out of memory
 - [first-heap-is-touched-but-for-survivors](bugs/first-heap-is-touched-but-for-survivors.md): The first heap was touched, except where the collector copies to
+- [flood-costs-lane](bugs/flood-costs-lane.md): One token's flood of costly queries gets another's events refused for a moment
 - [flood-seed-8663100](bugs/flood-seed-8663100.md): After a flood, a node took 31.6 s to recover
 - [forced-closed-lane-ends-all-finals](bugs/forced-closed-lane-ends-all-finals.md): After `--accept-loss` had forced a closed lane, no new window became final
 - [forced-closed-lane-looks-rolled-back](bugs/forced-closed-lane-looks-rolled-back.md): A removed node's lane was stopped as having gone back, just after it had been forced
 - [forced-lane-stops-at-restart](bugs/forced-lane-stops-at-restart.md): After an accepted loss, an old `*.damaged` file stopped every lane at the next restart
 - [forged-header-stops-lane](bugs/forged-header-stops-lane.md): An event's bytes could pass for a record of a damaged journal
 - [forged-partial-halts-without-a-reason](bugs/forged-partial-halts-without-a-reason.md): A forged partial halted a view's owner without saying why
+- [forged-view-halts-without-a-reason](bugs/forged-view-halts-without-a-reason.md): A forged view halted a node without saying why
 - [forgotten-address-comes-back](bugs/forgotten-address-comes-back.md): A forgotten address came back, and the cluster never started
 - [forgotten-marks-of-two-starts](bugs/forgotten-marks-of-two-starts.md): Marks from before and after a restart could make an owner count a resend twice
 - [format-changed-again-but-not-raised](bugs/format-changed-again-but-not-raised.md): The formats changed again, and again their versions did not
@@ -381,9 +389,11 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [forwarded-asks-fill-link](bugs/forwarded-asks-fill-link.md): Forwarded asks could fill a link between nodes
 - [frames-of-a-follow-pass-each-other](bugs/frames-of-a-follow-pass-each-other.md): A cancel passed its follow, and a small push a large one
 - [frozen-broker-turns-records-into-dead-letters](bugs/frozen-broker-turns-records-into-dead-letters.md): When a broker froze, the Kafka sink's holds moved on before producers had resent
+- [frozen-coordinator-turns-records-into-dead-letters](bugs/frozen-coordinator-turns-records-into-dead-letters.md): A frozen broker that coordinated transactions turned punctual records into dead letters
 - [full-btrfs-stops-node](bugs/full-btrfs-stops-node.md): A full btrfs stopped a node whose ids had spilled
 - [full-disk-takes-declined-entries-at-a-restart](bugs/full-disk-takes-declined-entries-at-a-restart.md): A full disk was sent all that it had declined, once another node restarted
 - [full-disk-with-a-slow-link-fills-up](bugs/full-disk-with-a-slow-link-fills-up.md): A full disk behind a slow link took all entries again
+- [full-xfs-disk-blocks-a-restart](bugs/full-xfs-disk-blocks-a-restart.md): On XFS, a disk that another program has filled still keeps a restarted node out
 - [gap-split-between-files](bugs/gap-split-between-files.md): A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files
 - [get-calls-open-window-final](bugs/get-calls-open-window-final.md): `get` called an open window final if it had no event yet
 - [given-up-disk-stops-lane](bugs/given-up-disk-stops-lane.md): A disk that was given up and then put back stopped its lanes again
@@ -407,6 +417,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [healthy-node-halts-after-a-loss](bugs/healthy-node-halts-after-a-loss.md): After an accepted loss, a healthy node halted as if it had been replaced
 - [high-copy-rate-overflows](bugs/high-copy-rate-overflows.md): A very high `copy_mb_per_s` stopped a node that copied
 - [history-copied-by-a-long-detour](bugs/history-copied-by-a-long-detour.md): A node copied its history by a long detour, though a nearer node had it
+- [hold-delays-stand-ins-for-half-the-cluster](bugs/hold-delays-stand-ins-for-half-the-cluster.md): Under a hold, stand-ins come late if half of the regions die
 - [hold-left-on-a-paused-node-stops-finals](bugs/hold-left-on-a-paused-node-stops-finals.md): A hold that the Kafka sink left on a paused node stopped all finals
 - [hold-look-ups-give-503](bugs/hold-look-ups-give-503.md): Under a long hold with little memory, every look-up of an absent event gave 503
 - [holders-all-send-the-backlog](bugs/holders-all-send-the-backlog.md): After a long cut, all of a lane's holders sent a relay the same backlog
@@ -433,6 +444,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [java-position-skips-new-views-first-alerts](bugs/java-position-skips-new-views-first-alerts.md): A Java reader's position skipped the first window of the new view
 - [java-start-by-time-skips-a-replaced-window](bugs/java-start-by-time-skips-a-replaced-window.md): Java's start at a time skipped a replaced view's last window
 - [joined-files-swap-columns](bugs/joined-files-swap-columns.md): A pipe of two CSV files saved rows with their columns swapped
+- [joiner-halts-when-all-members-stop](bugs/joiner-halts-when-all-members-stop.md): A joining node halted when all members were stopped
 - [joiner-loses-most-holders](bugs/joiner-loses-most-holders.md): A node stays joining if most holders of its new lane are removed
 - [joiners-blind-failure-detector](bugs/joiners-blind-failure-detector.md): Nodes that were added but not started switched the failure detector off
 - [joiners-lane-has-two-lives](bugs/joiners-lane-has-two-lives.md): A joining node began its lane again beside a member that knew the first
@@ -469,8 +481,9 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [list-overlooks-leaving-lane](bugs/list-overlooks-leaving-lane.md): `members list` overlooked a stall in a leaving node's lane
 - [list-says-false-things](bugs/list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
 - [lists-of-a-large-window-exhaust-heap](bugs/lists-of-a-large-window-exhaust-heap.md): Many lists of one large window ran an owner out of heap
-- [lists-of-a-large-window-make-a-node-deaf](bugs/lists-of-a-large-window-make-a-node-deaf.md): Lists of a large window leave a small node deaf after their readers have gone
+- [lists-of-a-large-window-make-a-node-deaf](bugs/lists-of-a-large-window-make-a-node-deaf.md): Lists of a large window left a small node deaf after their readers had gone
 - [live-export-has-unsaved-events](bugs/live-export-has-unsaved-events.md): An export from data folders may have an event that is never saved
+- [live-stream-waits-behind-long-reads](bugs/live-stream-waits-behind-long-reads.md): A live stream of a large window waits behind its token's costly reads
 - [local-chronyd-is-trusted](bugs/local-chronyd-is-trusted.md): A chronyd without a source is trusted
 - [local-read-stops-waiting-at-60s](bugs/local-read-stops-waiting-at-60s.md): With `local=true`, a read silently stopped waiting after 60 s
 - [logs-not-whole-after-faults](bugs/logs-not-whole-after-faults.md): A node had not shown its logs whole 30 s after all faults had ended
@@ -492,6 +505,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [look-up-reads-beyond-the-archive-after-a-loss](bugs/look-up-reads-beyond-the-archive-after-a-loss.md): A look-up among lost times took the end of the archive for damage
 - [lookup-404-after-late-repeat](bugs/lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
 - [lookup-gives-another-event](bugs/lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
+- [loss-marks-windows-that-a-survivor-served](bugs/loss-marks-windows-that-a-survivor-served.md): An accepted loss marks a few windows that a survivor still served as final
 - [loss-withholds-windows-before-it](bugs/loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names
 - [lost-description-goes-unnoticed](bugs/lost-description-goes-unnoticed.md): A store that had lost its description counted as healthy
 - [lost-disk-brings-back-members](bugs/lost-disk-brings-back-members.md): A disk that was given up brought back a change to the members
@@ -504,6 +518,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [lost-store-puts-no-event-at-risk](bugs/lost-store-puts-no-event-at-risk.md): Status said that no event was at risk when the store had lost the only copy
 - [many-key-asks](bugs/many-key-asks.md): One ask that named very many keys held a node's loop for 50 to 120 ms
 - [many-open-windows-exhaust-heap](bugs/many-open-windows-exhaust-heap.md): Very many open windows ran an owner out of memory
+- [many-partitions-fill-a-small-heap](bugs/many-partitions-fill-a-small-heap.md): Thousands of partitions filled a small heap
 - [many-partitions-freeze-all](bugs/many-partitions-freeze-all.md): With many partitions, adding a node froze every node
 - [many-partitions-never-ready](bugs/many-partitions-never-ready.md): With 4,096 partitions a cluster never got ready
 - [many-partitions-never-whole](bugs/many-partitions-never-whole.md): With thousands of partitions, an emptied node did not become whole
@@ -521,6 +536,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [note-condemns-a-newer-folder](bugs/note-condemns-a-newer-folder.md): A machine's note took a newer folder for an old copy
 - [old-alerts-stop-the-live-view](bugs/old-alerts-stop-the-live-view.md): A reader of old alerts stopped the view for everyone
 - [old-damaged-journals-exhaust-heap-at-start](bugs/old-damaged-journals-exhaust-heap-at-start.md): Old damaged journals exhausted the heap at a start
+- [old-java-reader-skips-a-views-first-window](bugs/old-java-reader-skips-a-views-first-window.md): With long windows, a Java reader of 0.2.0 skipped a new view's first alerts
 - [old-news-looks-new](bugs/old-news-looks-new.md): Old news of a dead node looked new
 - [old-terms-are-forgotten](bugs/old-terms-are-forgotten.md): A holder that had missed over 256 leaders dropped entries that it may have acknowledged
 - [one-batch-ends-node-with-small-heap](bugs/one-batch-ends-node-with-small-heap.md): One allowed batch ended a node with a small heap
@@ -535,19 +551,24 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [one-page-of-pairs-blocks-reads](bugs/one-page-of-pairs-blocks-reads.md): One page of pairs kept every other reader of the partition waiting for minutes
 - [one-short-keep-empties-the-store](bugs/one-short-keep-empties-the-store.md): One node's short `keep` emptied the cold store
 - [only-witness-of-rollback-is-away](bugs/only-witness-of-rollback-is-away.md): A lane that went back gives finals while the only node that knows is away
+- [orderly-change-of-a-transform-fails-the-sink](bugs/orderly-change-of-a-transform-fails-the-sink.md): A harmless change of a transform failed a healthy sink
 - [other-format-is-mended](bugs/other-format-is-mended.md): A folder of another format was searched for bad sectors, and changed
 - [output-errors-go-unnoticed](bugs/output-errors-go-unnoticed.md): The commands never noticed that their output was lost
+- [outvoted-owner-is-waited-for](bugs/outvoted-owner-is-waited-for.md): A lane waited for a node that could not be elected
+- [overload-after-a-stall-is-not-steered](bugs/overload-after-a-stall-is-not-steered.md): An overload soon after a stall delayed all finals by 14 s
 - [owner-begins-before-the-salvage](bugs/owner-begins-before-the-salvage.md): An emptied owner computed an incomplete window without events that an archive had
 - [owners-crowd-into-a-large-region](bugs/owners-crowd-into-a-large-region.md): Owners in all regions survived less than `survive` asked for
+- [pacer-starves-views](bugs/pacer-starves-views.md): Views that are behind are starved by pauses that they did not cause
 - [page-says-false-things](bugs/page-says-false-things.md): The web page said three false things
 - [pairs-of-empty-authorization-lists-all](bugs/pairs-of-empty-authorization-lists-all.md): `pairs --authorization ""` listed every authorization's pairs
 - [parking-takes-finals-back](bugs/parking-takes-finals-back.md): An owner that parked windows called provisional what it had called final
 - [partitions-never-split](bugs/partitions-never-split.md): A cluster that has grown computes on few of its nodes
 - [passing-read-error-ruins-files](bugs/passing-read-error-ruins-files.md): A read error that passed left garbage in the place of sound files
 - [pause-loses-hold](bugs/pause-loses-hold.md): A live node lost its hold in a short pause
-- [pauses-use-up-a-full-disks-reserve](bugs/pauses-use-up-a-full-disks-reserve.md): Pauses of another holder use up a full disk's reserve
+- [pauses-use-up-a-full-disks-reserve](bugs/pauses-use-up-a-full-disks-reserve.md): Pauses of another holder used up a full disk's reserve
 - [peer-port-lockout](bugs/peer-port-lockout.md): A stranger's TLS hellos kept nodes from connecting
 - [piped-files-with-other-columns](bugs/piped-files-with-other-columns.md): `send` took a second file's fees for amounts
+- [piped-open-quote-swallows-rows](bugs/piped-open-quote-swallows-rows.md): One open quote in a pipe made `send` drop the good rows after it
 - [planned-restart-outlier](bugs/planned-restart-outlier.md): A planned stop just before a final made that final late
 - [position-hangs-after-close](bugs/position-hangs-after-close.md): `ResultStream.position()` never completed once the client was closed
 - [power-cut-drops-pooled-change](bugs/power-cut-drops-pooled-change.md): A power cut after an accepted loss dropped a change of members, on some nodes or on all
@@ -572,6 +593,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [refusal-omits-withheld-times](bugs/refusal-omits-withheld-times.md): `--gone` did not name the earlier times that an accepted loss withholds
 - [rehearsal-freezes-the-live-cluster](bugs/rehearsal-freezes-the-live-cluster.md): A rehearsal reached live members that only its history knew of
 - [rehearsal-overwrites-live-marks](bugs/rehearsal-overwrites-live-marks.md): A rehearsal of `restore --cold` replaced the real cluster's marks
+- [rehearsal-removes-a-live-member](bugs/rehearsal-removes-a-live-member.md): A rehearsal stopped a member of the live cluster for good
 - [rehearsal-shuts-out-the-live-cluster](bugs/rehearsal-shuts-out-the-live-cluster.md): A rehearsal that was given the live store shut the running cluster out
 - [rehearsal-takes-store-if-its-claim-fails](bugs/rehearsal-takes-store-if-its-claim-fails.md): A rehearsal took a running cluster's store if it could not write its claim
 - [relay-spins-at-contradicting-holder](bugs/relay-spins-at-contradicting-holder.md): A relay asked a holder again and again, as fast as the network allowed
@@ -597,12 +619,14 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [replay-takes-milliseconds-beside-a-zero](bugs/replay-takes-milliseconds-beside-a-zero.md): `replay` read seconds and milliseconds as microseconds if one row's time was 0
 - [resend-after-loss-counts-twice-on-one-owner](bugs/resend-after-loss-counts-twice-on-one-owner.md): After `--accept-loss`, a resend counted on some owners only
 - [resend-after-whole-lane-loss-withholds-two-horizons](bugs/resend-after-whole-lane-loss-withholds-two-horizons.md): After a lane had lost all its entries, one resend withheld two horizons of new finals
+- [resend-with-new-sent](bugs/resend-with-new-sent.md): An event that is sent again with a new `sent`, over two horizons later, counts twice
 - [resend-without-sent-counts-twice](bugs/resend-without-sent-counts-twice.md): An event with no time of its own counted twice
 - [restart-ends-healthy-owners-out-of-heap](bugs/restart-ends-healthy-owners-out-of-heap.md): One node's restart ran both healthy owners out of heap
 - [restart-forgets-found-damage](bugs/restart-forgets-found-damage.md): A restart made a node `whole` whose history was known to be damaged
-- [restart-forgets-the-stores-loss](bugs/restart-forgets-the-stores-loss.md): Given-up folders forget at a restart that the cold store has shown their loss
+- [restart-forgets-the-stores-loss](bugs/restart-forgets-the-stores-loss.md): Given-up folders forgot at a restart that the cold store had shown their loss
 - [restart-in-a-stall-reads-the-backlog](bugs/restart-in-a-stall-reads-the-backlog.md): An owner that restarts in a stall is not current until it has read the whole backlog
 - [restart-with-dead-member-stalls](bugs/restart-with-dead-member-stalls.md): With one node dead, a joint restart of two others stopped their lanes and all finals
+- [restarted-source-skips-a-replaced-views-first-window](bugs/restarted-source-skips-a-replaced-views-first-window.md): A source that restarted before its first window ended skipped a replaced view
 - [restarts-forgive-a-jump](bugs/restarts-forgive-a-jump.md): A jump that all nodes had refused was believed when all but one restarted
 - [restore-cold-denies-stored-windows](bugs/restore-cold-denies-stored-windows.md): During `restore --cold`, stored windows read as 404
 - [restore-cold-gives-up-all-history](bugs/restore-cold-gives-up-all-history.md): `restore --cold` gave up all history if the first node did not see the store
@@ -611,24 +635,29 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [restore-fails-while-engines-restart](bugs/restore-fails-while-engines-restart.md): A repeated `restore` failed while the engines restarted
 - [restore-gives-up-current-folders](bugs/restore-gives-up-current-folders.md): `restore --dir` made a loss where every lane had a current majority
 - [restore-spoils-healthy-stopped-cluster](bugs/restore-spoils-healthy-stopped-cluster.md): `restore --accept-loss --dir` recorded a loss on a stopped, healthy cluster
+- [restore-takes-an-older-description](bugs/restore-takes-an-older-description.md): If the cold store has lost its newest description, a restore takes an older one
 - [restore-waits-for-a-full-store](bugs/restore-waits-for-a-full-store.md): A restore waited while the cold store was full or read-only
 - [restore-waits-for-a-later-node](bugs/restore-waits-for-a-later-node.md): `restore` waited without end if the members had changed since the backup
 - [restore-waits-for-removed-history](bugs/restore-waits-for-removed-history.md): `restore --cold` did not end if `keep` had removed anything from the store
 - [restored-holder-hears-nobody](bugs/restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
 - [restored-joiner-stays-joining](bugs/restored-joiner-stays-joining.md): A joining node stayed joining after a restore
 - [resumed-sink-sleeps-for-a-minute](bugs/resumed-sink-sleeps-for-a-minute.md): After a pause on a quiet topic, the Kafka sink stopped moving its holds
-- [resumed-stream-keeps-a-provisional-row](bugs/resumed-stream-keeps-a-provisional-row.md): A resumed stream does not take back a provisional row that no final replaces
+- [resumed-span-ends-early-at-a-longer-step](bugs/resumed-span-ends-early-at-a-longer-step.md): A resumed span of alerts got 204 long before its `to`
+- [resumed-stream-keeps-a-provisional-row](bugs/resumed-stream-keeps-a-provisional-row.md): A resumed stream did not take back a provisional row that no final replaces
 - [resumed-stream-skips-new-view](bugs/resumed-stream-skips-new-view.md): A stream of alerts that resumed after `CREATE OR REPLACE` skipped up to a day
 - [retried-batch-damages-the-journal](bugs/retried-batch-damages-the-journal.md): A batch that waited for `mark_dir` was written again, and a crash then left damage
 - [revert-past-a-loss-ignores-the-store](bugs/revert-past-a-loss-ignores-the-store.md): A revert to before an accepted loss gave a final 0, though the cold store had the event
 - [reverted-snapshots-give-wrong-finals](bugs/reverted-snapshots-give-wrong-finals.md): Disks that are reverted to block snapshots can give a wrong final
 - [revoked-token-survives-a-failed-read](bugs/revoked-token-survives-a-failed-read.md): A revoked token stayed valid if the cluster file could not be read just then
+- [rollback-is-dated-by-its-last-term](bugs/rollback-is-dated-by-its-last-term.md): A lane that had gone back named too little of its past as lost, or far too much
+- [rollback-under-a-hold-is-dated-too-late](bugs/rollback-under-a-hold-is-dated-too-late.md): Under a hold, a lane that has gone back names too few windows as lost
 - [rollback-unseen-though-finals-stored](bugs/rollback-unseen-though-finals-stored.md): A rollback went unnoticed though other disks had finals that proved it
 - [rolled-back-lane-commits-before-it-stops](bugs/rolled-back-lane-commits-before-it-stops.md): A lane that was known to have gone back committed once more, and finals changed
 - [rolling-restart-drops-the-holds-of-a-paused-sink](bugs/rolling-restart-drops-the-holds-of-a-paused-sink.md): A rolling restart dropped all holds of a paused Kafka sink
 - [rot-and-backup-lose-event](bugs/rot-and-backup-lose-event.md): Rot on one holder and a restored backup on the other lost a saved event
 - [rot-in-last-write-loses-event](bugs/rot-in-last-write-loses-event.md): Damage to the last write before a power cut lost a saved event
 - [salvage-skips-owner-without-frontier](bugs/salvage-skips-owner-without-frontier.md): The salvage left out an owner that had started during the stall
+- [scripted-found](bugs/scripted-found.md): A script that runs `found` on empty disks gets final zeros for times that had events
 - [second-ballot-brings-back-a-lost-statement](bugs/second-ballot-brings-back-a-lost-statement.md): A second ballot could bring back a statement that its record called lost
 - [second-force-keeps-too-much](bugs/second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again
 - [second-gone-gives-up-intact-nodes](bugs/second-gone-gives-up-intact-nodes.md): After one accepted loss, the same word gave up those nodes though they had their data
@@ -645,7 +674,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [set-aside-entries-return-after-loss](bugs/set-aside-entries-return-after-loss.md): Entries whose loss was accepted came back from an old `*.damaged` file
 - [shared-changes-missed-at-wrap](bugs/shared-changes-missed-at-wrap.md): Shared provisional results missed changes when a token's count wrapped round
 - [short-horizon-shuts-clients-out](bugs/short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
-- [shorter-step-leaves-open-step-ungraded](bugs/shorter-step-leaves-open-step-ungraded.md): A replacement by a shorter step leaves the old view's open step ungraded
+- [shorter-step-leaves-open-step-ungraded](bugs/shorter-step-leaves-open-step-ungraded.md): A replacement by a shorter step left the old view's open step ungraded
 - [simulated-burst-exceeds-any-request](bugs/simulated-burst-exceeds-any-request.md): A simulated producer sent a request of 475 MB
 - [simulated-loss-had-no-bound](bugs/simulated-loss-had-no-bound.md): The simulation let a forced lane give up any windows
 - [simulated-operator-skips-the-restore](bugs/simulated-operator-skips-the-restore.md): The simulated operator did not restore a cluster that had lost every disk
@@ -653,8 +682,10 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [simulator-overlooks-the-note-at-a-start](bugs/simulator-overlooks-the-note-at-a-start.md): The simulation asked for a start without one holder, beside a disk that its machine's note showed to be old
 - [simulator-reads-a-handover-from-the-disk](bugs/simulator-reads-a-handover-from-the-disk.md): The simulation blamed a node for a bad file that it had just left to the cold store
 - [simulator-waits-for-a-forgotten-joiner](bugs/simulator-waits-for-a-forgotten-joiner.md): The simulation waited for a joining node that a restore of all others had forgotten
+- [sink-amount-check-has-gaps](bugs/sink-amount-check-has-gaps.md): An amount that was renamed and then cut by `Cast` counted
 - [sink-bad-name-blocks-offsets](bugs/sink-bad-name-blocks-offsets.md): One record with a bad name stopped the Kafka sink's offsets for good
 - [sink-changed-list-look-ups-make-backlog-late](bugs/sink-changed-list-look-ups-make-backlog-late.md): After a change to `tidemark.ignore`, the Kafka sink's backlog grew late
+- [sink-changed-transform](bugs/sink-changed-transform.md): Records counted twice, or were dead letters too, if a transform or converter changed before their second delivery
 - [sink-commits-past-failed-dead-letter](bugs/sink-commits-past-failed-dead-letter.md): The Kafka sink committed past a refused record whose dead letter Kafka had not taken
 - [sink-commits-past-unsaved-records-after-rebalance](bugs/sink-commits-past-unsaved-records-after-rebalance.md): The Kafka sink committed past records that it never saved, if a rebalance came while it retried them
 - [sink-converters-letter-has-no-note](bugs/sink-converters-letter-has-no-note.md): A dead letter that a converter had caused could also count
@@ -703,6 +734,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-paused-worker-counts-dead-letters](bugs/sink-paused-worker-counts-dead-letters.md): A Connect worker that woke from a pause made `in-the-future` dead letters count
 - [sink-rebalance-refuses-held-records](bugs/sink-rebalance-refuses-held-records.md): A partition that moved to another task left its hold behind
 - [sink-refuses-good-record-by-low-bits](bugs/sink-refuses-good-record-by-low-bits.md): The Kafka sink refused good records for digits in other fields
+- [sink-reset-forgets-its-letters](bugs/sink-reset-forgets-its-letters.md): A dead letter can count after the connector's offsets are reset
 - [sink-restart-passes-unread-partitions](bugs/sink-restart-passes-unread-partitions.md): The Kafka sink moved its hold past partitions that it had not read yet
 - [sink-schema-changes-amount](bugs/sink-schema-changes-amount.md): Under a JSON schema, the Kafka sink counted 5.7 as 5
 - [sink-sends-renamed-records-of-a-lost-partition](bugs/sink-sends-renamed-records-of-a-lost-partition.md): The Kafka sink sent records of a partition that it had lost, if a transform renamed their topic
@@ -740,13 +772,14 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sniffer-releases-buffer-twice](bugs/sniffer-releases-buffer-twice.md): A client's first bytes were released twice if its connection was closed on its way to an HTTP loop
 - [source-hides-gap-after-early-crash](bugs/source-hides-gap-after-early-crash.md): A new Kafka source that crashed before its first flush left a silent gap
 - [source-never-starts-with-keep](bugs/source-never-starts-with-keep.md): With `keep` set and one owner dead, a new Kafka source wrote nothing
+- [source-repeats-a-cut-window](bugs/source-repeats-a-cut-window.md): An exactly-once source wrote the alerts of a cut window twice
 - [source-stalls-without-progress-topic](bugs/source-stalls-without-progress-topic.md): The Kafka source stalled without its progress topic, and did not say why
 - [source-stops-after-quiet-time](bugs/source-stops-after-quiet-time.md): After a quiet time longer than `keep`, a restarted Kafka source stopped
 - [sparse-pairs-never-listed](bugs/sparse-pairs-never-listed.md): A page of sparse pairs could take longer than any read is given
 - [spilled-id-tables-use-up-mappings](bugs/spilled-id-tables-use-up-mappings.md): A node with 134 partitions used up its memory mappings
 - [spilled-ids-multiply-checks](bugs/spilled-ids-multiply-checks.md): Each spill of ids made an id that keeps coming cost more
 - [spilled-ids-unchecked](bugs/spilled-ids-unchecked.md): One damaged scratch file made a node count resends twice
-- [sql-gives-up-with-a-long-window](bugs/sql-gives-up-with-a-long-window.md): With a long `window`, SQL gets no answer for up to that long
+- [sql-gives-up-with-a-long-window](bugs/sql-gives-up-with-a-long-window.md): With a long `window`, SQL got no answer for up to that long
 - [stale-answer-beats-fresh-one](bugs/stale-answer-beats-fresh-one.md): A read preferred a stale list of unpaired authorizations to a fresh one
 - [stale-certificate](bugs/stale-certificate.md): A new node kept the certificate of a mistyped host
 - [stale-mark-hides-lost-write](bugs/stale-mark-hides-lost-write.md): A failed or flipped mark hid a lost write
@@ -760,6 +793,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [stand-in-deletes-stored-history](bugs/stand-in-deletes-stored-history.md): While manifests were missing, a stand-in deleted sound pieces
 - [start-by-time-skips-replaced-views](bugs/start-by-time-skips-replaced-views.md): A stream that started at a time left out the views that were replaced
 - [start-drops-synced-entries](bugs/start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
+- [start-on-a-backup-deletes-the-originals-mark](bugs/start-on-a-backup-deletes-the-originals-mark.md): With `mark_dir`, a start on a backup made the original a copy
 - [state-files-never-scrubbed](bugs/state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran
 - [statement-in-force-too-soon](bugs/statement-in-force-too-soon.md): A statement was answered while a node beyond a cut would still call its field `malformed`
 - [status-blames-absent-region](bugs/status-blames-absent-region.md): In a rolling restart, status said that a region was away
@@ -802,12 +836,14 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [trysend-saves-broken-names](bugs/trysend-saves-broken-names.md): `trySend` still made one event of two
 - [twice-replaced-view-silences-its-stream](bugs/twice-replaced-view-silences-its-stream.md): A view that was replaced twice kept its readers waiting until midnight
 - [two-rolled-back-drops-new-events](bugs/two-rolled-back-drops-new-events.md): After two holders were rolled back, later events were in no final
+- [two-starts-both-exit](bugs/two-starts-both-exit.md): Two processes that started under one name could end each other
 - [undone-removal-explains-a-loss](bugs/undone-removal-explains-a-loss.md): A removal that had been undone was taken for the cause of a later loss
 - [unfinished-suspect-file-stays](bugs/unfinished-suspect-file-stays.md): A small temporary file stayed for good in a series' folder
 - [unknown-for-an-event-that-never-left](bugs/unknown-for-an-event-that-never-left.md): The client said `Unknown` of an event that had never left it
 - [unknown-hides-its-sent](bugs/unknown-hides-its-sent.md): An `unknown` receipt did not say which `sent` to use
 - [unknown-then-not-found-then-counts](bugs/unknown-then-not-found-then-counts.md): After `Unknown`, a look-up said "not saved", and the event then counted
 - [unmounted-start-deletes-the-mark](bugs/unmounted-start-deletes-the-mark.md): With `mark_dir`, one start before the volumes were mounted made all folders copies
+- [unreachable-node-keeps-the-sinks-holds](bugs/unreachable-node-keeps-the-sinks-holds.md): A running node that a Kafka task can't reach stalls finals
 - [unreadable-chunk-blocks-start](bugs/unreadable-chunk-blocks-start.md): A closed chunk that could not be read kept its node from starting
 - [unreadable-file-stops-scrubber-and-keep](bugs/unreadable-file-stops-scrubber-and-keep.md): One unreadable chunk stopped all scrubbing, and `keep` in its lane
 - [unreadable-lane-file-blocks-start](bugs/unreadable-lane-file-blocks-start.md): One unreadable file of a lane kept its node from starting
@@ -820,6 +856,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [upgrade-turns-finals-incomplete](bugs/upgrade-turns-finals-incomplete.md): The upgrade turned finals incomplete if 926ea8bf had lost a lane
 - [view-in-force-skips-later-events](bugs/view-in-force-skips-later-events.md): A view was called "in force" before it began
 - [views-never-catch-up](bugs/views-never-catch-up.md): Reads of old windows kept views from catching up
+- [views-never-catch-up-with-little-memory](bugs/views-never-catch-up-with-little-memory.md): With little memory, views fell ever further behind after one stall
 - [waiting-node-seals-a-backup](bugs/waiting-node-seals-a-backup.md): A waiting node sealed a backup that was copied into its folder, and then gave final zeros
 - [waiting-partitions-outgrow-budget](bugs/waiting-partitions-outgrow-budget.md): Partitions whose events waited each grew to the whole budget
 - [walk-back-misses-copy-at-window-edge](bugs/walk-back-misses-copy-at-window-edge.md): The walk over lost windows passed the copy that counts
@@ -827,6 +864,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [way-back-to-0.2.0-stalls](bugs/way-back-to-0.2.0-stalls.md): The manual's way back to 0.2.0 ended in a stall
 - [websocket-keys-take-a-body](bugs/websocket-keys-take-a-body.md): Two old WebSocket headers gave a GET a body
 - [whole-cluster-restored-gives-final-zeros](bugs/whole-cluster-restored-gives-final-zeros.md): A cluster that was restored from a backup gave final zeros for the time since
+- [whole-despite-damage](bugs/whole-despite-damage.md): A restart on a full disk forgot damage that a read had found
 - [whole-though-a-chunk-is-missing](bugs/whole-though-a-chunk-is-missing.md): A node said `whole` before it had looked for its files
 - [whole-though-a-chunk-is-unreadable](bugs/whole-though-a-chunk-is-unreadable.md): A node that could not read a chunk said `whole`
 - [whole-with-a-damaged-journal](bugs/whole-with-a-damaged-journal.md): A node with a damaged journal said `whole`, and a saved event was lost

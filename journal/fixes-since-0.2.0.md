@@ -70,6 +70,9 @@ Attacks on the fixes found many further bugs. Three patterns came back.
 - **Each node judges for itself.** A full node [behind a slow link](bugs/full-disk-with-a-slow-link-fills-up.md), and named nodes [that were cut off](bugs/second-gone-gives-up-intact-nodes.md), saw another cluster than their peers did. So did a node that had [missed a view's replacement](bugs/stale-node-rewinds-an-alert-stream.md).
 - **A rule for a rare misuse stalls plain use.** One [against given-up folders](bugs/given-up-folders-save-events.md) failed three older stories of restarts, and was undone.
 
+Later attacks found further regressions. Three fixes were undone: [a check of casts](bugs/cast-check-refuses-valid-payments.md), [one of changed transforms](bugs/orderly-change-of-a-transform-fails-the-sink.md), and [reading a broken row again](bugs/piped-open-quote-swallows-rows.md).
+Each guessed at what its input had been, and harmed plain use when the guess was wrong.
+
 ## Tests that became weaker
 
 Most changed tests were read by someone who had not changed them. These were not found as strict.

@@ -210,6 +210,25 @@ class AlertsStartTest {
     }
   }
 
+  @Test
+  void anOffsetWithinAStepDoesNotGoBackToItsEdge(@TempDir Path dir) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      makeView(cluster, "first", "DAY");
+      var view = client.view("any_event").outline();
+      long edge = (now() / view.stepMicros() + 2) * view.stepMicros();
+      AlertPosition behindCut = AlertPosition.before(edge + Micros.SECOND + 1);
+      var values = Map.of("topic", "finals", "tidemark.nodes", cluster.address(0));
+      var options = new ConnectorOptions(ConnectorOptions.SOURCE, values);
+      AlertReader reader = AlertReader.subscribe(client, view, behindCut, options);
+
+      reader.onCompleteBefore(edge + view.stepMicros());
+
+      assertThat(reader.next().get(0).sourceOffset())
+          .isEqualTo(AlertOffsets.offset(view, behindCut));
+    }
+  }
+
   private static Set<String> viewsUpTo(String last, AlertsTask source, TidemarkClient client)
       throws InterruptedException {
     Set<String> written = new LinkedHashSet<>();

@@ -163,6 +163,19 @@ class CommandsTest {
     assertThat(out.toString()).contains("Saved 1 of 2");
   }
 
+  @Test
+  void linesWithinAnOpenQuoteAreNotSavedButShouldBeNamed(@TempDir Path folder) throws Exception {
+    String rows = "id,key,kind\na,\"open,signal\n" + "b,quoted,signal\n".repeat(775);
+
+    Run send = run("send", pipe(folder.resolve("pipe"), rows));
+
+    assertThat(send.exit()).isEqualTo(3);
+    String said = send.out() + send.err();
+    assertThat(said).contains("Saved 0 of");
+    KnownBug.expectFailure(
+        "piped-open-quote-swallows-rows", () -> assertThat(said).containsPattern("\\b77[567]\\b"));
+  }
+
   private static String pipe(Path path, String text) throws Exception {
     assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
     new Thread(new FutureTask<>(() -> Files.writeString(path, text))).start();

@@ -1,0 +1,53 @@
+package io.tidemark.server.binary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.binary.Frame;
+import io.tidemark.query.AlertPosition;
+import io.tidemark.query.Answer;
+import io.tidemark.query.AnswerCodec;
+import io.tidemark.query.Query;
+import io.tidemark.query.QueryCodec;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.runtime.Permission;
+import io.tidemark.server.security.Credentials;
+import io.tidemark.wire.WireWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("slow")
+@Timeout(180)
+class OldViewReadersTest {
+  @Test
+  void oneThatWouldSkipAViewsFirstAlertsIsToldToUpgrade(@TempDir Path dir) throws Exception {
+    var spec = new LocalSpec(dir).nodes(1).secure(true).settings(Map.of("window", "5s"));
+    try (LocalCluster cluster = LocalCluster.start(spec).awaitReady()) {
+      assertThat(alerts(cluster, 2))
+          .isInstanceOf(Answer.Invalid.class)
+          .asString()
+          .contains("upgrade");
+      assertThat(alerts(cluster, Frame.VERSION)).asString().doesNotContain("upgrade");
+    }
+  }
+
+  private static Answer alerts(LocalCluster cluster, long version) throws IOException {
+    try (RawClient client = new RawClient(cluster)) {
+      client.write(
+          Frame.HELLO,
+          0,
+          new WireWriter()
+              .varint(version)
+              .optional(new Credentials(cluster.dir()).token(Permission.READ)));
+      client.read(Frame.WELCOME, 0);
+      Query query = new Query.Alerts(0, 1, AlertPosition.before(0));
+      client.write(Frame.ASK, 1, QueryCodec.write(new WireWriter().varint(0).varint(0), query));
+      return AnswerCodec.read(client.read(Frame.ANSWER, 1));
+    }
+  }
+}
