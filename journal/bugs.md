@@ -401,6 +401,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [given-up-export-is-empty](bugs/given-up-export-is-empty.md): `audit --given-up` exported nothing from the disk of a removed node, and passed
 - [given-up-export-lists-events-that-count](bugs/given-up-export-lists-events-that-count.md): `audit --given-up` also exported events that count, and each several times
 - [given-up-folders-save-events](bugs/given-up-folders-save-events.md): Nodes that had asked to be emptied went on to save events
+- [given-up-lists-what-keep-removed](bugs/given-up-lists-what-keep-removed.md): `audit --given-up` lists payments that counted, once `keep` has removed them
 - [gone-advised-in-partition](bugs/gone-advised-in-partition.md): Nodes that are only cut off can be given up, and go on confirming events
 - [gone-names-year-38504](bugs/gone-names-year-38504.md): `--gone` named a time in the year 38504
 - [gone-never-starts-new-cluster](bugs/gone-never-starts-new-cluster.md): With a founder that never started, `--gone` waited for ever, and `--accept-loss` named nothing
