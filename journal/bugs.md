@@ -280,6 +280,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [backup-across-failovers-gives-up-stored-history](bugs/backup-across-failovers-gives-up-stored-history.md): Failovers during a backup passed for a forgotten loss
 - [backup-of-earlier-cluster-is-accepted](bugs/backup-of-earlier-cluster-is-accepted.md): A backup of an earlier cluster with the same `id` was accepted
 - [backup-of-format-8-passes-for-current](bugs/backup-of-format-8-passes-for-current.md): A backup of 926ea8bf that was restored with `cp -r` gave final zeros
+- [backup-restore-takes-an-older-description](bugs/backup-restore-takes-an-older-description.md): A restore from backups gives up stored finals if the store has lost a description
 - [bad-clock-backdates-sql](bugs/bad-clock-backdates-sql.md): A new `HAVING` graded windows that had ended before it was sent
 - [binary-ask-withdrawn-too-soon](bugs/binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
 - [blank-learner-hides-a-loss](bugs/blank-learner-hides-a-loss.md): A blank learner made the named loss too short
@@ -569,6 +570,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [pauses-use-up-a-full-disks-reserve](bugs/pauses-use-up-a-full-disks-reserve.md): Pauses of another holder used up a full disk's reserve
 - [peer-port-lockout](bugs/peer-port-lockout.md): A stranger's TLS hellos kept nodes from connecting
 - [piped-files-with-other-columns](bugs/piped-files-with-other-columns.md): `send` took a second file's fees for amounts
+- [piped-long-cell-lines-become-payments](bugs/piped-long-cell-lines-become-payments.md): Lines inside a broken cell of a pipe are saved as payments
 - [piped-open-quote-swallows-rows](bugs/piped-open-quote-swallows-rows.md): One open quote in a pipe made `send` drop the good rows after it
 - [planned-restart-outlier](bugs/planned-restart-outlier.md): A planned stop just before a final made that final late
 - [position-hangs-after-close](bugs/position-hangs-after-close.md): `ResultStream.position()` never completed once the client was closed

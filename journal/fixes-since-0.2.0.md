@@ -57,6 +57,8 @@ At 7481fe0c another tester ran nine scenarios with 193 faults, Kafka and progres
 Its direct tries of other promises found three bugs. Of 276 promises, 25 still have no verdict, and many a partial one.
 It also forged 178 losses in a record with `keep`. The earlier checker noticed none, so its verdicts on `keep` were weak. The mended one notices 172, and a new run held.
 
+Of the 52 reproductions, 44 ran at 806ddc98, and the eight with Kafka at cd934839, beside five of the others. All held at once. So did one scenario of the promises, with changes of members, at cd934839.
+
 7,750 new seeds at 7481fe0c failed 13 times, in four ways: [a leak of memory for reads](bugs/closed-shard-keeps-the-memory-for-reads.md), [a joiner's halt](bugs/joiner-halts-when-all-members-stop.md), [slow elections](bugs/outvoted-owner-is-waited-for.md) and [a loss that marks too much](bugs/loss-marks-windows-that-a-survivor-served.md). The 400 seeds before had shown none of them.
 The fuzzers' 26 targets had [one finding](bugs/forged-view-halts-without-a-reason.md). That target has had no full run since its fix.
 

@@ -12,3 +12,5 @@
 That was undone. Another tester let a writer die inside a real cell of several lines, and those lines were saved as payments.
 
 **Not tried yet.** Naming all the lines that the broken row took, or stopping there.
+
+**Test.** `CommandsTest.linesWithinAnOpenQuoteAreNotSavedButShouldBeNamed` is expected to fail.

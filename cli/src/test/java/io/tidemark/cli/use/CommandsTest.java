@@ -176,6 +176,18 @@ class CommandsTest {
         "piped-open-quote-swallows-rows", () -> assertThat(said).containsPattern("\\b77[567]\\b"));
   }
 
+  @Test
+  void norShouldTheRestOfACellWithAStrayQuoteBeSaved(@TempDir Path folder) throws Exception {
+    String rows = "id,key,kind\na,\"12\" large\ninner,stray,signal\nend\",signal\n";
+
+    Run send = run("send", pipe(folder.resolve("pipe"), rows));
+
+    assertThat(send.exit()).isEqualTo(3);
+    KnownBug.expectFailure(
+        "piped-long-cell-lines-become-payments",
+        () -> assertThat(send.out() + send.err()).doesNotContain("Saved 1 of"));
+  }
+
   private static String pipe(Path path, String text) throws Exception {
     assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
     new Thread(new FutureTask<>(() -> Files.writeString(path, text))).start();
