@@ -534,6 +534,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [new-streams-keep-a-queue-full](bugs/new-streams-keep-a-queue-full.md): After an overload, new streams kept a relay's network queue full
 - [newest-view-result-is-stale-final](bugs/newest-view-result-is-stale-final.md): A cut-off node gave an old window as a view's newest final
 - [node-on-old-store-deletes-its-files](bugs/node-on-old-store-deletes-its-files.md): A node on a moved store's old URL deleted its files
+- [nodes-accept-different-statements](bugs/nodes-accept-different-statements.md): In one simulated run, a node accepted other statements than the cluster had
 - [nodes-trust-commented-out-authority](bugs/nodes-trust-commented-out-authority.md): Nodes trusted an authority that was commented out
 - [note-condemns-a-newer-folder](bugs/note-condemns-a-newer-folder.md): A machine's note took a newer folder for an old copy
 - [old-alerts-stop-the-live-view](bugs/old-alerts-stop-the-live-view.md): A reader of old alerts stopped the view for everyone
