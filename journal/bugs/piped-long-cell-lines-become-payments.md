@@ -1,13 +1,18 @@
 # Lines inside a broken cell of a pipe are saved as payments
 
-**Open.** No fix was tried. 0.2.0 has it too.
+**Open** for a quote that is not doubled in the row's first line. 0.2.0 has it too.
 
-**How it shows.** A quoted cell of several lines has a quote that is not doubled, or over a million characters. Those of its later lines that fit the header are saved. `send` exits with 3.
+**How it showed.** A quoted cell of several lines had a quote that was not doubled, or over a million characters. Those of its later lines that fit the header were saved. `send` exited with 3.
 
 **Found by.** An independent tester of the operator's tools, on real processes.
 
-**Cause.** After a fault of syntax, `CsvSource` starts a new parser at the next line, which is still inside the cell.
+**Cause.** After a fault of syntax, `CsvSource` started a new parser at the next line, which was still inside the cell.
 
-**Not tried yet.** Stopping a pipe at such a fault, as a file does. That would also end [the rows that an open quote swallows](piped-open-quote-swallows-rows.md).
+**Fix.** A pipe goes on only after a broken row whose quote closed on its first line. Any other fault of syntax ends the reading, as it does in a file.
 
-**Test.** `CommandsTest.norShouldTheRestOfACellWithAStrayQuoteBeSaved` is expected to fail.
+**Why the rest can't be fixed.** `a,"12" large` with a good row below it has the same bytes as the first two lines of such a cell. 0.2.0 promises to save that row as it comes, before any later line can tell the two apart.
+To stop there too would end a live feed at its first carelessly quoted name. Nor would it be enough: a writer that does not double quotes can turn a cell's text into rows that are valid CSV.
+
+**Tests.** `noLineOfAPipedCellThatIsTooLongBecomesAnEvent` and `aBrokenRowOfSeveralLinesEndsAPipe`, in `EventReaderTest`. `CommandsTest.norShouldTheRestOfACellWithAStrayQuoteBeSaved` is expected to fail.
+
+**Cost.** Good rows after such a fault are no longer saved, and must be sent again.

@@ -1,7 +1,5 @@
 # One open quote in a pipe made `send` drop the good rows after it
 
-**Open.** `send` exits with 3, and names the broken row.
-
 **Found by.** An independent tester, on real processes. 0.2.0 has it too.
 
 **How it showed.** Of 1,000 piped rows, the tenth had an open quote, and the next quote was in row 900. `send` said "Saved 109 of 110 events". The 890 rows between were neither saved nor named.
@@ -11,6 +9,6 @@
 **What was tried.** After a fault of syntax, only the row's first line was refused, and the others were read again.
 That was undone. Another tester let a writer die inside a real cell of several lines, and those lines were saved as payments.
 
-**Not tried yet.** Naming all the lines that the broken row took, or stopping there.
+**Fix.** [The reading ends at such a row](piped-long-cell-lines-become-payments.md), and `send` says that the rest was not read. So every row before the named line was sent, and none after it.
 
-**Test.** `CommandsTest.linesWithinAnOpenQuoteAreNotSavedButShouldBeNamed` is expected to fail.
+**Test.** `CommandsTest.linesWithinAnOpenQuoteAreSaidNotToBeRead`.

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,12 +54,24 @@ final class CsvSource implements RawRow.Source {
       String fault =
           "The row is not valid CSV: a quote is never closed, text follows a closing quote, or a"
               + " cell has over a million characters.";
-      if (live) {
-        in.skipRestOfLine();
-      }
-      rows = live ? parse(in) : Collections.emptyIterator();
-      return new RawRow(line, columns.newCells(), live ? fault : fault + " The rest was not read.");
+      boolean goesOn = live && skipRowOfOneLine(e, line);
+      rows = goesOn ? parse(in) : Collections.emptyIterator();
+      return new RawRow(
+          line, columns.newCells(), fault + (goesOn ? "" : " The rest was not read."));
     }
+  }
+
+  /**
+   * Returns whether the broken row closed its quote on its first line. After any other fault, the
+   * next lines may be a cell's text, which must not be taken for events.
+   */
+  private boolean skipRowOfOneLine(CsvParseException fault, long line) throws IOException {
+    Throwable cause = Objects.requireNonNullElse(fault.getCause(), fault);
+    if (!String.valueOf(cause.getMessage()).contains("after closing quote")) {
+      return false;
+    }
+    in.skipRestOfLine();
+    return in.linesRead() + (in.hasEnded() ? 1 : 0) == line;
   }
 
   private Iterator<RawRow> parse(Reader text) {

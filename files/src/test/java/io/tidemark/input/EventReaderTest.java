@@ -218,6 +218,26 @@ class EventReaderTest {
   }
 
   @Test
+  void noLineOfAPipedCellThatIsTooLongBecomesAnEvent() throws IOException {
+    modes.add(Mode.LIVE);
+    String inner = "inner,m,signal,,5,\n";
+
+    read(HEADER + "a,m,signal,,5,\"" + inner.repeat(60_000) + "\"\n");
+    read(HEADER + "a,m,signal,,5,\"" + "x".repeat(1_100_000) + "\n" + inner + "\"\n");
+
+    assertLines("2: .*The rest was not read", "2: .*The rest was not read");
+  }
+
+  @Test
+  void aBrokenRowOfSeveralLinesEndsAPipe() throws IOException {
+    modes.add(Mode.LIVE);
+
+    read(HEADER + "a,m,signal,,5,\n\nb,m,signal,,5,\"a\n12\" pie\ninner,m,signal,,5,\n\"\n");
+
+    assertLines("2: a", "4: .*The rest was not read");
+  }
+
+  @Test
   void rowsBelowAHeaderInAnotherOrderAreNotRead() throws IOException {
     modes.add(Mode.LIVE);
 

@@ -164,16 +164,14 @@ class CommandsTest {
   }
 
   @Test
-  void linesWithinAnOpenQuoteAreNotSavedButShouldBeNamed(@TempDir Path folder) throws Exception {
+  void linesWithinAnOpenQuoteAreSaidNotToBeRead(@TempDir Path folder) throws Exception {
     String rows = "id,key,kind\na,\"open,signal\n" + "b,quoted,signal\n".repeat(775);
 
     Run send = run("send", pipe(folder.resolve("pipe"), rows));
 
     assertThat(send.exit()).isEqualTo(3);
     String said = send.out() + send.err();
-    assertThat(said).contains("Saved 0 of");
-    KnownBug.expectFailure(
-        "piped-open-quote-swallows-rows", () -> assertThat(said).containsPattern("\\b77[567]\\b"));
+    assertThat(said).contains("Saved 0 of", "Line 2: malformed", "The rest was not read.");
   }
 
   @Test
