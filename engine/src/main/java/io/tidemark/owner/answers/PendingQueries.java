@@ -1,6 +1,7 @@
 package io.tidemark.owner.answers;
 
 import io.tidemark.host.OpenQueries;
+import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.state.PartitionView;
 import io.tidemark.owner.state.ShardContext;
@@ -77,6 +78,7 @@ public final class PendingQueries {
       return;
     }
     open.add(pending);
+    pending.isLive = isLive(pending.query);
     pending.onEnd =
         () -> {
           if (open.remove(pending)) {
@@ -99,6 +101,17 @@ public final class PendingQueries {
                 }
               });
     }
+  }
+
+  /** A large window may leave the memory as soon as it is stored, before a stream has asked. */
+  private boolean isLive(Query query) {
+    long fromMicros =
+        Math.min(
+            state.inMemoryFromMicros(),
+            state.finalBeforeMicros() - state.settings().windowMicros() - Timing.GIVE_UP_MICROS);
+    return (query instanceof Query.Finals finals && finals.fromMicros() >= fromMicros)
+        || (query instanceof Query.Page page && page.window() >= fromMicros)
+        || (query instanceof Query.Vanished gone && gone.fromMicros() >= fromMicros);
   }
 
   /** To be called when the state has changed. */
@@ -151,7 +164,7 @@ public final class PendingQueries {
     }
   }
 
-  /** The worker that a query may need. Null for a live stream's, which must wait for no job. */
+  /** The worker that a query may need. Null if the loop can answer it. */
   private ShardJobs.@Nullable Line lineFor(PendingQuery pending) {
     if (pending.longRead != null) {
       return ShardJobs.Line.LONG_QUERY;

@@ -35,6 +35,12 @@ public final class PendingQuery {
   /** Whether one of its jobs has needed the cold store. */
   boolean readsCold;
 
+  /**
+   * Whether it is one that streams ask, and came while its window was among the newest. A read of
+   * the cold store is not.
+   */
+  boolean isLive;
+
   /** What an earlier job has found that its answer takes, or 0. */
   long answerBytes;
 

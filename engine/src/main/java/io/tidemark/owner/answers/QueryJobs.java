@@ -29,7 +29,7 @@ import java.util.function.Consumer;
  * stops before it reads them, and starts again with a claim for them.
  *
  * <p>A job can't stop while it waits for the cold store. So such jobs share neither memory nor
- * turns with the others.
+ * turns with the others. Nor do those of live streams, which no other read may hold up.
  */
 final class QueryJobs {
   /** A short job looks at no more events than this. */
@@ -56,6 +56,7 @@ final class QueryJobs {
 
   private final ShortJobs localJobs = new ShortJobs();
   private final ShortJobs coldJobs = new ShortJobs();
+  private final ShortJobs liveJobs = new ShortJobs();
 
   QueryJobs(
       ShardContext context,
@@ -101,7 +102,7 @@ final class QueryJobs {
   }
 
   private ShortJobs shortJobsLike(PendingQuery pending) {
-    return pending.readsCold ? coldJobs : localJobs;
+    return pending.readsCold ? coldJobs : pending.isLive ? liveJobs : localJobs;
   }
 
   private void putOffAsLong(PendingQuery pending, PendingQuery.LongRead read) {
@@ -129,13 +130,15 @@ final class QueryJobs {
           }
         };
     // Of the finals' copies only one is left when the answer is made.
-    long mostBytes = Math.max(turn.bytes, pending.finalsBytes);
+    long bytes =
+        Math.max(turn.bytes, pending.finalsBytes)
+            + limits.longJoinBytes()
+            + limits.longEvictedBytes();
+    Runnable granted = () -> context.loop.execute(begin);
     turn.claim =
-        context.memory.claimForRead(
-            pending.token,
-            pending.readsCold,
-            mostBytes + limits.longJoinBytes() + limits.longEvictedBytes(),
-            () -> context.loop.execute(begin));
+        pending.isLive
+            ? context.memory.claimForLiveRead(pending.token, bytes, granted)
+            : context.memory.claimForRead(pending.token, pending.readsCold, bytes, granted);
   }
 
   private void endLongTurn(LongTurn turn) {
@@ -266,7 +269,10 @@ final class QueryJobs {
     JobQueue queue = turns.queueOf(pending, ShardJobs.Line.QUERY);
     queue.running++;
     jobs.whenGranted(
-        granted -> context.memory.claimForFinals(pending.token, pending.finalsBytes, granted),
+        granted ->
+            pending.isLive
+                ? context.memory.claimForLiveRead(pending.token, pending.finalsBytes, granted)
+                : context.memory.claimForFinals(pending.token, pending.finalsBytes, granted),
         turns.ending(
             queue,
             free -> {
@@ -314,7 +320,8 @@ final class QueryJobs {
   /** {@code over} is called last, however the job has ended. */
   private void start(
       PendingQuery pending, ShardJobs.Line usual, ShardJobs.Reading<Runnable> job, Runnable over) {
-    ShardJobs.Line line = pending.readsCold ? ShardJobs.Line.COLD : usual;
+    ShardJobs.Line line =
+        pending.readsCold ? ShardJobs.Line.COLD : pending.isLive ? ShardJobs.Line.LIVE : usual;
     JobQueue queue = turns.queueOf(pending, line);
     queue.running++;
     Ranges gaps = state.gaps();
@@ -384,6 +391,7 @@ final class QueryJobs {
       pending.answer(new Answer.Unavailable(String.valueOf(damage.getMessage())));
     } else if (!pending.hasEnded()) {
       pending.readsCold = true;
+      pending.isLive = false;
       pending.searched = null;
       turns.enqueue(pending);
     }

@@ -31,10 +31,14 @@ final class QueryTurns {
 
   /**
    * Reads of totals have queues of their own, so that no stream waits behind a flood of them. So
-   * have reads of the cold store, which may hang.
+   * have reads of the cold store, which may hang, and each kind of live read.
    */
   private record QueueKey(
-      String token, ShardJobs.@Nullable Line line, boolean ofTotals, boolean readsCold) {}
+      String token,
+      ShardJobs.@Nullable Line line,
+      boolean ofTotals,
+      boolean readsCold,
+      @Nullable Class<?> liveKind) {}
 
   private final ShardContext context;
   private final QueryLimits limits;
@@ -91,7 +95,11 @@ final class QueryTurns {
   JobQueue queueOf(PendingQuery pending, ShardJobs.@Nullable Line line) {
     return queues.computeIfAbsent(
         new QueueKey(
-            pending.token, line, pending.query instanceof Query.RecentTotals, pending.readsCold),
+            pending.token,
+            line,
+            pending.query instanceof Query.RecentTotals,
+            pending.readsCold,
+            pending.isLive ? pending.query.getClass() : null),
         key -> new JobQueue());
   }
 

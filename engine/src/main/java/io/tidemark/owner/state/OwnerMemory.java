@@ -22,6 +22,7 @@ public final class OwnerMemory {
   private final MemoryBudget budget;
   private final ReadMemory longReads;
   private final ReadMemory coldReads;
+  private final ReadMemory liveReads;
   private final ReadMemory snapshots;
   private final ReadMemory storedFinals;
   private final AtomicInteger shards = new AtomicInteger();
@@ -33,6 +34,7 @@ public final class OwnerMemory {
     this.budget = budget;
     longReads = new ReadMemory(budget);
     coldReads = new ReadMemory(budget);
+    liveReads = new ReadMemory(budget);
     snapshots = new ReadMemory(budget);
     storedFinals = new ReadMemory(budget);
   }
@@ -50,6 +52,11 @@ public final class OwnerMemory {
   /** For a short job that reads large finals from the disk. It must not wait for long reads. */
   public Cancellable claimForFinals(String token, long bytes, Runnable granted) {
     return storedFinals.claim(token, bytes, workBytes() / 8, granted);
+  }
+
+  /** For any job of a live stream, which must wait for no other kind of read. */
+  public Cancellable claimForLiveRead(String token, long bytes, Runnable granted) {
+    return liveReads.claim(token, bytes, workBytes() / 8, granted);
   }
 
   /** For all of the node's long reads of its own disk. */

@@ -35,6 +35,8 @@ public final class ShardJobs {
     QUERY,
     /** Answers the queries that take long or need much memory. */
     LONG_QUERY,
+    /** Reads the newest finals for streams, where the loop can't. */
+    LIVE,
     /** Goes through long stretches of the archive, for an id. */
     SEARCH,
     /** Reads the cold store, for several jobs at once. No other line waits for that. */
