@@ -1,13 +1,25 @@
-# On XFS, a disk that another program has filled still keeps a restarted node out
+# On XFS, a disk that another program had filled still kept a restarted node out
 
-**Open.** Nothing is lost.
-
-**How it shows.** One of three nodes has its folder on XFS, and another program fills that. A second node restarts. No final or receipt comes until space is freed. On ext4 the same story holds.
+**How it showed.** One of three nodes had its folder on XFS, and another program filled that. A second node restarted. No final or receipt came until space was freed. Nothing was lost. On ext4 the same story held.
 
 **Found by.** An independent tester of the lanes, on real processes, who attacked [the earlier fix](disk-filled-by-another-program-blocks-a-restart.md).
 
-**Cause.** That fix saves an incarnation as the name of an empty file. XFS reserves blocks for each new file, so it can't make one.
+**Cause.** That fix saved an incarnation as the name of an empty file. XFS reserves blocks for each new file, so it can't make one.
 
-**Not tried yet.** Renaming or overwriting a file that was made while there was room.
+| Tried on a full XFS | Result |
+|---|---|
+| Make an empty file, or a folder | Fails |
+| Rename an empty file that was made beforehand | Works until the folder needs another block: 2 of 8 in a small folder, and 38 of 100 in a larger one |
+| Overwrite and sync a file that was written beforehand | Works |
 
-**Test.** `DiskTroubleTest.alsoIfThatDiskCannotEvenMakeAnEmptyFile` is expected to fail.
+**Fix.** `Markers` makes the empty file if it can, and otherwise overwrites a line of `lanes/markers`. A node writes that file at its first start, or once it has room.
+The empty file stays the first choice, since a file system that copies on write needs room to overwrite. Only a node's newest incarnation in a lane is kept, so restarts don't use up the 512 lines.
+
+**The same mistake elsewhere.** [A loss that the cold store has shown](restart-forgets-the-stores-loss.md) and [damage that a read has found](whole-despite-damage.md) were empty files too. Both are now markers.
+
+**Tests.** In `DiskTroubleTest`, `alsoIfThatDiskCannotEvenMakeAnEmptyFile` and `norIfThatDiskTakesNoNewNames`; `ReturningHoldersTest.alsoIfTheirDisksCouldMakeNoFileWhenTheyRead`, `ScrubberTest.norIfTheDiskCouldMakeNoFile` and `MarkersTest`.
+On three real processes, with a program that kept one XFS full, finals stood still after the first restart. With the fix they went on after each of four, one of them of the full node.
+
+**Cost.** A file of 32 KB in each folder, which earlier releases ignore.
+
+**What is left.** A disk that can neither make a file nor overwrite one. That includes an XFS on which a copy of the folder shares that file's blocks, and one that was full before this release first started on it.

@@ -3,6 +3,8 @@ package io.tidemark.history;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.Markers;
 import io.tidemark.host.StateFile;
 import io.tidemark.wire.Format;
 import java.io.IOException;
@@ -18,7 +20,7 @@ import java.util.concurrent.atomic.AtomicReference;
 final class SuspectRanges {
   private static final String SUSPECT_FILE = "suspect";
 
-  /** What a failed write leaves, even on a disk without a free block. */
+  /** What a failed write leaves, as one of the {@link Markers}. */
   private static final String UNFINISHED_SUSPECT_FILE = SUSPECT_FILE + ".new";
 
   private final Disk disk;
@@ -108,9 +110,18 @@ final class SuspectRanges {
       saved.ifPresent(unreadable::set);
       savedSuspects = saved.orElse(Ranges.of(Range.ALL));
     }
-    if (names.contains(UNFINISHED_SUSPECT_FILE)) {
+    if (names.contains(UNFINISHED_SUSPECT_FILE) || isMarkedInReserve()) {
       hasUnfinishedFile = true;
       unchecked.set(Ranges.of(Range.ALL));
+    }
+  }
+
+  private boolean isMarkedInReserve() throws IOException {
+    try {
+      return Markers.isInReserve(disk, unfinishedPath());
+    } catch (DiskUnavailableException e) {
+      // One bad sector must not make every series unreadable. The scrubber finds the damage again.
+      return false;
     }
   }
 
@@ -140,16 +151,28 @@ final class SuspectRanges {
       if (suspects.isEmpty()) {
         disk.delete(suspectFile().path());
       } else {
-        hasUnfinishedFile = true;
-        suspectFile().write(disk, suspects);
-        hasUnfinishedFile = false;
+        write(suspects);
       }
       savedSuspects = suspects;
     }
     if (hasUnfinishedFile) {
-      disk.delete(id.folder() + "/" + UNFINISHED_SUSPECT_FILE);
+      Markers.remove(disk, unfinishedPath());
       hasUnfinishedFile = false;
     }
+  }
+
+  private void write(Ranges suspects) throws IOException {
+    try {
+      suspectFile().write(disk, suspects);
+    } catch (DiskUnavailableException e) {
+      hasUnfinishedFile = true;
+      Markers.add(disk, unfinishedPath());
+      throw e;
+    }
+  }
+
+  private String unfinishedPath() {
+    return id.folder() + "/" + UNFINISHED_SUSPECT_FILE;
   }
 
   private StateFile<Ranges> suspectFile() {

@@ -4,6 +4,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.history.ColdWitness;
 import io.tidemark.host.Host;
+import io.tidemark.host.Markers;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Micros;
@@ -19,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * A loss that the cold store has shown, and of which this node has no record. Either silent members
  * have gone on without this node, or a rehearsal has taken the store. Use it on the node's loop.
  *
- * <p>The next start may not reach the store, so the loss's time is saved as the name of an empty
- * file. That counts until all members have answered, the node has a record that is as late, or it
- * starts without a store.
+ * <p>The next start may not reach the store, so the loss's time is saved as one of the {@link
+ * Markers}. That counts until all members have answered, the node has a record that is as late, or
+ * it starts without a store.
  */
 final class UnknownLoss {
   private static final String FOLDER = "losses";
@@ -100,7 +101,7 @@ final class UnknownLoss {
       tellLanes();
       onDisk(
           () -> {
-            host.disk().open(FOLDER + "/" + PREFIX + lossMicros).close();
+            Markers.add(host.disk(), FOLDER + "/" + PREFIX + lossMicros);
             return forgetUpTo(host, lossMicros - 1);
           });
     }
@@ -149,14 +150,14 @@ final class UnknownLoss {
   /** Blocks. Returns whether a later loss stays saved. */
   private static boolean forgetUpTo(Host host, long lossMicros) throws IOException {
     boolean hasLater = false;
-    for (String name : host.disk().list(FOLDER)) {
+    for (String name : Markers.list(host.disk(), FOLDER)) {
       if (!name.matches(PREFIX + "\\d{1,18}")) {
         continue;
       }
       if (Long.parseLong(name.substring(PREFIX.length())) > lossMicros) {
         hasLater = true;
       } else {
-        host.disk().delete(FOLDER + "/" + name);
+        Markers.remove(host.disk(), FOLDER + "/" + name);
       }
     }
     return hasLater;

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.history.HistoryCluster.TestNode;
 import io.tidemark.host.Counter;
+import io.tidemark.host.Markers;
 import io.tidemark.host.SizeLimit;
 import java.io.IOException;
 import java.util.List;
@@ -83,6 +84,14 @@ class ScrubberTest {
     assertThat(isWhole(restarted)).isTrue();
     assertEntriesAreRight(restarted.lane());
     assertThat(paths(restarted.disk, "suspect")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIfTheDiskCouldMakeNoFile(boolean isFreedFirst) throws IOException {
+    Markers.reserveRoom(node.disk);
+    node.disk.makeNamesNeedRoom();
+    norIfTheDiskHadNoBlockLeftForTheNote(isFreedFirst);
   }
 
   @ParameterizedTest

@@ -9,19 +9,20 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
+import io.tidemark.host.Markers;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.Lane;
 import io.tidemark.node.Node;
 import io.tidemark.node.PeerStatus;
 import io.tidemark.node.Redundancy;
 import io.tidemark.node.ReplicaStatus;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.NodeProgram;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -357,10 +358,7 @@ class DiskTroubleTest {
   void alsoIfThatDiskCannotEvenMakeAnEmptyFile() {
     boot(Map.of());
     disk(0).failToOpen(path -> disk(0).freeBytes() == 0 && !disk(0).exists(path));
-    long lagMicros = lagAfterRestartBesideFullDisk();
-    KnownBug.expectFailure(
-        "full-xfs-disk-blocks-a-restart",
-        () -> assertThat(lagMicros).isLessThan(2 * Micros.SECOND));
+    assertThat(lagAfterRestartBesideFullDisk()).isLessThan(2 * Micros.SECOND);
   }
 
   private long lagAfterRestartBesideFullDisk() {
@@ -382,6 +380,36 @@ class DiskTroubleTest {
   @ValueSource(strings = {"1 2 1", "1 0 2", "12", "012"})
   void powerCutsStopNoFinalsBesideADiskWithoutAFreeByte(String cuts) {
     boot(Map.of());
+    assertFinalsOutlastPowerCuts(cuts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1 2 1", "1 0 2", "12", "012"})
+  void norIfThatDiskTakesNoNewNames(String cuts) {
+    boot(Map.of());
+    disk(0).makeNamesNeedRoom();
+    assertFinalsOutlastPowerCuts(cuts);
+    assertThat(disk(0).hasSynced("incarnation".getBytes(StandardCharsets.US_ASCII))).isFalse();
+  }
+
+  @Test
+  void restartsDoNotUseUpTheRoomForIncarnations() throws IOException {
+    boot(Map.of());
+    disk(0).makeNamesNeedRoom();
+    disk(0).fill(0);
+    send(1, 100, 10 * Micros.SECOND);
+    for (int start = 0; start < 3; start++) {
+      world.machine(1).kill();
+      world.machine(1).start();
+      world.runFor(5 * Micros.SECOND);
+    }
+
+    assertThat(Markers.list(disk(0), "lanes"))
+        .filteredOn(name -> name.startsWith("incarnation"))
+        .hasSize(nodes.length);
+  }
+
+  private void assertFinalsOutlastPowerCuts(String cuts) {
     disk(0).fill(0);
     send(1, 100, 10 * Micros.SECOND);
     for (String together : cuts.split(" ", -1)) {
@@ -407,9 +435,13 @@ class DiskTroubleTest {
     assertThat(disk(0).paths()).noneMatch(path -> path.contains("incarnation"));
   }
 
-  @Test
-  void aDiskWithoutAFreeByteKeepsTheIncarnationThatItHasAdmitted() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskWithoutAFreeByteKeepsTheIncarnationThatItHasAdmitted(boolean namesNeedRoom) {
     boot(Map.of());
+    if (namesNeedRoom) {
+      disk(0).makeNamesNeedRoom();
+    }
     disk(0).fill(0);
     send(1, 100, 10 * Micros.SECOND);
     List<Object> before = incarnationsOfNodeOne();

@@ -209,6 +209,23 @@ class ReturningHoldersTest {
   }
 
   @Test
+  void alsoIfTheirDisksCouldMakeNoFileWhenTheyRead() {
+    bootWithAStore(0, 0, 0, 0, 0, 0, 0);
+    for (int node : lost) {
+      world.machine(node).disk().failToOpen(path -> path.startsWith("losses/in-cold-store"));
+    }
+    giveUpWhileTheyRun();
+    world.runFor(3 * ColdStore.periodMicros(world.layout().settings()));
+    assertThat(lost).allMatch(this::suspectsALoss);
+    world.store().suffer(SimulatedStore.Trouble.DOWN);
+
+    restartTheLost();
+    world.runFor(10 * SECOND);
+
+    assertThat(lost).allMatch(this::suspectsALoss);
+  }
+
+  @Test
   void itEndsOnceTheSilentMembersAreDeclaredGone() {
     theColdStoreTellsFoldersThatAreMostMembers();
     world.store().suffer(SimulatedStore.Trouble.DOWN);

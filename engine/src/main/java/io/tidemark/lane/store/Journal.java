@@ -10,7 +10,9 @@ import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Disk;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
+import io.tidemark.host.Markers;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.MemoryBudget.Use;
 import io.tidemark.host.SizeLimit;
@@ -83,6 +85,7 @@ public final class Journal {
   /** Makes and deletes segments, and looks at the free space. No read may hold that up. */
   private final Worker housekeeping;
 
+  private final HeldFile clusterFile;
   private final JournalAppender appender;
   private final JournalScrubber scrubber;
   private final StallDetector writeStalls;
@@ -107,6 +110,7 @@ public final class Journal {
   private boolean checkpointing;
   private boolean looking;
   private boolean awaitsReads;
+  private boolean hasAskedForMarkerRoom;
   private boolean diskFull;
   private boolean isNearlyOutOfRoom;
 
@@ -161,7 +165,7 @@ public final class Journal {
     maintenance = new ReadBatcher(host.worker("journal-upkeep", host.loop()));
     housekeeping = host.worker("journal-files", host.loop());
     tornPaths = QuarantinedSegments.tornPaths(host.disk());
-    HeldFile clusterFile = HeldFile.open(host.disk(), SavedCluster.PATH);
+    clusterFile = HeldFile.open(host.disk(), SavedCluster.PATH);
     incarnationNotes = new IncarnationNotes(clusterFile, housekeeping);
     Optional<OuterMark> outerMark = Optional.empty();
     Optional<Disk> markFolder = host.disk().markFolder();
@@ -213,6 +217,7 @@ public final class Journal {
     tailCheck = new TailCheck(host, logs, salvage, folder);
     scrubber.start();
     history.register(SeriesKind.LANE, rules);
+    hasAskedForMarkerRoom = reserveMarkerRoom();
     noteFreeBytes(host.disk().freeBytes());
     host.loop().every(MAINTENANCE_PERIOD_MICROS, this::maintain);
     host.loop()
@@ -597,5 +602,20 @@ public final class Journal {
     }
     diskFull = full;
     isNearlyOutOfRoom = full && (isNearlyOutOfRoom || freeBytes < NEARLY_OUT_OF_ROOM_BELOW_BYTES);
+    if (!full && !hasAskedForMarkerRoom) {
+      hasAskedForMarkerRoom = true;
+      housekeeping.submit(this::reserveMarkerRoom, isDone -> hasAskedForMarkerRoom = isDone);
+    }
+  }
+
+  /** Blocks. Returns whether the disk has taken it. */
+  private boolean reserveMarkerRoom() throws IOException {
+    try {
+      clusterFile.requireFolder();
+      Markers.reserveRoom(host.disk());
+      return true;
+    } catch (DiskUnavailableException e) {
+      return false;
+    }
   }
 }

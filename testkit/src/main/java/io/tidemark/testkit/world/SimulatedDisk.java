@@ -64,6 +64,7 @@ public final class SimulatedDisk implements Disk {
   private int changesUntilPowerCut;
   private int callsUntilRefusal;
   private boolean failNextSync;
+  private boolean namesNeedRoom;
   private double readErrorRate;
   private long calls;
   private long namesListed;
@@ -97,6 +98,7 @@ public final class SimulatedDisk implements Disk {
   public File open(String path) {
     touch(path);
     beforeOpening(path);
+    beforeNaming(path);
     return files.computeIfAbsent(
         path, unused -> new SimulatedFile(this, new FileImage(), timesOfWrite()));
   }
@@ -215,7 +217,14 @@ public final class SimulatedDisk implements Disk {
     if (!files.containsKey(from)) {
       throw new NoSuchFileException(from);
     }
+    beforeNaming(to);
     files.put(to, files.remove(from));
+  }
+
+  private void beforeNaming(String path) {
+    if (namesNeedRoom && !files.containsKey(path) && usedBytes() >= capacity) {
+      throw new DiskUnavailableException(new NoSpace());
+    }
   }
 
   @Override
@@ -270,6 +279,11 @@ public final class SimulatedDisk implements Disk {
   /** Shrinks the disk until only this much is free. Writes that need more fail. */
   public void fill(long freeBytes) {
     capacity = usedBytes() + freeBytes;
+  }
+
+  /** As on XFS, no file can be made or get a new name while no byte is free. */
+  public void makeNamesNeedRoom() {
+    namesNeedRoom = true;
   }
 
   /** Makes this share of all opens, listings and reads fail, as when descriptors run out. */
