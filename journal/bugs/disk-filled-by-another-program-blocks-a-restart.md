@@ -17,4 +17,4 @@ On three real processes, with a program that kept one tmpfs full, finals went on
 
 **Cost.** `lanes/` may have empty files with new names. Such a restart may take 5 s longer, until the journal counts as stalled.
 
-**What is left.** It needs a file system that can still make an empty file, as a start on a full disk does. And by reading: if the restarted node led a lane, and only the full node's memory has its last entry, that lane waits for room.
+**What is left.** XFS needed [a further fix](full-xfs-disk-blocks-a-restart.md). And by reading: if the restarted node led a lane, and only the full node's memory has its last entry, that lane waits for room.

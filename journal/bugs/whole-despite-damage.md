@@ -8,7 +8,7 @@
 
 **Fix.** That file now stays until a write succeeds. A start that finds it is not `whole` until it has tried to read the whole series, and keeps the file until then.
 
-**What is left.** A disk that can't even make an empty file, and damage that no read has found. The guarantees count the second as a lost disk.
+**What is left.** [A disk that can neither make a file nor overwrite one](full-xfs-disk-blocks-a-restart.md), and damage that no read has found. The guarantees count the second as a lost disk.
 
 **Test.** `ScrubberTest.norIfTheDiskHadNoBlockLeftForTheNote`.
 
