@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ final class AlertOffsets {
    *
    * @param views those that have had the name since it was last free, oldest first
    * @param start where it begins in a view of which it has read nothing
+   * @throws ConnectException if the offset is for none of those views
    */
   static Optional<Place> read(
       OffsetStorageReader reader,
@@ -68,7 +70,17 @@ final class AlertOffsets {
             new Place(view, isUnread(offset) ? start.apply(view) : position(offset)));
       }
     }
-    return stored == null ? Optional.empty() : Optional.of(new Place(oldest, start.apply(oldest)));
+    if (stored != null) {
+      throw dropped(oldest.name());
+    }
+    return Optional.empty();
+  }
+
+  /** Nothing can tell any more whether the view had alerts that the source had not read. */
+  static ConnectException dropped(String name) {
+    return new ConnectException(
+        "The view '%s' that this source read was dropped or lost, with any alerts that were not written yet. To go on with a new view of that name, reset this connector's offsets."
+            .formatted(name));
   }
 
   private static String identity(ViewOutline view) {

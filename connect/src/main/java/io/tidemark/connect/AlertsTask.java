@@ -29,6 +29,7 @@ public final class AlertsTask extends SourceTask {
 
   private final ProgressWatch progressWatch =
       new ProgressWatch(CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS), LOG::error);
+  private final FirstOffset.Store startOffset;
   private final FirstOffset.Store firstOffset;
   private ConnectorOptions options;
   private @Nullable TidemarkClient client;
@@ -46,10 +47,15 @@ public final class AlertsTask extends SourceTask {
   private @Nullable SourceRecord opening;
 
   public AlertsTask() {
-    this(FirstOffset::store);
+    this(FirstOffset::storeBeforeAnyRecord, FirstOffset::store);
   }
 
-  AlertsTask(FirstOffset.Store firstOffset) {
+  AlertsTask(FirstOffset.Store both) {
+    this(both, both);
+  }
+
+  private AlertsTask(FirstOffset.Store startOffset, FirstOffset.Store firstOffset) {
+    this.startOffset = startOffset;
     this.firstOffset = firstOffset;
   }
 
@@ -100,12 +106,20 @@ public final class AlertsTask extends SourceTask {
     String name = options.getString(ConnectorOptions.VIEW);
     try {
       Schema schema = client.fetchSchema().join();
+      if (alerts != null && isDropped(alerts.view(), schema)) {
+        throw AlertOffsets.dropped(name);
+      }
       List<ViewOutline> views = viewsNamed(name, schema);
       Place from = alerts == null ? firstPlace(views, schema) : placeAfter(alerts, views);
       alerts = AlertReader.subscribe(client, from.view(), from.position(), options);
     } catch (CompletionException e) {
       LOG.warn("The task waits for its cluster. {}", e.getMessage());
     }
+  }
+
+  private static boolean isDropped(ViewOutline view, Schema schema) {
+    return schema.replaced(view.id()).isEmpty()
+        && schema.views().stream().noneMatch(one -> one.id() == view.id());
   }
 
   /** The view that has the name, after those that it has replaced. */
@@ -146,7 +160,7 @@ public final class AlertsTask extends SourceTask {
   /** The view may be replaced before its first window ends, and the next task must not skip it. */
   private void noteStart(ViewOutline view) throws InterruptedException {
     Map<String, ?> offset = AlertOffsets.unread(view, startOf(view));
-    firstOffset.store(context.offsetStorageReader(), AlertOffsets.partition(view), offset);
+    startOffset.store(context.offsetStorageReader(), AlertOffsets.partition(view), offset);
     if (!options.progressTopic().isEmpty()) {
       opening =
           AlertReader.record(

@@ -11,8 +11,18 @@ final class WorkerFields {
     return declared(owner, name).get(owner);
   }
 
+  /** One that the owner has from that superclass. */
+  static Object field(Class<?> type, Object owner, String name)
+      throws ReflectiveOperationException {
+    return declaredIn(type, name).get(owner);
+  }
+
   static Field declared(Object owner, String name) throws NoSuchFieldException {
-    Field field = owner.getClass().getDeclaredField(name);
+    return declaredIn(owner.getClass(), name);
+  }
+
+  private static Field declaredIn(Class<?> type, String name) throws NoSuchFieldException {
+    Field field = type.getDeclaredField(name);
     field.setAccessible(true);
     return field;
   }

@@ -210,6 +210,31 @@ class AlertsStartTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSourceFailsIfItsViewWasDroppedThoughAnotherHasTheNameByThen(
+      boolean restarts, @TempDir Path dir) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      makeView(cluster, "first");
+      Map<Object, Object> offsets = new HashMap<>();
+      AlertsTask paused = alertSourceWith(cluster, offsets);
+      AlertsTask next = restarts ? alertSourceWith(cluster, offsets) : paused;
+      AlertsTask reset = alertSourceWith(cluster, new HashMap<>());
+      try {
+        awaitAlert(paused, client, "first");
+        runSql(cluster, "DROP VIEW any_event", "drop");
+        makeView(cluster, "second");
+
+        assertThatThrownBy(() -> awaitAlert(next, client, "second"))
+            .hasMessageContainingAll("was dropped", "reset this connector's offsets");
+        awaitAlert(reset, client, "second");
+      } finally {
+        Stream.of(paused, next, reset).distinct().forEach(AlertsTask::stop);
+      }
+    }
+  }
+
   @Test
   void anOffsetWithinAStepDoesNotGoBackToItsEdge(@TempDir Path dir) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
@@ -286,7 +311,7 @@ class AlertsStartTest {
     makeView(cluster, aggregate, "SECOND");
   }
 
-  private static void makeView(LocalCluster cluster, String aggregate, String step) {
+  static void makeView(LocalCluster cluster, String aggregate, String step) {
     String sql =
         """
         CREATE OR REPLACE VIEW any_event AS SELECT id, COUNT(*) AS `%s`
@@ -294,9 +319,12 @@ class AlertsStartTest {
         GROUP BY id, window_start, window_end HAVING COUNT(*) > 0
         """
             .formatted(aggregate, step);
+    runSql(cluster, sql, aggregate);
+  }
+
+  private static void runSql(LocalCluster cluster, String sql, String request) {
     new MembersClient(cluster.addresses(), null, null)
-        .runSql(
-            sql.getBytes(StandardCharsets.UTF_8), aggregate, new PrintWriter(new StringWriter()));
+        .runSql(sql.getBytes(StandardCharsets.UTF_8), request, new PrintWriter(new StringWriter()));
   }
 
   private static AlertsTask alertSource(LocalCluster cluster, Map<String, ?> offset) {

@@ -66,8 +66,7 @@ class FirstOffsetTest {
     }
   }
 
-  private static KafkaConsumer<String, String> consumerOfFinals(KafkaFixture kafka)
-      throws Exception {
+  static KafkaConsumer<String, String> consumerOfFinals(KafkaFixture kafka) throws Exception {
     kafka.createTopic("finals", 1);
     kafka.createTopic("finals-progress", 1);
     var consumer =

@@ -290,6 +290,10 @@ final class KafkaFixture implements AutoCloseable {
     return status;
   }
 
+  String offsets(String connector) throws IOException, InterruptedException {
+    return call("GET", connector + "/offsets", "").body();
+  }
+
   private String taskStatus(String connector) throws IOException, InterruptedException {
     return call("GET", connector + "/tasks/0/status", "").body();
   }
