@@ -1,9 +1,12 @@
 package io.tidemark.connect;
 
 import io.tidemark.connect.KafkaOffsets.Brokers;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
@@ -15,6 +18,8 @@ import org.apache.kafka.common.requests.MetadataRequest;
 /** Asks every broker for a sign of life, since the controller lists a silent one for a while. */
 final class BrokerRollCall {
   private final BrokerCalls calls;
+  private final Map<Integer, BrokerLink> links = new HashMap<>();
+  private boolean isClosed;
 
   /** Brokers before Kafka 4.0 don't. */
   private volatile boolean listsFenced = true;
@@ -54,10 +59,46 @@ final class BrokerRollCall {
     Set<Integer> asked = new HashSet<>();
     Set<Integer> fenced = new HashSet<>();
     listed.forEach(broker -> (broker.isFenced() ? fenced : asked).add(broker.id()));
-    return CompletableFuture.allOf(
-            asked.stream()
-                .map(id -> calls.send(admin, id, new MetadataRequest.Builder(List.of(), false)))
-                .toArray(CompletableFuture<?>[]::new))
+    List<CompletableFuture<?>> steps = linkTo(listed);
+    asked.forEach(
+        id -> steps.add(calls.send(admin, id, new MetadataRequest.Builder(List.of(), false))));
+    return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
         .thenApply(answered -> new Brokers(asked, fenced));
+  }
+
+  /**
+   * One that is no longer listed keeps its link, since Kafka before 4.0 lists no stopped broker.
+   */
+  private synchronized List<CompletableFuture<?>> linkTo(Collection<Node> listed) {
+    List<CompletableFuture<?>> firstTries = new ArrayList<>();
+    for (Node broker : listed) {
+      BrokerLink old = links.get(broker.id());
+      if (!isClosed && (old == null || !old.leadsTo(broker.host(), broker.port()))) {
+        if (old != null) {
+          old.close();
+        }
+        BrokerLink link = BrokerLink.open(broker.host(), broker.port());
+        links.put(broker.id(), link);
+        firstTries.add(link.firstTry());
+      }
+    }
+    return firstTries;
+  }
+
+  /** See {@link KafkaOffsets#stoppedBrokers}. */
+  synchronized Set<Integer> stopped(Set<Integer> back, long withinMicros) {
+    Set<Integer> stopped = new HashSet<>();
+    links.forEach(
+        (id, link) -> {
+          if (back.contains(id) ? link.wasStoppedWithin(withinMicros) : link.isStopped()) {
+            stopped.add(id);
+          }
+        });
+    return stopped;
+  }
+
+  synchronized void close() {
+    isClosed = true;
+    links.values().forEach(BrokerLink::close);
   }
 }

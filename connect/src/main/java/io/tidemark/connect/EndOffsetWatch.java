@@ -64,7 +64,7 @@ final class EndOffsetWatch {
       Function<Set<TopicPartition>, CompletableFuture<Void>> requireHolds) {
     this.requireHolds = requireHolds;
     this.offsets = offsets;
-    this.lostBrokers = new LostBrokers(offsets::lacksReplica);
+    this.lostBrokers = new LostBrokers(offsets);
     this.progress = progress;
   }
 

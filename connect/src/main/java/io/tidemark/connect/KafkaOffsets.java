@@ -15,6 +15,9 @@ interface KafkaOffsets {
   /** The ids of the cluster's brokers. The controller has fenced those that are {@code absent}. */
   record Brokers(Set<Integer> answering, Set<Integer> absent) {}
 
+  /** The ids of the brokers that have a partition. */
+  record Replicas(Set<Integer> all, Set<Integer> outOfSync) {}
+
   /** That of the Kafka cluster whose offsets these are. Null if no broker answers in time. */
   @Nullable String clusterId();
 
@@ -38,9 +41,17 @@ interface KafkaOffsets {
     return CompletableFuture.completedFuture(new Brokers(Set.of(), Set.of()));
   }
 
-  /** Whether the consumer has heard that a replica is out of sync. It does not wait. */
-  default boolean lacksReplica(TopicPartition partition) {
-    return false;
+  /**
+   * Those that have {@linkplain BrokerLink stopped}, and those among the ones that are {@code back}
+   * that were stopped within that last span of time. It does not wait.
+   */
+  default Set<Integer> stoppedBrokers(Set<Integer> back, long withinMicros) {
+    return Set.of();
+  }
+
+  /** As the consumer has last heard. It does not wait. */
+  default Replicas replicas(TopicPartition partition) {
+    return new Replicas(Set.of(), Set.of());
   }
 
   /** The first offset that no poll has passed yet, or -1 if that is not known. */

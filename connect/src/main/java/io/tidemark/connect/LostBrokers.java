@@ -2,11 +2,11 @@ package io.tidemark.connect;
 
 import io.tidemark.connect.KafkaOffsets.Brokers;
 import io.tidemark.time.Micros;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Notices when Kafka may have given up on a broker that has not closed its connections. Any broker
  * counts: a producer waits for its partition's leader, but also for the coordinator of its
- * transactions, which the sink can't know.
+ * transactions, which the sink can't know. One that has {@linkplain BrokerLink stopped} does not.
  *
  * <p>Nothing tells a producer of that. It goes on sending to that broker until it next refreshes
  * its metadata, and resends only once a request has timed out, however soon the election was. The
@@ -35,7 +35,7 @@ final class LostBrokers {
 
   private record Seen(int epoch, long atMicros) {}
 
-  private final Predicate<TopicPartition> lacksReplica;
+  private final KafkaOffsets kafka;
   private final Map<TopicPartition, Seen> seen = new HashMap<>();
 
   /** Those that have fallen silent, and are not back yet. */
@@ -48,8 +48,8 @@ final class LostBrokers {
   private long lostAtMicros = Micros.BEGINNING;
   private long untilMicros = Micros.BEGINNING;
 
-  LostBrokers(Predicate<TopicPartition> lacksReplica) {
-    this.lacksReplica = lacksReplica;
+  LostBrokers(KafkaOffsets kafka) {
+    this.kafka = kafka;
   }
 
   /**
@@ -61,16 +61,23 @@ final class LostBrokers {
     if (nowMicros >= lostAtMicros + UNNOTICED_MICROS) {
       missing.clear();
     }
+    Set<Integer> stopped =
+        kafka.stoppedBrokers(
+            brokers.answering(), lastBrokers == null ? 0 : nowMicros - answeredAtMicros);
+    Set<Integer> gone = goneInSilence(brokers, nowMicros);
+    gone.removeAll(stopped);
+    missing.removeAll(stopped);
     missing.removeAll(brokers.answering());
-    boolean hasLostBroker = missing.addAll(goneInSilence(brokers, nowMicros));
-    if (showsLostLeader(epochs, nowMicros) || hasLostBroker) {
+    boolean hasLostBroker = missing.addAll(gone);
+    if (showsLostLeader(epochs, stopped, nowMicros) || hasLostBroker) {
       LOG.warn(
           "A broker may have failed without a word to its producers. So that they can resend, finals wait {} longer for a while.",
           Micros.format(RESEND_MICROS));
       lostAtMicros = nowMicros;
       untilMicros = nowMicros + RESEND_MICROS;
     } else if (nowMicros < lostAtMicros + UNNOTICED_MICROS
-        && (!missing.isEmpty() || epochs.keySet().stream().anyMatch(lacksReplica))) {
+        && (!missing.isEmpty()
+            || epochs.keySet().stream().anyMatch(each -> lacksReplica(each, stopped)))) {
       untilMicros = nowMicros + RESEND_MICROS;
     }
     return untilMicros;
@@ -91,16 +98,23 @@ final class LostBrokers {
   }
 
   /** For a partition that was not watched, any replica that is missing may have been its leader. */
-  private boolean showsLostLeader(Map<TopicPartition, Integer> epochs, long nowMicros) {
+  private boolean showsLostLeader(
+      Map<TopicPartition, Integer> epochs, Set<Integer> stopped, long nowMicros) {
     boolean lost = false;
     seen.keySet().retainAll(epochs.keySet());
     for (var now : epochs.entrySet()) {
       Seen before = seen.put(now.getKey(), new Seen(now.getValue(), nowMicros));
       lost |=
           before == null
-              ? lacksReplica.test(now.getKey())
-              : before.epoch() != now.getValue() && nowMicros - before.atMicros() >= SILENCE_MICROS;
+              ? lacksReplica(now.getKey(), stopped)
+              : before.epoch() != now.getValue()
+                  && nowMicros - before.atMicros() >= SILENCE_MICROS
+                  && Collections.disjoint(kafka.replicas(now.getKey()).all(), stopped);
     }
     return lost;
+  }
+
+  private boolean lacksReplica(TopicPartition partition, Set<Integer> stopped) {
+    return !stopped.containsAll(kafka.replicas(partition).outOfSync());
   }
 }

@@ -5,6 +5,7 @@ import static io.tidemark.connect.WorkerFields.field;
 
 import io.tidemark.time.Micros;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,12 +14,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -115,9 +118,20 @@ final class WorkerOffsets implements KafkaOffsets {
   }
 
   @Override
-  public boolean lacksReplica(TopicPartition partition) {
+  public Set<Integer> stoppedBrokers(Set<Integer> back, long withinMicros) {
+    return rollCall.stopped(back, withinMicros);
+  }
+
+  @Override
+  public Replicas replicas(TopicPartition partition) {
     PartitionInfo info = metadata.fetch().partition(partition);
-    return info != null && info.inSyncReplicas().length < info.replicas().length;
+    if (info == null) {
+      return new Replicas(Set.of(), Set.of());
+    }
+    Set<Integer> all = Arrays.stream(info.replicas()).map(Node::id).collect(Collectors.toSet());
+    Set<Integer> outOfSync = new HashSet<>(all);
+    Arrays.stream(info.inSyncReplicas()).map(Node::id).forEach(outOfSync::remove);
+    return new Replicas(all, outOfSync);
   }
 
   /** Only for the thread that calls {@code put}, which is the consumer's. */
@@ -196,6 +210,7 @@ final class WorkerOffsets implements KafkaOffsets {
 
   @Override
   public void close() {
+    rollCall.close();
     if (admin != null) {
       admin.close(Duration.ZERO);
     }

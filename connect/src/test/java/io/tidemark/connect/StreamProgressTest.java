@@ -31,6 +31,7 @@ class StreamProgressTest {
   private CompletableFuture<Void> holds = CompletableFuture.completedFuture(null);
   private CompletableFuture<Brokers> rollCall = answerOf(Set.of(0, 1), Set.of());
   private boolean lacksReplica;
+  private Set<Integer> stopped = Set.of();
   private long now = 90 * SECOND;
 
   private final EndOffsetWatch watch =
@@ -64,8 +65,13 @@ class StreamProgressTest {
             }
 
             @Override
-            public boolean lacksReplica(TopicPartition partition) {
-              return lacksReplica;
+            public Set<Integer> stoppedBrokers(Set<Integer> back, long withinMicros) {
+              return stopped;
+            }
+
+            @Override
+            public Replicas replicas(TopicPartition partition) {
+              return new Replicas(Set.of(0, 1), lacksReplica ? Set.of(1) : Set.of());
             }
 
             @Override
@@ -285,6 +291,43 @@ class StreamProgressTest {
     pollUntil(101, this::passOnBoth);
 
     assertThat(lowWater()).isEqualTo(now - 2 * SECOND - POLL);
+  }
+
+  @Test
+  void aLeaderThatHasStoppedDelaysNothingThoughAQuestionWentUnanswered() {
+    pollUntil(100, this::passOnBoth);
+    rollCall = new CompletableFuture<>();
+    pollUntil(105, time -> {});
+    epochs.put(B, 1);
+    lacksReplica = true;
+    stopped = Set.of(1);
+    rollCall.completeExceptionally(new IllegalStateException("Timed out."));
+    rollCall = answerOf(Set.of(0), Set.of(1));
+
+    pollUntil(111, this::passOnBoth);
+
+    assertThat(lowWater()).isEqualTo(now - 2 * SECOND - POLL);
+  }
+
+  @Test
+  void aTaskThatStartsBesideAStoppedBrokerDelaysNothing() {
+    rollCall = answerOf(Set.of(0), Set.of(1));
+    lacksReplica = true;
+    stopped = Set.of(1);
+
+    pollUntil(100, this::passOnBoth);
+
+    assertThat(lowWater()).isEqualTo(now - 2 * SECOND - POLL);
+  }
+
+  @Test
+  void aStoppedBrokerDoesNotExcuseASilentOne() {
+    rollCall = answerOf(Set.of(0), Set.of(1, 2));
+    stopped = Set.of(1);
+
+    pollUntil(220, this::passOnBoth);
+
+    assertThat(lowWater()).isBetween(180 * SECOND, 189 * SECOND);
   }
 
   /** A producer that is 20 s behind with its work writes the same records at the same moments. */
