@@ -87,6 +87,10 @@ final class LateRecords {
     waiting.add(new Kept(late, overdueAtMicros, sizeBytes));
   }
 
+  boolean isEmpty() {
+    return waiting.isEmpty() && undecided.isEmpty() && round.isEmpty();
+  }
+
   boolean isFull() {
     return waiting.size() >= MAX_WAITING || keepsTooMany();
   }

@@ -2,6 +2,7 @@ package io.tidemark.connect;
 
 import static io.tidemark.connect.EventsTask.partitionOf;
 import static io.tidemark.connect.WorkerFields.field;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -18,6 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -37,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 final class PendingLetters {
 
   private static final String REPORTER = "org.apache.kafka.connect.runtime.errors.ErrorReporter";
+  private static final String TIMESTAMP_HEADER = "tidemark.timestamp";
+  private static final long OLD_MS = TimeUnit.DAYS.toMillis(1);
 
   private record Letter(TopicPartition partition, long offset, Future<?> written) {
     /** Only once it is done. */
@@ -95,7 +99,7 @@ final class PendingLetters {
         var partition = new TopicPartition(record.topic(), record.partition());
         onLetter.accept(partition, record.offset());
         if (onlyLogs || String.valueOf(call(arguments[0], "stage")).equals("TASK_PUT")) {
-          var written = (Future<?>) method.invoke(reporter, arguments);
+          var written = (Future<?>) method.invoke(reporter, restampedIfOld(arguments[0], record));
           add(partition, record.offset(), written);
           return written;
         }
@@ -103,7 +107,7 @@ final class PendingLetters {
         Callable<Object> write =
             () -> {
               rewind.call();
-              return method.invoke(reporter, arguments);
+              return method.invoke(reporter, restampedIfOld(arguments[0], record));
             };
         deferred.add(new Deferred(placeOf(record), write));
         return CompletableFuture.completedFuture(null);
@@ -111,6 +115,29 @@ final class PendingLetters {
         throw e.getTargetException();
       }
     };
+  }
+
+  /**
+   * A letter takes its record's timestamp, by which Kafka's retention may delete it at once.
+   * Without one, it gets the present time.
+   */
+  private static Object restampedIfOld(Object context, ConsumerRecord<?, ?> record)
+      throws ReflectiveOperationException {
+    if (record.timestamp() < 0 || record.timestamp() > System.currentTimeMillis() - OLD_MS) {
+      return context;
+    }
+    var unstamped =
+        new ConsumerRecord<>(
+            record.topic(), record.partition(), record.offset(), record.key(), record.value());
+    record.headers().forEach(unstamped.headers()::add);
+    unstamped.headers().add(TIMESTAMP_HEADER, Long.toString(record.timestamp()).getBytes(UTF_8));
+    Class<?> type = context.getClass();
+    Object copy = type.getConstructor(Object.class).newInstance(unstamped);
+    type.getMethod("error", Throwable.class).invoke(copy, call(context, "error"));
+    Object stage = call(context, "stage");
+    type.getMethod("currentContext", stage.getClass(), Class.class)
+        .invoke(copy, stage, call(context, "executingClass"));
+    return copy;
   }
 
   /** The worker goes on through its later stages, and a letter must name the one that failed. */
@@ -176,6 +203,11 @@ final class PendingLetters {
             failure);
       }
     }
+  }
+
+  /** Whether Kafka has all that were written, as of {@link #requireNoFailure}. */
+  boolean isEmpty() {
+    return letters.isEmpty();
   }
 
   /** The same offsets, but none beyond a record whose letter Kafka has not taken. */

@@ -36,6 +36,9 @@ final class RecordBytes {
   private static final Map<String, Integer> BITS =
       Map.of("int8", 8, "int16", 16, "int32", 32, "int64", 64);
 
+  /** The fields whose numbers no transform may change. */
+  static final List<String> UNCHANGEABLE = List.of("amount", "sent", "earliest", "latest");
+
   private final JsonParser parser;
   private final boolean hasSchema;
   private final Set<Long> lowBits = new HashSet<>();
@@ -172,7 +175,7 @@ final class RecordBytes {
 
   /** What is delivered as no whole number is malformed anyway, with a better message. */
   private static void requireUnchanged(Map<?, ?> written, Map<Object, Object> delivered) {
-    for (String name : List.of("amount", "sent", "earliest", "latest")) {
+    for (String name : UNCHANGEABLE) {
       Long number = EventRecords.asNumber(delivered.get(name));
       if (written.get(name) instanceof Number before
           && (number == null ? delivered.get(name) == null : !isSame(before, number))) {

@@ -3,6 +3,7 @@ package io.tidemark.connect;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.runtime.standalone.StandaloneConfig;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
@@ -25,16 +26,21 @@ final class FakeWorker {
 
   /** It has no room for more late records than every task keeps. */
   static EventsTask sink(KafkaOffsets offsets) {
+    return sink(offsets, () -> false);
+  }
+
+  static EventsTask sink(KafkaOffsets offsets, BooleanSupplier isStopping) {
     return new EventsTask(
         (context, options) ->
-            new SinkWorker(new WorkerSettings(new StandaloneConfig(SETTINGS), options), offsets),
+            new SinkWorker(
+                new WorkerSettings(new StandaloneConfig(SETTINGS), options), offsets, isStopping),
         0);
   }
 
   /** For a cluster whose horizon is kept too short for any sink, so that a test need not wait. */
   static EventsTask sinkForAnyHorizon(KafkaOffsets offsets) {
     return new EventsTask(
-        (context, options) -> new SinkWorker(new AnyHorizon(options), offsets), 0);
+        (context, options) -> new SinkWorker(new AnyHorizon(options), offsets, () -> false), 0);
   }
 
   private static final class AnyHorizon extends WorkerSettings {

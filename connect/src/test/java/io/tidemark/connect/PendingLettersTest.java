@@ -9,12 +9,15 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.errors.RetriableException;
@@ -55,6 +58,8 @@ class PendingLettersTest {
       new WorkerErrantRecordReporter(operator, null, null, null);
   private final FakeOffsets kafka = new FakeOffsets();
   private final List<Note> notesAtLetters = new ArrayList<>();
+  private final List<ProcessingContext<ConsumerRecord<byte[], byte[]>>> reported =
+      new ArrayList<>();
   private final EventsTask task = FakeWorker.sink(kafka);
 
   @BeforeEach
@@ -63,6 +68,7 @@ class PendingLettersTest {
         List.of(
             logged -> completedFuture(null),
             written -> {
+              reported.add(written);
               notesAtLetters.add(Note.of(kafka.committed.get(EVENTS)));
               return letter;
             }));
@@ -127,6 +133,42 @@ class PendingLettersTest {
     var converted = new SinkRecord("events", 0, null, null, null, Map.of("kind", "signal"), 7);
     assertThat(notesAtLetters).singleElement().matches(note -> note.covers(converted));
     assertThat(kafka.committed.get(EVENTS).offset()).isEqualTo(7);
+  }
+
+  @Test
+  void onlyTheLetterOfAnOldRecordIsStampedAnewSoThatRetentionKeepsIt() {
+    long recent = System.currentTimeMillis() - 3_600_000;
+    for (long millis : new long[] {recent, 1_799_000_000}) {
+      var headers = new RecordHeaders().add("till", new byte[] {7});
+      var polled =
+          new ConsumerRecord<>(
+              "events",
+              0,
+              7,
+              millis,
+              TimestampType.CREATE_TIME,
+              0,
+              1,
+              new byte[0],
+              new byte[] {42},
+              headers,
+              Optional.empty());
+      var record = new SinkRecord("events", 0, null, null, null, null, 7);
+      reporter.report(
+          new InternalSinkRecord(new ProcessingContext<>(polled), record),
+          new DataException("late"));
+    }
+
+    assertThat(reported.get(0).original().timestamp()).isEqualTo(recent);
+    var old = reported.get(1);
+    assertThat(old.original().timestamp()).isEqualTo(ConsumerRecord.NO_TIMESTAMP);
+    assertThat(old.original().headers().lastHeader("tidemark.timestamp").value())
+        .asString()
+        .isEqualTo("1799000000");
+    assertThat(old.original().headers().lastHeader("till").value()).containsExactly(7);
+    assertThat(old.original().value()).containsExactly(42);
+    assertThat(old.stage()).isEqualTo(Stage.TASK_PUT);
+    assertThat(old.error()).hasMessage("late");
   }
 
   private void failToConvert() {

@@ -71,6 +71,7 @@ abstract class TaskFixture {
   boolean isThrownOut;
 
   boolean hasUnassignedPartition;
+  boolean isStopping;
 
   /** The partitions of all tasks, for a test that has one without a hold. */
   volatile Set<TopicPartition> subscribed = Set.of();
@@ -330,7 +331,7 @@ abstract class TaskFixture {
         };
     var connector = new TidemarkSinkConnector();
     connector.start(settings(more));
-    EventsTask task = FakeWorker.sink(offsets);
+    EventsTask task = FakeWorker.sink(offsets, () -> isStopping);
     task.initialize(
         (SinkTaskContext)
             Proxy.newProxyInstance(

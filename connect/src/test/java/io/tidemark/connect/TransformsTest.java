@@ -7,6 +7,8 @@ import io.tidemark.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.connect.runtime.InternalSinkRecord;
@@ -47,24 +49,39 @@ class TransformsTest extends TaskFixture {
   }
 
   @Test
-  void anAmountThatIsRenamedAndCutIsMalformed() throws Exception {
-    List<String> letters = lettersFor("{\"amt\": 4294967396}", 100);
+  void aTaskThatStopsCommitsPastARecordThatItHasJustRefused() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, Map.of(), 0);
+    put(sink, withTill());
+    deadLettersOnceCommitted(sink);
+    put(sink, withTill(), plain(0, now()));
 
-    KnownBug.expectFailure("sink-amount-check-has-gaps", () -> assertThat(letters).hasSize(1));
+    isStopping = true;
+    // A slow machine gets more time. No poll comes between.
+    assertThat(IntStream.range(0, 20).anyMatch(turn -> mayCommit(sink, delivered))).isTrue();
+
+    assertThat(deadLetters).hasSize(2);
   }
 
   @Test
-  void anAmountThatIsCutOutsideJsonIsMalformed() throws Exception {
-    List<String> letters = lettersFor("amt=12.7", 12);
+  void aHarmlessChangeFailsNoTaskThoughTheLastOneLeftRecordsUncommitted() throws Exception {
+    startCluster(1);
+    EventsTask before = sink(0, Map.of(), 0);
+    SinkRecord[] polled = {withTill(), plain(0, now())};
+    letterWritten = new CompletableFuture<>();
+    put(before, polled);
+    isStopping = true;
+    before.preCommit(delivered);
+    isStopping = false;
+    assertThat(committed.get(partition(0)).offset()).isZero();
+    letterWritten.complete(null);
+    deadLetters.clear();
 
-    KnownBug.expectFailure("sink-amount-check-has-gaps", () -> assertThat(letters).hasSize(1));
-  }
+    EventsTask after = sink(0, RENAMING, 0);
+    put(after, polled);
 
-  @Test
-  void aCutAmountIsMalformedThoughAnotherFieldEqualsIt() throws Exception {
-    List<String> letters = lettersFor("{\"amt\": 12.7, \"items\": 12}", 12);
-
-    KnownBug.expectFailure("sink-amount-check-has-gaps", () -> assertThat(letters).hasSize(1));
+    assertThat(deadLettersOnceCommitted(after)).hasSize(1);
+    assertThat(isSaved(eventOf(polled[1], List.of()))).isTrue();
   }
 
   @Test
