@@ -325,6 +325,16 @@ public final class TidemarkClient implements AutoCloseable {
     return onLoop(() -> producer.connectionTo(node).call(Frame.HOLD, request, Held::read));
   }
 
+  /**
+   * Has the node {@code through} pass a move on to one that this client can't reach. That places no
+   * hold, moves none back, and may be lost, so repeat it. {@link Long#MAX_VALUE} lifts them.
+   */
+  public CompletableFuture<?> advanceHolds(int through, int node, List<String> names, long from) {
+    WireWriter request = new WireWriter().varint(node).list(names, WireWriter::string).int64(from);
+    return onLoop(
+        () -> producer.connectionTo(through).call(Frame.ADVANCE_HOLDS, request, empty -> true));
+  }
+
   /** From when on that hold still lets events in. Empty if the node has no such hold. */
   public CompletableFuture<OptionalLong> findHold(int node, String name) {
     return askForTime(node, Frame.FIND_HOLD, new WireWriter().string(name));

@@ -1,6 +1,9 @@
 package io.tidemark.connect;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import io.tidemark.client.Held;
 import io.tidemark.client.TidemarkClient;
@@ -39,6 +42,7 @@ import org.slf4j.LoggerFactory;
 final class MovingHold {
   private static final Logger LOG = LoggerFactory.getLogger(MovingHold.class);
   private static final long PERIOD_MICROS = 100 * Micros.MILLI;
+  private static final long PASS_ON_PERIOD_MICROS = 500 * Micros.MILLI;
   private static final long CHANGE_NODE_AFTER_MICROS = 2 * Micros.SECOND;
 
   /** Only records show whether a node takes them again, and a try that fails delays them. */
@@ -59,6 +63,7 @@ final class MovingHold {
   private volatile int node;
   private long fromMicros = Micros.NEVER;
   private long triedAtMicros = Micros.BEGINNING;
+  private long passedOnAtMicros = Micros.BEGINNING;
   private String trouble = "";
 
   /** Whether {@link #node} was chosen because it reaches further back than the one before. */
@@ -226,11 +231,26 @@ final class MovingHold {
       node = isRested && spares.isKnownToReach(usual, wantedMicros) ? usual : node;
       moveSpares(wantedMicros);
       place(wantedMicros);
+      passOn(wantedMicros, nowMicros);
     } else {
       search(nowMicros);
       // Also while no node stands: those that restart get their holds back as soon as they can.
       moveSpares(Micros.BEGINNING);
     }
+  }
+
+  /** A node that the task can't reach may still run, and its holds would stall all finals. */
+  private void passOn(long wantedMicros, long nowMicros) {
+    if (!stands() || nowMicros < passedOnAtMicros + PASS_ON_PERIOD_MICROS) {
+      return;
+    }
+    passedOnAtMicros = nowMicros;
+    for (int spare : spares.unmoved()) {
+      client.advanceHolds(node, spare, List.copyOf(names), wantedMicros);
+    }
+    unanswered.stream()
+        .collect(groupingBy(Lift::node, mapping(Lift::name, toList())))
+        .forEach((other, lifted) -> client.advanceHolds(node, other, lifted, Long.MAX_VALUE));
   }
 
   private void moveSpares(long wantedMicros) {

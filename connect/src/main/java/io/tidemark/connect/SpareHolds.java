@@ -96,6 +96,14 @@ final class SpareHolds {
     }
   }
 
+  /** Those whose last move has failed. Does not wait. */
+  List<Integer> unmoved() {
+    return spares.entrySet().stream()
+        .filter(each -> !each.getValue().isFirstMove && !each.getValue().answers)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Does not wait. */
   boolean isKnownToReach(int node, long timeMicros) {
     Spare spare = spares.get(node);

@@ -1,20 +1,20 @@
 package io.tidemark.connect;
 
 import static io.tidemark.time.Micros.SECOND;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.result.Stage;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeEntry;
-import io.tidemark.testkit.KnownBug;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -45,17 +45,13 @@ class UnreachableNodeTest extends TaskFixture {
 
       clients.setCut(true);
       long afterTheCut = now() + SECOND;
-      String name = new MovingHold(client, "kafka/test").nameOf(partition(0));
-      while (client.findHold(0, name).get().orElseThrow() < afterTheCut + 8 * SECOND) {
-        Thread.sleep(100);
-        put(sink);
-      }
-      boolean wentOn = isFinal(client, afterTheCut);
-      clients.setCut(false);
+      // The horizon, after which the holds would lapse, is longer than the test may take.
       pollUntilFinal(sink, client, afterTheCut);
 
-      KnownBug.expectFailure(
-          "unreachable-node-keeps-the-sinks-holds", () -> assertThat(wentOn).isTrue());
+      unknownToTheBroker = Set.of(partition(0));
+      committed.clear();
+      sink.close(List.of(partition(0)));
+      pollUntilFinal(sink, client, now() + SECOND);
     }
   }
 

@@ -8,7 +8,9 @@ import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.time.Alarm;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,27 +21,54 @@ import java.util.function.LongSupplier;
  * another's lane keeps the frontier there, until that node has been silent for long, or its
  * connection ends. So a lane stays back while any of its holders has the hold, whoever leads it. A
  * notice is one {@code from:int64}, which is never for no hold.
+ *
+ * <p>Followed by {@code token:string names:[string]}, it is a client's move of those holds instead,
+ * which a node passes on to one that the client can't reach.
  */
 public final class HoldNotices {
   private record Notice(long fromMicros, long expiresAtMicros) {}
 
+  /** Moves one of this node's own holds. */
+  interface Mover {
+    void advance(String name, long fromMicros, String token);
+  }
+
   private final Host host;
   private final FencedLanes lanes;
   private final LongSupplier earliestHold;
+  private final Mover mover;
   private final Alarm alarm;
   private final Map<Integer, Notice> bySender = new HashMap<>();
   private long sentAtMicros = Micros.BEGINNING;
 
-  HoldNotices(Host host, FencedLanes lanes, LongSupplier earliestHold) {
+  HoldNotices(Host host, FencedLanes lanes, LongSupplier earliestHold, Mover mover) {
     this.host = host;
     this.lanes = lanes;
     this.earliestHold = earliestHold;
+    this.mover = mover;
     alarm = new Alarm(host.loop(), this::send);
   }
 
   public void receive(int from, WireReader in) {
+    long fromMicros = in.int64();
+    if (in.remaining() > 0) {
+      String token = in.string();
+      in.list(WireReader::string).forEach(name -> mover.advance(name, fromMicros, token));
+      return;
+    }
     long lastsMicros = host.layout().settings().paced(Timing.EXPIRY_MICROS);
-    bySender.put(from, new Notice(in.int64(), host.loop().nowMicros() + lastsMicros));
+    bySender.put(from, new Notice(fromMicros, host.loop().nowMicros() + lastsMicros));
+  }
+
+  public void passOn(int to, List<String> names, long fromMicros, String token) {
+    host.network()
+        .send(
+            to,
+            MessageTopic.HOLDS
+                .message()
+                .int64(fromMicros)
+                .string(token)
+                .list(names, WireWriter::string));
   }
 
   /** That node's process has probably ended, so finals should not wait for it. */

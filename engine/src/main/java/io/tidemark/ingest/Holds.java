@@ -145,6 +145,22 @@ public final class Holds {
     return null;
   }
 
+  /**
+   * For a move that another node has passed on, which may be late or repeated. So it places no hold
+   * and moves none back. A move to {@link Micros#NEVER} lifts it.
+   */
+  void advance(String name, long fromMicros, String token, long passedMicros) {
+    Hold old = find(name);
+    if (old == null || fromMicros <= old.fromMicros()) {
+      return;
+    }
+    if (fromMicros >= Micros.NEVER) {
+      lift(name, token);
+    } else {
+      place(name, fromMicros, token, passedMicros);
+    }
+  }
+
   public boolean lift(String name, String token) {
     dropLapsed();
     boolean existed = remove(name);

@@ -104,7 +104,9 @@ public final class Ingest {
         new HoldNotices(
             host,
             lanes,
-            () -> shuttingDown || isLeaving(host.self()) ? Micros.NEVER : holds.earliestMicros());
+            () -> shuttingDown || isLeaving(host.self()) ? Micros.NEVER : holds.earliestMicros(),
+            (name, fromMicros, token) ->
+                holds.advance(name, fromMicros, token, clock.passedMicros()));
     var saved = new SavedHolds(host, holds::toSave);
     holds.restore(
         SavedHolds.read(host.disk()),

@@ -49,6 +49,9 @@ public interface NodeService {
   /** Returns whether there was such a hold. */
   boolean liftHold(String name, String token);
 
+  /** Asks another member to move on those of the holds that it has. The request may be lost. */
+  void advanceHolds(int node, List<String> names, long fromMicros, String token);
+
   /**
    * Saves a change to the cluster in this node's lane, and calls back when all nodes must judge it
    * alike, or after some seconds if finals are stalled.

@@ -32,6 +32,19 @@ class HoldsTest {
   }
 
   @Test
+  void aMoveThatIsPassedOnLateNeitherGoesBackNorBringsALiftedHoldBack() {
+    holds.place("h", 5, "a", 0);
+
+    holds.advance("h", 9, "a", 0);
+    holds.advance("h", 7, "a", 0);
+    assertThat(holds.limitMicros(0)).isEqualTo(9);
+
+    holds.advance("h", Long.MAX_VALUE, "a", 0);
+    holds.advance("h", 11, "a", 0);
+    assertThat(holds.byName(0)).isEmpty();
+  }
+
+  @Test
   void neitherPlacingAHoldNorMovingTheFrontierLooksAtEveryHold() {
     for (int i = 0; i < Holds.MAX; i++) {
       holds.place("h" + i, 5 + i, "token" + i % 4, 0);

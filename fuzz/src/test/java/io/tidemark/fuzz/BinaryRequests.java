@@ -41,6 +41,7 @@ final class BinaryRequests implements FuzzTarget {
     seeds.add(call(Frame.FIND_HOLD, new WireWriter().string("h")));
     seeds.add(call(Frame.READ_CLOCK, new WireWriter()));
     seeds.add(call(Frame.READ_LATEST, new WireWriter()));
+    seeds.add(call(Frame.ADVANCE_HOLDS, new WireWriter().varint(0).varint(1).string("h").int64(1)));
     seeds.add(call(Frame.LIFT, new WireWriter().string("h")));
     for (Query query : SeedSamples.queries(new LiveCluster(1).world().layout())) {
       seeds.add(call(Frame.ASK, QueryCodec.write(new WireWriter().varint(0).varint(1_000), query)));

@@ -42,7 +42,10 @@ public enum Frame {
   FIELDS,
   /** Asks for the directory only if the node is sure that it has every answered statement. */
   CONFIRM,
-  CONFIRMED;
+  CONFIRMED,
+  /** Moves holds of another node, which the client can't reach. */
+  ADVANCE_HOLDS,
+  PASSED_ON;
 
   /** A client's first four bytes, high byte first. Neither HTTP nor TLS can start this way. */
   public static final int MAGIC = 0xB754444D;
@@ -56,6 +59,7 @@ public enum Frame {
   public static final int MAX_REQUEST_BYTES = 8 << 20;
   public static final int MAX_ASK_BYTES = 1 << 20;
   public static final int MAX_SUBMIT_EVENTS = 1 << 16;
+  public static final int MAX_ADVANCE_BYTES = 128 << 10;
   public static final int MAX_REPLY_BYTES = 129 << 20;
 
   /** Why a call got an {@link #ERROR}. The order is part of the format. */
