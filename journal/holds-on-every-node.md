@@ -36,5 +36,5 @@ These follow from the code, and were not measured.
 - A task makes one call for each partition and node, ten times a second. Beyond 4,096 in a round the nodes take turns, and finals wait for the last: a second for each 40,000.
 - Every node writes `holds/placed` up to five times a second.
 - When any node falls silent with its connections open, its lane stays back for 5 s. Before, that was so for three nodes.
-- A running node that a task reached once and can no longer reach delays finals by up to a horizon. That too was so for three nodes.
+- A running node that a task reached once and can no longer reach delayed finals by up to a horizon, until [moves were passed on](bugs/unreachable-node-keeps-the-sinks-holds.md).
 - The limit of 1,024 holds for one token now bounds the partitions of all connectors that share it.

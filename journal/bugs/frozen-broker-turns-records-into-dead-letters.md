@@ -15,6 +15,6 @@ Standing still for 35 s once would have passed the reproduction, but would lose 
 **Tests.** In `StreamProgressTest`: `producersGetTheirRequestTimeoutForAsLongAsTheyMayStillSendToASilentLeader` and `aTaskThatStartsWhileAReplicaIsMissingTakesItForALostLeader`.
 `aLeaderThatDoesNotKnowThatItIsDeposedHidesNoBacklog` expected the holds back at the present 10 s after such a fault, which was this bug. It now requires the 35 s, and then the same.
 
-**Cost.** After a broker's crash, finals come 35 s later for up to 335 s. That includes a killed process and the restart of a lone broker, which the admin client can't tell from a frozen one. A planned hand-over does not set it off.
+**Cost.** After a broker's crash, finals come 35 s later for up to 335 s. At first that included [a process that was stopped or killed](stopped-broker-delays-finals.md).
 
 **What it does not cover.** A producer with a longer `request.timeout.ms` than the default needs a longer `tidemark.hold.ms`. The sink can't see producers' settings. With a horizon of 30 s, no hold can save a record that is resent after 30 s.

@@ -16,7 +16,7 @@ Watching the leaders of `__transaction_state` would be narrower, but needs a rig
 
 **Tests.** In `StreamProgressTest`: `producersGetTheirRequestTimeoutForASilentBrokerThatHasNoneOfThePartitions` and `aTaskThatStartsWhileABrokerIsAbsentTakesItForLostButNotForEver`.
 
-**Cost.** A task sends every broker an empty metadata request ten times a second. Any broker's crash delays finals by 35 s, for up to 335 s. So does a task's start while one is fenced, and a planned stop if a request to that broker goes unanswered.
+**Cost.** A task sends every broker an empty metadata request ten times a second. Any broker's crash delays finals by 35 s, for up to 335 s. So does a task's start while one is fenced. [One that has only stopped](stopped-broker-delays-finals.md) no longer does.
 A live broker that the worker can't reach stalls finals, even if it has none of the sink's partitions.
 
 **What it does not cover.** Brokers before Kafka 4.0 don't list fenced ones, so there a task that starts after the fencing sees only missing replicas. No such broker was run.

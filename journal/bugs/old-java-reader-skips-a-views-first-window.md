@@ -8,6 +8,6 @@
 
 **Fix.** Where `window` is over 1 s, nodes refuse its reads of views, and tell it to upgrade.
 
-**Cost.** Such programs stop until they are rebuilt, even for older views. By reading, a Kafka source that is upgraded after the cluster could have repeated a view's alerts. That was not tried.
+**Cost.** Such programs stop until they are rebuilt, even for older views. A Kafka source that is upgraded after the cluster [repeats no alert](../suspects/holds.md).
 
 **Test.** `OldViewReadersTest`.

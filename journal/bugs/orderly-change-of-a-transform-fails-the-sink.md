@@ -8,4 +8,4 @@
 
 **Fix.** That note, and its commit in each poll, were undone before any release had them. So [sink-changed-transform](sink-changed-transform.md) is open.
 
-**Test.** None of its own. `TransformsTest.aRecordCountsOnceThoughATransformChangesBeforeItsSecondDelivery` requires a task with another transform to take an uncommitted record.
+**Test.** `TransformsTest.aHarmlessChangeFailsNoTaskThoughTheLastOneLeftRecordsUncommitted`.

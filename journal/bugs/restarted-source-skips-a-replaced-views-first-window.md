@@ -4,9 +4,9 @@
 
 **Cause.** A source had no offset until its first record, and not even progress comes before a window ends. The next task took itself for new, and began with the newest view.
 
-**Fix.** A new source stores an offset as it subscribes, and writes a progress record with it, which is the only way on an exactly-once worker.
+**Fix.** A new source stores an offset as it subscribes, and writes a progress record with it.
 That offset says that nothing has been read yet, so the source may still move on to the oldest window that `keep` has left.
 
 **Test.** `AlertsStartTest.aSourceHasAnOffsetBeforeItsFirstWindowEnds`.
 
-**Left,** by reading. An exactly-once worker stores offsets only with records. So with `tidemark.progress.topic` set to nothing, the source has none until its first alert.
+That left [an exactly-once source without a progress topic](exactly-once-source-has-no-first-offset.md).

@@ -1,0 +1,13 @@
+# A broker that was down in a rebalance failed the sink for good
+
+**How it showed.** A task got a partition whose only broker was down for longer than `default.api.timeout.ms`, here 10 s. It failed, and stayed so when the broker was back. Unless an operator restarts it within the horizon, all of its records become dead letters.
+
+**Found by.** Reading, and then a run on real brokers, workers and nodes.
+
+**Cause.** The worker asks for each new partition's position before it tells the task, and does not catch a timeout.
+
+**Fix.** `PatientRebalance` has the worker ask again. In the same run, with a pause and a resume during the wait, 727 of 727 records counted.
+
+**Test.** `BrokerDownInRebalanceTest`, with real brokers and a worker.
+
+**Cost.** It sets one more private field, of the consumer. The task reads none of its partitions meanwhile.

@@ -1,0 +1,17 @@
+# A broker that was only stopped delayed finals by 35 s
+
+**How it showed.** One of three brokers was stopped in order, and the sink's task restarted. Its holds fell 40 s behind in place of 5 s, which may last for 335 s. So they did after a broker was killed. An orderly stop alone does it if a request to that broker is left unanswered.
+
+**Found by.** An independent tester of the Kafka sink.
+
+**Cause.** [The wait for a frozen broker](frozen-coordinator-turns-records-into-dead-letters.md) went by Kafka's admin client, which reports a refused connection as a timeout too.
+
+**Fix.** `BrokerLink` keeps an idle connection to each broker, and so sees what producers see. One that has closed it, and refuses new ones, keeps no producer waiting. The holds then trailed by 5 s after each of those faults, and 43,440 of 43,440 records counted. With a frozen broker, 1,305 of 1,305 still did.
+
+A single try to connect would be simpler. But a load balancer may refuse new connections for a frozen broker while the old ones hang.
+
+**Test.** `BrokerLinkTest`, and in `StreamProgressTest`: `aLeaderThatHasStoppedDelaysNothingThoughAQuestionWentUnanswered` and `aTaskThatStartsBesideAStoppedBrokerDelaysNothing`.
+
+**Cost.** A thread and a connection for each task and broker. A task that starts after the failure has only the refusal to go by, so behind such a balancer, late resends become dead letters, as in 0.2.0.
+
+**What it does not cover.** A registered broker whose address is silent, or has no name any more, looks like one that has just lost power, and Kafka does not say since when it is fenced. It delays finals after each task's start until it is unregistered.
