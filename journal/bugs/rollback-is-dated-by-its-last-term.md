@@ -17,8 +17,8 @@ Nor need it be from after the revert at all: a leader that is cut off fills the 
 And a lower term that has ended is kept up to the entry's place, less those 10 s, if its middle was written long before the entry. That goes by the leader's checked clock.
 Frontiers alone can't show it, since a hold keeps those of a later term old too. A clock that is over 10 s behind could then name too few windows, as [it can at a loss's end](../../docs/reference/guarantees.md#what-remains-impossible).
 
-**What is left,** by reading. A term from after the revert is still kept if it has ended before its frontier was 10 s past the witness's entry. That takes a revert and two elections within about 10 s, or a hold.
-And a witness whose entry is from after a forgotten accepted loss may still cost the lane's whole past.
+**What is left,** by reading. A witness whose entry is from after a forgotten accepted loss may still cost the lane's whole past.
+This fix also [kept later terms under a hold](rollback-under-a-hold-is-dated-too-late.md).
 
 **Cost.** A few more reads of single entries before such a lane stops.
 

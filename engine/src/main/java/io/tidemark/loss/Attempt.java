@@ -7,6 +7,8 @@ import io.tidemark.history.ColdMarks;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.fenced.LaneEnding;
+import io.tidemark.lane.fenced.LaneRemains;
+import io.tidemark.lane.fenced.SoundEntry;
 import io.tidemark.lane.fenced.StoredLane;
 import io.tidemark.lane.store.SkipPoint;
 import io.tidemark.time.Micros;
@@ -259,7 +261,7 @@ final class Attempt {
       survey.start(
           reports.values(), described -> planWith(survey, described, version, passedMicros));
     } else {
-      gather(new LossPlan(host.layout(), records, ballot, reports, ColdReport.NONE, passedMicros));
+      plan(ColdReport.NONE, passedMicros, new TreeMap<>());
     }
   }
 
@@ -285,7 +287,7 @@ final class Attempt {
     current.ifPresent(notice -> node.changes().learn(notice.changes(), Micros.BEGINNING));
     if (host.layout().version() == version) {
       ColdReport cold = survey.report(current.map(RecordsNotice::changes));
-      gather(new LossPlan(host.layout(), records, ballot, reports, cold, passedMicros));
+      plan(cold, passedMicros, new TreeMap<>());
     } else {
       step = Step.FREEZING;
       start();
@@ -315,6 +317,29 @@ final class Attempt {
           } else {
             unrefused.run();
           }
+        });
+  }
+
+  /** The reports may show that a lane has gone back, but only its entries show how far. */
+  private void plan(ColdReport cold, long passedMicros, Map<Integer, SoundEntry> sound) {
+    var plan = new LossPlan(host.layout(), records, ballot, reports, cold, passedMicros, sound);
+    if (plan.searches().isEmpty()) {
+      gather(plan);
+      return;
+    }
+    LaneRemains.Search search = plan.searches().get(0);
+    calls.ask(
+        search.node(),
+        Calls.Kind.SEARCH_LOG,
+        out ->
+            token(out, search.node())
+                .varint(search.lane())
+                .varint(search.atMost())
+                .int64(search.reachedMicros()),
+        SoundEntry::read,
+        found -> {
+          sound.put(search.lane(), found);
+          plan(cold, passedMicros, sound);
         });
   }
 

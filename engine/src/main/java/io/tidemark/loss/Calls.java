@@ -40,7 +40,9 @@ final class Calls {
     /** Asks what a node sees of the cold store. */
     LIST_STORE,
     /** Has a node ask its cold store whether the cluster still runs elsewhere. */
-    CLAIM_STORE;
+    CLAIM_STORE,
+    /** Asks where a lane that has gone back is to be cut. */
+    SEARCH_LOG;
 
     WireWriter message(long id) {
       return MessageTopic.LOSS.message().varint(ordinal()).int64(id);

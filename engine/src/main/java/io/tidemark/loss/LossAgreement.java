@@ -203,7 +203,7 @@ public final class LossAgreement {
                   .word());
         }
       }
-      case FREEZE, LIST_STORE, CLAIM_STORE, LEARN, GATHER, READ_OWNER, READ_LOG, SAVE ->
+      case FREEZE, LIST_STORE, CLAIM_STORE, LEARN, GATHER, READ_OWNER, READ_LOG, SEARCH_LOG, SAVE ->
           participant.onRequest(from, kind, id, in);
       case ANSWER -> calls.onAnswer(id, in);
       case REFUSAL -> {

@@ -9,6 +9,7 @@ import io.tidemark.host.Timing;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.lane.fenced.LaneRemains;
+import io.tidemark.lane.fenced.SoundEntry;
 import io.tidemark.lane.store.SkipPoint;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.IncompleteWindows.Windows;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -72,15 +74,20 @@ final class LossPlan {
   private final List<LostEntries> lost = new ArrayList<>();
   private final List<LostEntries> lostEarlier;
   private final List<Ending> endings = new ArrayList<>();
+  private final List<LaneRemains.Search> searches = new ArrayList<>();
 
-  /** {@code passedMicros} is a time that had passed once all the nodes were frozen. */
+  /**
+   * @param passedMicros a time that had passed once all the nodes were frozen
+   * @param sound by lane, the outcomes of the searches that earlier plans have asked for
+   */
   LossPlan(
       Layout layout,
       LossRecords records,
       Ballot ballot,
       NavigableMap<Integer, Report> reports,
       ColdReport cold,
-      long passedMicros) {
+      long passedMicros,
+      Map<Integer, SoundEntry> sound) {
     this.cold = cold.archives();
     this.layout = layout;
     this.ballot = ballot;
@@ -90,10 +97,12 @@ final class LossPlan {
     remains = new Remains(layout, records, holdings, cold, Set.copyOf(ballot.word().named()));
     for (LaneRemains lane : remains.lanes()) {
       lane.holdAgainst(
-          reports.values().stream()
-              .filter(report -> lane.lane() < report.seen().size())
-              .flatMap(report -> report.seen().get(lane.lane()).stream())
-              .toList());
+              reports.values().stream()
+                  .filter(report -> lane.lane() < report.seen().size())
+                  .flatMap(report -> report.seen().get(lane.lane()).stream())
+                  .toList(),
+              Optional.ofNullable(sound.get(lane.lane())))
+          .ifPresent(searches::add);
     }
     lostEarlier = records.lostEntries();
     owned = PartitionTimes.union(reports.values().stream().map(Report::owned));
@@ -124,6 +133,11 @@ final class LossPlan {
       remains.lanes().forEach(this::judge);
     }
     planSalvage();
+  }
+
+  /** Unless there are none, the plan must be made again with their outcomes. */
+  List<LaneRemains.Search> searches() {
+    return searches;
   }
 
   List<Ending> endings() {

@@ -8,7 +8,10 @@ import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.fenced.ForgottenEnding;
+import io.tidemark.lane.fenced.RollbackSearch;
+import io.tidemark.lane.fenced.SoundEntry;
 import io.tidemark.lane.fenced.StoredLane;
+import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.SkipPoint;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
@@ -46,7 +49,7 @@ final class Participant {
     /** For each lane that it was asked to gather, the last entry once that is done. */
     final Map<Integer, Optional<SkipPoint>> gathered = new HashMap<>();
 
-    /** The requests that wait for the cold store. Each is sent again meanwhile. */
+    /** The requests that may wait for the cold store. Each is sent again meanwhile. */
     final Set<Caller> atStore = new HashSet<>();
 
     Optional<Report> report = Optional.empty();
@@ -108,6 +111,8 @@ final class Participant {
       readOwner(caller, in);
     } else if (kind == Calls.Kind.READ_LOG) {
       readLog(caller, in);
+    } else if (kind == Calls.Kind.SEARCH_LOG) {
+      searchLog(caller, promise.get(), in);
     } else {
       save(caller, promise.get(), LossRecord.read(in));
     }
@@ -308,6 +313,20 @@ final class Participant {
                 answer(caller, out -> out.list(entries, (to, entry) -> to.bytes(entry.bytes())));
               }
             });
+  }
+
+  private void searchLog(Caller caller, Promise promise, WireReader in) {
+    LaneLog log = node.journal().log(in.below(host.layout().cluster().size()));
+    long atMost = in.varint();
+    long reachedMicros = Micros.read(in);
+    Consumer<SoundEntry> reply =
+        found -> {
+          promise.atStore.remove(caller);
+          answer(caller, found::writeTo);
+        };
+    if (promise.atStore.add(caller)) {
+      new RollbackSearch(log, host.layout().settings(), reachedMicros, reply).startAt(atMost);
+    }
   }
 
   private void save(Caller caller, Promise promise, LossRecord record) {

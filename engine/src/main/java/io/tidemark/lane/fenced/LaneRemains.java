@@ -9,15 +9,18 @@ import io.tidemark.lane.MissingEntries;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** What is left of one lane on the nodes that have answered, and whether it can go on with that. */
@@ -37,6 +40,9 @@ public final class LaneRemains {
 
   /** Entries beyond a cut that one node has, from {@code after + 1} to {@code upTo}. */
   public record Leftover(int node, long after, long upTo, boolean isCommitted) {}
+
+  /** A {@link RollbackSearch} that one node is to make in its copy. */
+  public record Search(int lane, int node, long atMost, long reachedMicros) {}
 
   private final Layout layout;
   private final int lane;
@@ -78,29 +84,42 @@ public final class LaneRemains {
   /**
    * Finds now what the lane's next election would find: that it lacks an entry which some node has
    * seen committed. Only for the copies of frozen nodes, since any other may merely lag.
+   *
+   * @param sound the outcome of the search that an earlier call has asked for
+   * @return that search, if the lane has gone back and this call had no outcome of it
    */
-  public void holdAgainst(Collection<CommitPoint> seen) {
+  public Optional<Search> holdAgainst(Collection<CommitPoint> seen, Optional<SoundEntry> sound) {
     seen.forEach(entry -> seenGeneration = Math.max(seenGeneration, entry.generation()));
     LogPosition best = bestOfVoters();
-    boolean lacksOne =
-        seen.stream()
-            .filter(entry -> entry.generation() == configuration.generation())
-            .anyMatch(entry -> !best.covers(new LogPosition(entry.term(), entry.number())));
-    boolean endsBeforeStore = best.number() < copy(COLD_STORE).committed();
-    if ((lacksOne || endsBeforeStore) && membership.configuration().exists() && !isStranded()) {
-      StoredLane furthest =
-          configuration.voters().stream()
-              .map(this::copy)
-              .max(Comparator.comparingLong(StoredLane::committed))
-              .orElseThrow();
-      membership =
-          membership.with(
-              LaneRollback.after(
-                  configuration.generation(),
-                  Math.max(1, furthest.committed()),
-                  furthest.frontierMicros(),
-                  configuration.doubt()));
+    OptionalLong reachedMicros =
+        LongStream.concat(
+                seen.stream()
+                    .filter(entry -> entry.generation() == configuration.generation())
+                    .filter(entry -> !best.covers(new LogPosition(entry.term(), entry.number())))
+                    .mapToLong(CommitPoint::frontierMicros),
+                Stream.of(copy(COLD_STORE))
+                    .filter(store -> best.number() < store.committed())
+                    .mapToLong(StoredLane::frontierMicros))
+            .min();
+    if (reachedMicros.isEmpty() || !membership.configuration().exists() || isStranded()) {
+      return Optional.empty();
     }
+    int furthest =
+        Collections.max(
+            configuration.voters(), Comparator.comparingLong(node -> copy(node).committed()));
+    long committed = copy(furthest).committed();
+    if (committed > 0 && sound.isEmpty()) {
+      return Optional.of(new Search(lane, furthest, committed, reachedMicros.getAsLong()));
+    }
+    SoundEntry kept = sound.orElse(new SoundEntry(1, Micros.BEGINNING));
+    membership =
+        membership.with(
+            LaneRollback.after(
+                configuration.generation(),
+                kept.number(),
+                kept.frontierMicros(),
+                configuration.doubt()));
+    return Optional.empty();
   }
 
   public int lane() {

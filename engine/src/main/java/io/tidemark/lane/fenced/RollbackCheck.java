@@ -38,6 +38,9 @@ final class RollbackCheck {
   /** This voter has seen that the lane has not gone back since this time. */
   private long soundSinceMicros = Micros.NEVER;
 
+  /** The {@link RollbackSearch searches} that are under way. Each ends by stopping the lane. */
+  private int searches;
+
   RollbackCheck(FencedLane lane) {
     this.lane = lane;
     log = lane.replica.log;
@@ -230,9 +233,9 @@ final class RollbackCheck {
    * lost.
    */
   void stopIfStillElected(HolderReport own) {
-    if (lane.holders.elect(own, peer -> peer.hasReportedSince(toldAtMicros))) {
-      int generation = lane.holders.configuration().generation();
-      stop(generation, Math.max(1, log.committed()), log.frontierAt(log.committed()));
+    if (searches == 0 && lane.holders.elect(own, peer -> peer.hasReportedSince(toldAtMicros))) {
+      stopBefore(
+          lacking().map(CommitPoint::frontierMicros).orElse(finalBeforeMicros), log.committed());
     }
   }
 
@@ -287,9 +290,9 @@ final class RollbackCheck {
     long place = Math.min(log.committed(), entry.number());
     // An entry from after a loss that this copy has forgotten does not show where they parted.
     long term = isSinceLastLoss(entry) ? Math.min(lane.termAt(place), entry.term() + 1) : 0;
-    long kept = lastEntryBelow(term, place);
+    long kept = RollbackSearch.lastEntryBelow(log, term, place);
     if (term <= 0 || term >= Math.min(entry.term(), lane.termAt(log.committed()))) {
-      stopBefore(entry, kept);
+      stopBefore(entry.frontierMicros(), kept);
       return;
     }
     // A term that ran long before the entry was written is not from after the rollback. Only its
@@ -306,36 +309,25 @@ final class RollbackCheck {
                   .map(LaneEntry::writtenAfterMicros)
                   .filter(time -> time > 0 && time < longBeforeMicros)
                   .isPresent();
-          stopBefore(entry, isOlder && entry.frontierMicros() < Micros.NEVER ? place - 1 : kept);
+          stopBefore(
+              entry.frontierMicros(),
+              isOlder && entry.frontierMicros() < Micros.NEVER ? place - 1 : kept);
         });
   }
 
-  /** The lane may have had several terms since it went back. Their frontiers pass the entry's. */
-  private void stopBefore(CommitPoint entry, long atMost) {
-    // A lane's first entry has no events, and none at all would mean that its whole past is lost.
-    long kept = lane.termAt(atMost) == Lane.NO_TERM ? 1 : Math.max(1, atMost);
-    read(
-        kept,
-        last -> {
-          if (kept > 1 && frontierOf(last) - Timing.GIVE_UP_MICROS > entry.frontierMicros()) {
-            stopBefore(entry, lastEntryBelow(lane.termAt(kept), kept));
-          } else {
-            stop(lane.holders.configuration().generation(), kept, frontierOf(last));
-          }
-        });
-  }
-
-  private long lastEntryBelow(long term, long atMost) {
-    long low = 0;
-    for (long high = atMost; low < high; ) {
-      long middle = (low + high + 1) >>> 1;
-      if (lane.termAt(middle) < term) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return low;
+  /** The lane may have had several terms since it went back from that frontier. */
+  private void stopBefore(long reachedMicros, long atMost) {
+    int generation = lane.holders.configuration().generation();
+    searches++;
+    new RollbackSearch(
+            log,
+            lane.shared.host().layout().settings(),
+            reachedMicros,
+            sound -> {
+              searches--;
+              stop(generation, sound.number(), sound.frontierMicros());
+            })
+        .startAt(atMost);
   }
 
   private void stopAfter(long kept) {

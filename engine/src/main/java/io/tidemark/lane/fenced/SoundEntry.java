@@ -1,0 +1,16 @@
+package io.tidemark.lane.fenced;
+
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+
+/** The last entry of a lane that is surely from before the lane went back. */
+public record SoundEntry(long number, long frontierMicros) {
+  public static SoundEntry read(WireReader in) {
+    return new SoundEntry(LogPosition.natural(in), Micros.read(in));
+  }
+
+  public WireWriter writeTo(WireWriter out) {
+    return out.varint(number).int64(frontierMicros);
+  }
+}

@@ -1,0 +1,160 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.lane.store.JournalReader;
+import io.tidemark.node.DiskLoss;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.World;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A lane's holders go back to snapshots unnoticed, and run on while the only witness is away. The
+ * loss must begin before the snapshots, but not long before. All times are simulated.
+ */
+@Tag("slow")
+class RollbackDateTest {
+  private final BareCluster cluster =
+      new BareCluster(Settings.of(Map.of("horizon", "5m")), 0, 1, 2, 3);
+  private final World world = cluster.world;
+  private final List<Integer> reverted = IntStream.of(world.layout().holders(0)).boxed().toList();
+  private final int witness = IntStream.range(0, 4).filter(n -> !reverted.contains(n)).sum();
+  private long soundMicros;
+  private long snapshotMicros;
+  private List<SimulatedDisk> snapshots = List.of();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHoldKeepsLaterTermsFromPassingTheWitnessesFrontier(boolean isHeldInSnapshot) {
+    runLongTerm();
+    if (isHeldInSnapshot) {
+      hold(world.nowMicros());
+      world.runFor(20 * SECOND);
+    }
+    takeSnapshots();
+    long heldMicros = world.nowMicros() + (isHeldInSnapshot ? -15 : 25) * SECOND;
+    hold(heldMicros);
+    IntStream.range(0, 4).forEach(turn -> changeLeaders());
+    revert();
+
+    runWithoutWitness(heldMicros, 15 * SECOND);
+    runWithoutWitness(heldMicros, 60 * SECOND);
+    world.machine(witness).start();
+    world.runFor(15 * SECOND);
+
+    assertThatTheLaneHasStoppedBeforeTheSnapshots();
+  }
+
+  @Test
+  void aLaneThatIsStillShortOfTheWitnessesEntryIsFoundOutAtAnElection() {
+    runOnShortOfTheWitness();
+    world.machine(witness).start();
+    world.runFor(5 * SECOND);
+    changeLeaders();
+
+    assertThatTheLaneHasStoppedBeforeTheSnapshots();
+  }
+
+  @Test
+  void orWhileALossIsRecorded() throws IOException {
+    runOnShortOfTheWitness();
+    world.machine(witness).start();
+    world.runFor(5 * SECOND);
+    assertThat(stoppedLanes()).isNotEmpty().noneMatch(tail -> tail.lane() == 0);
+    long committed = committedInSnapshots();
+
+    acceptLoss();
+
+    assertThat(cluster.node(0).lossRecords().endingsOf(0))
+        .singleElement()
+        .satisfies(ending -> assertThat(ending.kept()).isBetween(committed - 10, committed + 10));
+  }
+
+  /** Neither the lane's term, nor its length, nor its frontier reaches what the witness saw. */
+  private void runOnShortOfTheWitness() {
+    runLongTerm();
+    takeSnapshots();
+    long heldMicros = world.nowMicros() + 40 * SECOND;
+    hold(heldMicros);
+    IntStream.range(0, 10).forEach(turn -> changeLeaders());
+    revert();
+    runWithoutWitness(heldMicros, 15 * SECOND);
+  }
+
+  private void runLongTerm() {
+    soundMicros = world.nowMicros();
+    world.runFor(20 * SECOND);
+  }
+
+  private void takeSnapshots() {
+    snapshotMicros = world.nowMicros();
+    snapshots = world.machines().stream().map(machine -> machine.disk().snapshot()).toList();
+  }
+
+  private long committedInSnapshots() throws IOException {
+    return JournalReader.open(snapshots.get(0).snapshot()).lane(0).committed();
+  }
+
+  private void revert() {
+    world.machines().forEach(SimulatedMachine::crash);
+    // Gossip that is still on its way would give the lane away.
+    world.runFor(2 * SECOND);
+    reverted.forEach(node -> world.machine(node).disk().rollBackTo(snapshots.get(node)));
+  }
+
+  private void runWithoutWitness(long heldMicros, long forMicros) {
+    cluster.running().forEach(node -> world.machine(node).crash());
+    reverted.forEach(node -> world.machine(node).start());
+    for (long endMicros = world.nowMicros() + forMicros; world.nowMicros() < endMicros; ) {
+      hold(heldMicros);
+      world.runFor(SECOND / 10);
+    }
+  }
+
+  private void hold(long fromMicros) {
+    for (int number : cluster.running()) {
+      cluster.on(number, node -> node.hold("backlog", fromMicros, "token"));
+    }
+  }
+
+  private void changeLeaders() {
+    world.network().isolate(0);
+    world.runFor(2 * SECOND);
+    world.network().heal();
+    world.runFor(6 * SECOND);
+  }
+
+  private List<DiskLoss.Tail> stoppedLanes() {
+    return cluster.tellAll(Set.copyOf(reverted), DiskLoss.Declaration.DRY_RUN).get(0).tails();
+  }
+
+  private void assertThatTheLaneHasStoppedBeforeTheSnapshots() {
+    assertThat(stoppedLanes())
+        .filteredOn(tail -> tail.lane() == 0)
+        .singleElement()
+        .satisfies(tail -> assertThat(tail.fromMicros()).isBetween(soundMicros, snapshotMicros));
+    acceptLoss();
+  }
+
+  private void acceptLoss() {
+    cluster.tellAll(Set.copyOf(reverted), DiskLoss.Declaration.ACCEPT_LOSS);
+    cluster.await("a record", () -> !cluster.node(0).lossRecords().agreed().isEmpty());
+    cluster.awaitWhole();
+    cluster.running().forEach(one -> cluster.on(one, node -> node.liftHold("backlog", "token")));
+    cluster.await("finals", cluster::finalsFlow);
+    var incomplete = cluster.node(0).lossRecords().incomplete().anywhere().totals();
+    assertThat(incomplete.contains(snapshotMicros)).as("%s", incomplete).isTrue();
+    assertThat(incomplete.contains(soundMicros)).as("%s", incomplete).isFalse();
+  }
+}
