@@ -73,6 +73,20 @@ public record AlertPosition(long endMicros, @Nullable ViewKey after, long view)
         .or(() -> ViewOutline.find(schema, name));
   }
 
+  /**
+   * Whether the name has been dropped and made again since this place. The alerts that came between
+   * are then gone.
+   */
+  public boolean isInDroppedView(Schema schema, String name) {
+    return (view != 0 || after != null)
+        && schema.replaced(name).stream()
+            .findFirst()
+            .map(old -> ViewOutline.of(schema, old.view()))
+            .or(() -> ViewOutline.find(schema, name))
+            .filter(oldest -> view < oldest.id() && endMicros <= oldest.sinceMicros())
+            .isPresent();
+  }
+
   /** Where a reader from here goes on in that view. */
   public AlertPosition within(ViewOutline next) {
     return view != 0 && view < next.id() ? before(endMicros - 1) : in(0);

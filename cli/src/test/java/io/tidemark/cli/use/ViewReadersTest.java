@@ -265,6 +265,48 @@ class ViewReadersTest {
     }
   }
 
+  @Test
+  void anIdFromBeforeADropIsRefusedAlthoughTheNameIsInUseAgain() throws IOException {
+    try (TidemarkClient client = connect()) {
+      AlertPosition stored = positionBeforeMakingAgain(client, "again");
+      long since = client.view("again").outline().sinceMicros();
+      String span = "/v1/views/again/alerts?to=" + (since + 2);
+      HttpTestClient node = SharedClusters.node(0);
+
+      assertThat(node.get(span, "Last-Event-ID", stored.format()))
+          .matches(reply -> reply.status() == 404 && reply.body().contains("dropped"));
+      assertThat(node.get(span + "&from=0").body()).contains("event: end");
+      // A node that has missed the drop gives such an id to a reader who starts after it.
+      String later = AlertPosition.before(since + 1).in(stored.view()).format();
+      assertThat(node.get(span, "Last-Event-ID", later).body()).contains("event: end");
+    }
+    sql("DROP VIEW again");
+  }
+
+  @Test
+  void soIsAPosition() throws IOException {
+    try (TidemarkClient client = connect()) {
+      AlertPosition stored = positionBeforeMakingAgain(client, "anew");
+
+      assertThatThrownBy(() -> client.view("anew", stored))
+          .isExactlyInstanceOf(TidemarkException.class)
+          .hasMessageContaining("dropped");
+      assertThat(client.view("anew", AlertPosition.before(0)).outline())
+          .isEqualTo(client.view("anew").outline());
+    }
+    sql("DROP VIEW anew");
+  }
+
+  private static AlertPosition positionBeforeMakingAgain(TidemarkClient client, String name) {
+    sql(SQL.formatted(name));
+    AlertPosition position =
+        new OneAlert(client.view(name), AlertPosition.before(0)).stream.join().position();
+    SharedClusters.await(() -> SharedClusters.now() > position.endMicros() + Micros.SECOND);
+    sql("DROP VIEW " + name);
+    sql(SQL.formatted(name));
+    return position;
+  }
+
   /** Pauses its stream at the first alert. */
   private static final class OneAlert implements AlertStream.Listener {
     final CompletableFuture<AlertStream> stream = new CompletableFuture<>();

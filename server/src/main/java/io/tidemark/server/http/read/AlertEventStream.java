@@ -151,6 +151,14 @@ final class AlertEventStream implements HttpReply.Chunks {
     }
   }
 
+  private static void requireNoDropSince(AlertPosition seen, String name, Schema schema) {
+    if (seen.isInDroppedView(schema, name)) {
+      throw Problem.notFound(
+          "Last-Event-ID is from a view '%s' that was dropped, with any alerts that were unread. To read the one made since, leave out the id and give from=0."
+              .formatted(name));
+    }
+  }
+
   private static String idLine(AlertPosition place) {
     return "id: " + place.format() + "\n";
   }
@@ -171,6 +179,7 @@ final class AlertEventStream implements HttpReply.Chunks {
               return HttpReply.NO_CONTENT;
             }
             requireKnown(lastSeen.get().view(), plan, engine.layout(), service);
+            requireNoDropSince(lastSeen.get(), name, engine.layout().schema());
           }
           call.lease().take(Resource.STREAMS, 1);
           call.lease().take(Resource.QUERIES, plan.outline().shares(engine.layout().partitions()));
