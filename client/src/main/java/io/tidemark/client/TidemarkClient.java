@@ -185,9 +185,21 @@ public final class TidemarkClient implements AutoCloseable {
   /**
    * As {@link #view(String)}, but the view of that name that has the alerts after a stream's
    * position. That is a replaced one until all of its alerts have been read.
+   *
+   * @throws TidemarkException if the position's view was dropped, even if another now has its name
    */
   public ViewReader view(String name, AlertPosition position) {
-    return view(name, position.view(), schema -> position.nextView(schema, name));
+    return view(
+        name,
+        position.view(),
+        schema -> {
+          if (position.isInDroppedView(schema, name)) {
+            throw new TidemarkException(
+                "The position is in a view '%s' that was dropped, with any alerts that were unread. To read the one made since, start from AlertPosition.before(0)."
+                    .formatted(name));
+          }
+          return position.nextView(schema, name);
+        });
   }
 
   private ViewReader view(String name, long leastId, Function<Schema, Optional<ViewOutline>> find) {
