@@ -1,6 +1,4 @@
-# An export from data folders may have an event that is never saved
-
-**Open** for copies of folders, and for a stopped cluster. Beside running nodes such an export no longer passes. `FILE.coverage` marks that time as lacking. `--url` and `--cold` read only committed entries.
+# An export from data folders passed with an event that was never saved
 
 **How it showed.** A node was cut off as it took a payment of 1,200, whose receipt was `unknown`. `audit --dir --records --results` exported it as saved. The cluster then gave a final 404 for it.
 
@@ -18,13 +16,14 @@
 | Export nothing until the lane has decided | An operator who has lost most holders could not get the survivors' events out |
 | **Wait for the lane, and if it does not decide, export all and fail** | Chosen |
 
-**Fix.** If a node holds the lock of any folder, an export reads a lane's logs again until their last events are committed, or a later term has replaced them. It waits up to 10 s, and then exits with 2 and names the lane.
-The tester's case now ends so, with the payment still in the files.
+**Fix.** An export passes only if each of its events is committed: some folder says so, or most holders have it from the leader of their present term. Otherwise it exits with 2 and names the lane, with the payment still in the files.
+If a node holds the lock of any folder, it first reads the logs again for up to 10 s, until the events are committed or a later term has replaced them.
+At first only that case failed, and copies or a stopped cluster still passed. On real processes they now fail too, and pass once the nodes have run.
 
 If a holder's folder is absent, no rule can tell such an event from a saved one: the other folders are the same in both cases.
 
 The same holds for copies that were made one after another: an entry that only the last copy has may have been committed a moment later, or never.
 
-**Tests.** `UnsavedTailTest.noExportPassesWhileRunningHoldersHaveNotDecidedOnIt` and `anExportWaitsForALaterTermThatReplacesIt`. `whatIsExportedFromCopiesOfTheFoldersIsSaved` is expected to fail.
+**Tests.** `UnsavedTailTest.noExportPassesWhileRunningHoldersHaveNotDecidedOnIt` and `anExportWaitsForALaterTermThatReplacesIt`. `anExportFromCopiesOfTheFoldersPassesOnlyOnceAllOfItIsSaved` has the copies, and `whatAQuorumHasIsSavedThoughNoNodeKnowsThat` what must still pass.
 
-**Cost.** An export from the folders of a busy cluster reads each lane's write-ahead logs at least twice. One during a stall may take 10 s longer, and exit with 2.
+**Cost.** An export from the folders of a busy cluster reads each lane's write-ahead logs at least twice. One during a stall may take 10 s longer, and exit with 2. So may one of a cluster that was stopped under load.

@@ -115,8 +115,10 @@ public final class CommittedLane extends LaneEntries {
 
   @Override
   boolean awaitDecidedEnd(long beforeMicros, long patienceMicros) throws IOException {
-    if (best == null || !endsWithUndecidedEvents(beforeMicros) || !folders.isAnyInUse()) {
+    if (best == null || !endsWithUndecidedEvents(beforeMicros)) {
       return true;
+    } else if (!folders.isAnyInUse()) {
+      return false;
     }
     long deadlineNanos = System.nanoTime() + patienceMicros * 1_000;
     long lastTerm = best.saved.lastTerm();
@@ -147,10 +149,26 @@ public final class CommittedLane extends LaneEntries {
     long committed = copies.stream().mapToLong(FolderCopy::committed).max().orElseThrow();
     for (long at = last; at > committed; at--) {
       if (requireNonNull(best).saved.entry(at).filter(CommittedLane::hasContent).isPresent()) {
-        return true;
+        return !isOnAQuorum(at);
       }
     }
     return false;
+  }
+
+  /**
+   * Whether an entry is committed, though no folder says so yet. A holder that has gone on to a
+   * later term may have taken it from a later leader, which commits nothing by that alone.
+   */
+  private boolean isOnAQuorum(long entry) {
+    long term = requireNonNull(best).saved.lastTerm();
+    List<String> holders =
+        copies.stream()
+            .filter(copy -> !copy.saved.isBlank() && copy.saved.term() == term)
+            .filter(copy -> copy.saved.hasTerm(entry, term))
+            .map(FolderCopy::node)
+            .toList();
+    return new SavedMembership(copies.stream().map(copy -> copy.saved.membership()).toList())
+        .isQuorum(node -> holders.contains(folders.name(node)));
   }
 
   private static boolean hasContent(StoredEntry stored) {

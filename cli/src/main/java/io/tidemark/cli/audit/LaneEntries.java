@@ -51,7 +51,7 @@ public abstract sealed class LaneEntries permits CommittedLane, ChainedLane {
 
   /**
    * Waits for running holders to commit or replace the last events that may lie before that time.
-   * Returns false if they have done neither. Call it before any entry is read.
+   * Returns false if they have done neither, or none runs. Call it before any entry is read.
    */
   boolean awaitDecidedEnd(long beforeMicros, long patienceMicros) throws IOException {
     return true;

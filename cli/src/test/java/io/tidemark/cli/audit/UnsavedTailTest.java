@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.host.Disk;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.SetupException;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import java.io.Closeable;
 import java.io.IOException;
@@ -89,23 +88,36 @@ class UnsavedTailTest {
 
   @Test
   void itIsKeptOfAStoppedClusterWhichWouldGoOnFromIt() throws IOException {
-    assertThat(recordsWhileRunning()).containsAll(saved).hasSizeGreaterThan(saved.size());
+    assertThatThrownBy(() -> recordsWhileRunning()).hasMessageContaining("have not decided");
+    assertThat(records()).containsAll(saved).hasSizeGreaterThan(saved.size());
   }
 
   @Test
-  void whatIsExportedFromCopiesOfTheFoldersIsSaved() throws IOException {
-    List<String> exported = recordsWhileRunning();
+  void anExportFromCopiesOfTheFoldersPassesOnlyOnceAllOfItIsSaved() throws IOException {
+    assertThatThrownBy(() -> recordsWhileRunning()).hasMessageContaining("have not decided");
     cluster.idle.add(0);
     cluster.world.machine(0).kill();
     cluster.world.machine(1).resume();
     cluster.world.machine(2).resume();
     cluster.world.runFor(30 * SECOND);
     cluster.export(folder);
-    List<String> later = recordsWhileRunning();
 
-    assertThat(later).containsAll(saved);
-    KnownBug.expectFailure(
-        "live-export-has-unsaved-events", () -> assertThat(later).containsAll(exported));
+    assertThat(recordsWhileRunning()).containsExactlyInAnyOrderElementsOf(saved);
+  }
+
+  @Test
+  void whatAQuorumHasIsSavedThoughNoNodeKnowsThat() throws IOException {
+    var deaf = new BusyCluster(3, Map.of("horizon", "2s", "partitions", "1"));
+    deaf.idle.addAll(Set.of(0, 1, 2));
+    deaf.world.runFor(10 * SECOND);
+    deaf.world.network().drop((from, to, message) -> from != 0 && from != to);
+    deaf.idle.remove(0);
+    deaf.world.runFor(200 * MILLI);
+    deaf.idle.add(0);
+    deaf.world.runFor(100 * MILLI);
+    deaf.export(folder);
+
+    assertThat(recordsWhileRunning()).hasSize(1);
   }
 
   @Test

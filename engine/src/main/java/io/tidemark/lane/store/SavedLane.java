@@ -90,6 +90,11 @@ public final class SavedLane {
     return state.termAt(last());
   }
 
+  /** The highest that its node has seen. */
+  public long term() {
+    return state.term();
+  }
+
   public long lastFrontier() {
     return state.boundaryAt(last()).frontierMicros();
   }
