@@ -1,11 +1,11 @@
-# A restore from backups gives up stored finals if the store has lost a description
+# A restore from backups gave up stored finals if the store had lost a description
 
-**Open.** No fix was tried, and it has no test yet.
+**How it showed.** Backups were taken, a loss was accepted, and a payment of 900 became final and was uploaded. The nodes died, and the store lost its newest description. `restore --accept-loss` from the backups exited with 0, and that window was incomplete with 0.
 
-**How it shows.** Backups are taken, a loss is accepted, and a payment of 900 becomes final and is uploaded. The nodes die, and the store loses its newest description. `restore --accept-loss` from the backups exits with 0, and that window is incomplete with 0.
+**Found by.** An independent tester of the operator's tools, on real processes, who attacked an earlier fix.
 
-**Found by.** An independent tester of the operator's tools, on real processes, who attacked [the earlier fix](restore-takes-an-older-description.md).
+**Cause.** That fix was only in `StoredCluster.find`, which nodes don't call.
 
-**Cause, by reading.** That check is only in `StoredCluster.find`, which nodes don't call.
+**Fix.** Nodes and commands now [choose the description by one rule](restore-takes-an-older-description.md), which has the cost too. On real processes that window is final with 900.
 
-**Not tried yet.** Recording no loss while the manifests know of a later one than both the description and the nodes. The manual's steps for taking a store back move `cluster/` away, and must still work.
+**Test.** `LostDescriptionTest.aRestoreKeepsAnAcceptedLossAndTheFinalsSince`.

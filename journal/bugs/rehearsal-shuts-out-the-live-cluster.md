@@ -23,6 +23,9 @@ So no rule removes all of it and keeps those promises. [The designs that would r
 
 The cluster now has a way out, which its status points to. Of two histories the store follows the one with the later cut, so the cluster is restored from its own folders, once the rehearsal's descriptions are out of the way.
 That costs the windows of the outage. It can't bring back what the rehearsal's `keep` has deleted. `StoreInLossTest.aClusterTakesItsStoreBackFromARehearsal` follows the steps, and then restores both old and new finals from the store alone.
-By reading, any other accepted loss before that would adopt the rehearsal's record from the store, and give up the cluster's own later events.
+
+**The worst harm is gone.** Any other accepted loss before those steps took the rehearsal's record from the store, and so gave up all that the cluster had saved since. On real processes the command exited with 0, and named the window of a final payment of 900 as incomplete.
+The coordinator now sees that its lanes have run on after a restore that they don't know, and waits until an operator has chosen between the two histories. It can't choose itself, since old machines that boot after a real restore look the same.
+That payment stays final (`StoreInLossTest.anotherLossWaitsRatherThanContinueARehearsalsHistory`, and real processes). The cost is a stall until the objects are moved. A cluster that has not run since shows no second history, and a rehearsal under 0.2.0 leaves no claim, so neither is noticed.
 
 A rehearsal whose credentials only read can do no harm, and [now runs to its end](restore-waits-for-a-full-store.md).

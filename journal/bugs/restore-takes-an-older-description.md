@@ -1,19 +1,23 @@
-# If the cold store has lost its newest description, a restore takes an older one
+# If the cold store had lost its newest description, its readers took an older one
 
-**Open** if the two differ only in statements or members.
+**Open** only for a store to which no later release than 0.2.0 has uploaded.
 
-**Found by.** An independent tester, on real processes.
+**Found by.** Independent testers of the cold store and of the operator's tools, on real processes.
 
-**How it showed.** The newest object in `cluster/` was lost, and no upload followed. The audit passed, and so did the restore. If that description had an accepted loss, all that was stored since became incomplete.
-If it had `ADD card`, that field's values later showed under the next field's name.
+**How it showed.** The newest object in `cluster/` was lost, and no upload followed. If it had an accepted loss, all that was stored since became incomplete.
+If it had `ADD card`, that field's values later showed under the next field's name. If it had a new member, `export --cold` gave finals without that member's lane.
 
-**Cause.** Readers take the highest rank that is listed, and nothing tied that to the manifests.
+**Cause.** Readers took the highest rank that was listed, and nothing tied that to the manifests.
 
-**Fix.** Manifests have the times of the losses that cut them. `restore --cold` and `audit --cold` read those of up to eight series, and refuse a store if one has a later loss than the description.
+**Fix.** Each manifest ends with a copy of the description that it was written under. Every reader chooses through `ColdDescriptions`, which takes the newest among those and `cluster/`. So such a store lacks nothing ([the options](../descriptions-in-manifests.md)).
+An earlier fix only refused a store whose manifests showed a later loss, only in two commands, and had no way out.
 
-**What stays open.** A manifest does not say which statements or members its writer knew. It would have to name its description's rank, which changes its format, and was not tried.
-Nodes that are restored from backups, with `restore --accept-loss`, do not make this check.
+Manifests of 0.2.0 have no copy. If they show an unknown loss, or events in a lane that the description does not count, every reader refuses, and names an object in `given-up/` that the operator may create.
+A restore then searches the lanes for the lost changes. After a lost member that keeps all finals. After a lost record, the windows from that loss on are incomplete, and their objects stay as superseded.
 
-**Tests.** `AcceptedLossAuditTest.aStoreThatHasLostTheDescriptionWithTheLossIsNeitherAuditedNorRestored`. `norIsOneThatHasLostTheDescriptionWithAField` is expected to fail.
+**What stays open.** Manifests of 0.2.0 show no lost statement, and no lost record that has ended no lane. Only a search of all lanes would find the first, and every restore from a sound store of 0.2.0 would pay for it.
 
-**Cost.** Up to 16 more requests. If that object can't be put back, such a store can no longer be restored by itself.
+**Tests.** `LostDescriptionTest` and `AcceptedLossAuditTest`. `LostDescriptionTest.soDoesOneFromManifestsWithoutACopy` is expected to fail.
+On real processes a field, a member and a loss were each lost without the fix, and kept with it. Both ways out ran to flowing finals on stores that 0.2.0 had written.
+
+**Cost.** Each manifest grows by the deflated description. A record of a loss, and each command with `--cold`, makes two more requests for each series.

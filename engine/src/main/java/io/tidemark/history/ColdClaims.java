@@ -23,6 +23,10 @@ public record ColdClaims(ColdStore store) {
     store.create(nameOf(claim), new byte[0], 0);
   }
 
+  public boolean wasPlaced(long claim) {
+    return !store.list(nameOf(claim), 1).isEmpty();
+  }
+
   public boolean isRefused(long claim) {
     return !store.list(refusalOf(claim), 1).isEmpty();
   }

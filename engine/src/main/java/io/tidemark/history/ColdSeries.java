@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -265,7 +267,22 @@ final class ColdSeries implements RemoteSeries {
     return Optional.of(manifest);
   }
 
+  /** Decodes the newest manifest that is not damaged, with what follows it in its object. */
+  <T> Optional<T> newestSound(BiFunction<Manifest, WireReader, T> decoder) {
+    for (long sequence : sequences()) {
+      Optional<T> found = ColdStore.unlessDamaged(() -> manifest(sequence, decoder));
+      if (found.isPresent()) {
+        return found;
+      }
+    }
+    return Optional.empty();
+  }
+
   private Manifest manifest(long sequence) {
+    return manifest(sequence, (found, rest) -> found);
+  }
+
+  private <T> T manifest(long sequence, BiFunction<Manifest, WireReader, T> decoder) {
     return store.document(
         manifestName(sequence),
         Format.SUPERSEDING_MANIFEST,
@@ -274,7 +291,7 @@ final class ColdSeries implements RemoteSeries {
           if (!found.series().equals(id) || found.sequence() != sequence) {
             throw new MalformedException("A manifest lies under the name of another.");
           }
-          return found;
+          return decoder.apply(found, in);
         });
   }
 

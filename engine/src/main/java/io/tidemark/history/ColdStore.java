@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
  *
  * <pre>
  * IDENTITY/cluster/RANK.EPOCH.HASH                                   a {@link Description}
+ * IDENTITY/given-up/RANK...                                          see {@link ColdDescriptions}
  * IDENTITY/nodes/NUMBER.MOMENT                                       one of the {@link ColdUsers}
  * IDENTITY/lane-3/manifests/COUNTDOWN                                a {@link Manifest}
  * IDENTITY/lane-3/data/THOUSANDS/SEQUENCE-UPLOAD.part0.EPOCH.HASH    some of a {@link ColdPiece}
@@ -40,8 +41,6 @@ import java.util.stream.IntStream;
  * </pre>
  */
 public final class ColdStore {
-  private static final String DESCRIPTIONS = "cluster/";
-
   /** No manifest or description is larger. */
   private static final int MAX_DOCUMENT_BYTES = 64 << 20;
 
@@ -200,42 +199,26 @@ public final class ColdStore {
     return HexFormat.of().toHexDigits(Long.MAX_VALUE - number);
   }
 
-  /**
-   * The newest description, if the cluster has stored anything. A damaged one is passed over for
-   * another of its rank, but never for an older one.
-   */
+  /** As {@link ColdDescriptions#newest}, with one manifest read after another. */
   public <T> Optional<T> description(Function<WireReader, T> decoder) {
-    List<String> names = list(DESCRIPTIONS, Integer.MAX_VALUE);
-    if (names.isEmpty()) {
-      return Optional.empty();
-    }
-    String first = names.get(0);
-    String rank = first.substring(0, first.lastIndexOf('.') + 1);
-    return names.stream()
-        .filter(name -> name.startsWith(rank))
-        .flatMap(name -> unlessDamaged(() -> document(name, decoder)).stream())
-        .findFirst()
-        .or(() -> Optional.of(document(first, decoder)));
+    var descriptions = new ColdDescriptions(this);
+    descriptions.series().forEach(descriptions::note);
+    return descriptions.newest(decoder);
   }
 
-  /** When a loss last cut a series, by its newest manifest. {@code BEGINNING} if none says so. */
-  public long lastCutMicros(SeriesId id) {
-    try {
-      return new ColdSeries(this, id, Epoch.FIRST).refresh().stored().epoch().sinceMicros();
-    } catch (MalformedException damaged) {
-      // Whoever reads the series reports that.
-      return Micros.BEGINNING;
-    }
+  /** For messages. */
+  String fullName(String name) {
+    return root + name;
   }
 
   /**
-   * Sees to it that the store has a sound copy of a description. It comes before each manifest,
-   * since none is of any use without it.
+   * Sees to it that the store has a sound copy of a description. It comes before each manifest, for
+   * readers that follow a running cluster, and for those of 0.2.0.
    */
   void describe(Description description) {
     byte[] bytes = sealed(description.writeTo(new WireWriter()).toBytes());
     String name =
-        DESCRIPTIONS
+        ColdDescriptions.FOLDER
             + String.join(
                 ".",
                 countdown(description.rank()),

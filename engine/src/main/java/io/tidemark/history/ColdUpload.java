@@ -192,7 +192,8 @@ final class ColdUpload {
       return base;
     }
     store.describe(cluster);
-    byte[] bytes = ColdStore.sealed(next.format(), next.with(times).toBytes());
+    byte[] bytes =
+        ColdStore.sealed(next.format(), DescriptionCopy.after(next.with(times).toBytes(), cluster));
     // From here on the objects may be in use, whatever the store answers.
     List<String> objects = List.copyOf(written);
     written.clear();

@@ -4,22 +4,30 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.ClusterTimes;
+import io.tidemark.history.ColdClaims;
 import io.tidemark.history.ColdCopy;
+import io.tidemark.history.ColdDescriptions;
+import io.tidemark.history.ColdDescriptions.Choice;
 import io.tidemark.history.ColdStore;
 import io.tidemark.history.Coverage;
+import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.lane.fenced.StoredLane;
 import io.tidemark.membership.IncompleteWindows.Windows;
 import io.tidemark.membership.KnownChanges;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,13 +41,14 @@ final class ColdSurvey {
   private final NodeParts node;
   private final Layout layout;
   private final ColdReads reads;
-  private final Ranges lostEarlier;
+  private final LossRecords records;
   private final NavigableMap<Integer, StoredLane> lanes = new TreeMap<>();
   private final NavigableMap<Integer, Ranges> windows = new TreeMap<>();
   private ClusterTimes times = ClusterTimes.UNKNOWN;
+  private long describedBeforeMicros = Micros.BEGINNING;
 
   ColdSurvey(NodeParts node, ColdReads reads, LossRecords records) {
-    lostEarlier = records.missingFromLanes();
+    this.records = records;
     this.node = node;
     this.reads = reads;
     layout = node.host().layout();
@@ -73,7 +82,7 @@ final class ColdSurvey {
     Ranges lostTimes =
         lanes.values().stream()
             .map(lane -> MissingEntries.times(lane.missing()))
-            .reduce(lostEarlier, Ranges::with);
+            .reduce(records.missingFromLanes(), Ranges::with);
     Ranges dependent = Windows.affectedBy(lostTimes, layout.settings()).pairs();
     var archived = PartitionTimes.union(reports.stream().map(one -> one.holdings().archived()));
     for (int partition = 0; partition < layout.partitions(); partition++) {
@@ -86,10 +95,86 @@ final class ColdSurvey {
           () -> {
             // A description is written before the manifests that vouch for it, so it comes last.
             if (windows.size() == layout.partitions()) {
-              reads.read(() -> store.description(node.description()), done);
+              readDescription(store, reports, done);
             }
           });
     }
+  }
+
+  private void readDescription(
+      ColdStore store, Collection<Report> reports, Consumer<Optional<RecordsNotice>> done) {
+    var descriptions = new ColdDescriptions(store);
+    List<StoredLane> copies =
+        reports.stream().flatMap(report -> report.holdings().lanes().stream()).toList();
+    Runnable choose =
+        () ->
+            reads.read(
+                () -> chooseAmong(descriptions, new ColdClaims(store), copies),
+                choice -> {
+                  choice.ifPresent(one -> describedBeforeMicros = one.describedBeforeMicros());
+                  done.accept(choice.map(Choice::description));
+                });
+    reads.read(
+        descriptions::series,
+        all -> {
+          Set<SeriesId> unread = new HashSet<>(all);
+          for (SeriesId id : all) {
+            reads.read(
+                () -> descriptions.note(id),
+                noted -> {
+                  if (unread.remove(id) && unread.isEmpty()) {
+                    choose.run();
+                  }
+                });
+          }
+          if (all.isEmpty()) {
+            choose.run();
+          }
+        });
+  }
+
+  /**
+   * It blocks. If these nodes have run on after a restore that they do not know, there are two
+   * histories, and a record gives up one of them. Only an operator knows which is a rehearsal's.
+   */
+  private Optional<Choice<RecordsNotice>> chooseAmong(
+      ColdDescriptions descriptions, ColdClaims claims, List<StoredLane> copies) {
+    long cutMicros = records.endings().mapToLong(LaneEnding::sinceMicros).max().orElse(0);
+    Optional<Choice<RecordsNotice>> newest =
+        descriptions.newest(node.description(), cutMicros, this::layoutWith);
+    boolean hasTwoHistories =
+        newest.stream()
+            .map(choice -> choice.description().records())
+            .filter(records::fits)
+            .flatMap(stored -> stored.agreed().stream().skip(records.agreed().size()))
+            .anyMatch(unknown -> ranOnAfter(unknown, copies) && claims.wasPlaced(unknown.claim()));
+    if (!hasTwoHistories) {
+      return newest;
+    } else if (descriptions.listsNone()) {
+      return Optional.empty();
+    }
+    throw new MalformedException(
+        "A restore has taken that store, and these nodes have run on since, so there are two histories. If the restore was a rehearsal, stop it for good, and %s. To keep its history instead, use empty folders and 'restore --cold'."
+            .formatted(descriptions.howToGiveUp()));
+  }
+
+  private Layout layoutWith(RecordsNotice described) {
+    return layout.fits(described.changes()) ? layout.upTo(described.changes()) : layout;
+  }
+
+  /** Whether a generation that the record has ended has committed a later frontier. */
+  private static boolean ranOnAfter(LossRecord record, List<StoredLane> copies) {
+    for (LaneEnding ending : record.endings()) {
+      long term =
+          LaneEnding.firstTerm(ending.lane(), ending.sinceMicros(), ending.holders().get(0));
+      var later = new Range(ending.sinceMicros(), Micros.NEVER);
+      if (copies.stream()
+          .filter(copy -> copy.lane() == ending.lane() && copy.last().term() < term)
+          .anyMatch(copy -> later.contains(copy.frontierMicros()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** {@code changes} are those of the description, unless they are not this cluster's any more. */
@@ -98,7 +183,7 @@ final class ColdSurvey {
         List.copyOf(lanes.values()),
         new ColdWindows(new PartitionTimes(windows), times.startedMicros()),
         changes
-            .map(accepted -> new KnownChanges(accepted, times.describedBeforeMicros(), List.of()))
+            .map(accepted -> new KnownChanges(accepted, describedBeforeMicros, List.of()))
             .orElse(KnownChanges.NONE));
   }
 
@@ -108,7 +193,7 @@ final class ColdSurvey {
    */
   RecordsNotice withLaterChanges(RecordsNotice described, List<Proposal> known) {
     int stored = described.changes().size();
-    return known.size() > stored && known.get(stored).timeMicros() >= times.describedBeforeMicros()
+    return known.size() > stored && known.get(stored).timeMicros() >= describedBeforeMicros
         ? new RecordsNotice(described.records(), known)
         : described;
   }

@@ -1,6 +1,7 @@
 package io.tidemark.loss;
 
 import io.tidemark.history.ColdClaims;
+import io.tidemark.history.ColdDescriptions;
 import io.tidemark.history.ColdStore;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Loop;
@@ -71,8 +72,9 @@ public final class ColdTakeover {
 
   private boolean isDescribed(ColdStore store, LossRecord restore) {
     try {
-      return store
-          .description(node.description())
+      // No manifest is read: without the description, the node only asks once more.
+      return new ColdDescriptions(store)
+          .newest(node.description())
           .filter(notice -> notice.records().agreed().contains(restore))
           .isPresent();
     } catch (MalformedException damaged) {

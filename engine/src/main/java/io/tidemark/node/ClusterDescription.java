@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.history.ColdDescriptions;
 import io.tidemark.history.ColdStore;
 import io.tidemark.history.Epoch;
 import io.tidemark.history.SeriesId;
@@ -20,18 +21,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** What the cold store says of its cluster, so that it can be read without any node. */
 public record ClusterDescription(String clusterId, Layout layout, LossRecords losses)
     implements ColdStore.Description {
-  /** Room for so many changes to the members is left below each epoch's rank. */
-  private static final int VERSION_BITS = 24;
-
-  /** A loss cuts all archives, and each is written again within a period, so a few show it. */
-  private static final int SAMPLED_SERIES = 4;
-
   public static ClusterDescription read(WireReader in) {
     return new ClusterDescription(in.string(), Layout.read(in), LossRecords.read(in));
   }
@@ -47,18 +40,6 @@ public record ClusterDescription(String clusterId, Layout layout, LossRecords lo
   /** The objects of the cluster with that identity, for a reader that is not yet part of it. */
   public static ColdStore storeOf(ObjectStore objects, int identity) {
     return new ColdStore(objects, new Counters(), 0).enter(identity);
-  }
-
-  /**
-   * Whether the store's manifests know of a later loss. It blocks, and throws as the store does.
-   */
-  public boolean isOlderThanManifestsIn(ColdStore store) {
-    return Stream.concat(
-            IntStream.range(0, layout.partitions())
-                .limit(SAMPLED_SERIES)
-                .mapToObj(SeriesId::archive),
-            IntStream.of(layout.members()).limit(SAMPLED_SERIES).mapToObj(SeriesId::lane))
-        .anyMatch(series -> store.lastCutMicros(series) > lastCutMicros(losses));
   }
 
   /** Why nodes with those founders and settings can't go on with this history. */
@@ -83,14 +64,10 @@ public record ClusterDescription(String clusterId, Layout layout, LossRecords lo
     return losses.writeTo(layout.writeTo(out.string(clusterId)));
   }
 
-  /**
-   * By the second in which a lane was last cut, and not by the number of records: a cluster that is
-   * restored from backups may have fewer than before.
-   */
   @Override
   public long rank() {
-    long second = Math.max(0, Math.min(lastCutMicros(losses) / Micros.SECOND, 1L << 38));
-    return (second << VERSION_BITS) + losses.agreed().size() + layout.version();
+    return ColdDescriptions.rankOf(
+        lastCutMicros(losses), losses.agreed().size() + layout.version());
   }
 
   @Override

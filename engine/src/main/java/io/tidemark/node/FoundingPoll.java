@@ -1,6 +1,7 @@
 package io.tidemark.node;
 
 import io.tidemark.cluster.ColdSettings;
+import io.tidemark.history.ColdDescriptions;
 import io.tidemark.history.ColdMarks;
 import io.tidemark.history.ColdStore;
 import io.tidemark.host.Host;
@@ -140,7 +141,7 @@ final class FoundingPoll {
       Optional<ColdStore> store =
           host.coldStore().map(objects -> ClusterDescription.storeOf(objects, named.identity()));
       Optional<ClusterDescription> described =
-          store.flatMap(cold -> cold.description(ClusterDescription::read));
+          store.flatMap(cold -> new ColdDescriptions(cold).any(ClusterDescription::read));
       if (described.isEmpty()) {
         return Optional.of(
             "%s finds no cluster %08x in its cold store. Set cold to that store's URL, and restart the nodes."

@@ -330,7 +330,7 @@ class ColdLossTest extends ColdFixture {
     cluster.runSeconds(15);
 
     ColdStore cold = new ColdStore(store, new Counters(), 0).enter(SampleCluster.IDENTITY);
-    assertThat(cold.description(Epoch::read)).contains(Epoch.FIRST);
+    assertThat(new ColdDescriptions(cold).newest(Epoch::read)).contains(Epoch.FIRST);
   }
 
   /** No node has ever seen it sound, as when it was garbled on its way to the store. */

@@ -35,6 +35,8 @@ public enum Format {
    * Since version 2, several references may lead to one of those.
    */
   SUPERSEDING_MANIFEST(Scope.COLD, 1, 2),
+  /** What follows a manifest in its object: the description that it was written under. */
+  DESCRIPTION_COPY(Scope.COLD, 1, 1),
 
   /** The hash chain covers an entry's bytes, so a saved entry is never encoded again. */
   LANE_ENTRY(Scope.REPLICATED, 1, 2),

@@ -212,7 +212,10 @@ class StoreInLossTest extends LossStories {
     KnownBug.expectFailure("rehearsal-shuts-out-the-live-cluster", this::assertThatUploadsGoOn);
   }
 
-  /** The manual's steps. The cluster has saved an event since, in a window of the rehearsal's. */
+  /**
+   * The descriptions are moved out of the store. The cluster has saved an event since, in a window
+   * of the rehearsal's.
+   */
   @Test
   void aClusterTakesItsStoreBackFromARehearsal() {
     long before = save(0, "before", 7);
@@ -255,6 +258,79 @@ class StoreInLossTest extends LossStories {
     awaitWhole();
     assertThat(finalSum(before)).isEqualTo(7);
     assertThat(finalSum(since)).isEqualTo(5);
+  }
+
+  @Test
+  void anotherLossWaitsRatherThanContinueARehearsalsHistory() {
+    rehearseBesideTheStoppedCluster();
+    restartAll();
+    world.runFor(10 * SECOND);
+    long since = save(0, "since", 5);
+    world.runFor(10 * SECOND);
+    List.of(1, 2).forEach(this::empty);
+    world.runFor(5 * SECOND);
+
+    runTheCommand(Set.of(1, 2), 10);
+
+    assertThat(records().list()).isEmpty();
+    assertThat(consider(0, Set.of(1, 2), DiskLoss.Declaration.DRY_RUN).blocker().orElseThrow())
+        .contains("two histories", "/given-up/");
+    giveUpTheDescriptions();
+    awaitWhole();
+    assertThat(finalSum(since)).isEqualTo(5);
+    assertThatNewEventsBecomeFinal(0);
+    takeTheStoreBack();
+    assertThat(finalSum(since)).isEqualTo(5);
+    assertThatUploadsGoOn();
+  }
+
+  /** Its folders then look like backups from before a real restore. */
+  @Test
+  void aClusterThatHasNotRunSinceTakesItsStoreBackToo() {
+    long rehearsed = rehearseBesideTheStoppedCluster();
+
+    takeTheStoreBack();
+
+    assertIncomplete(rehearsed, 0);
+    assertThatNewEventsBecomeFinal(0);
+    assertThatUploadsGoOn();
+  }
+
+  /** Returns the window of an event that the rehearsal has stored. */
+  private long rehearseBesideTheStoppedCluster() {
+    uploadAll();
+    World own = world;
+    Node[] ownNodes = nodes;
+    startEmptyNodesOnTheSameStore();
+    own.machines().forEach(SimulatedMachine::crash);
+    runTheCommand(Set.of(), 9);
+    awaitWhole();
+    awaitEndOfLoss();
+    long window = save(0, "rehearsed", 3);
+    uploadAll();
+    own.runFor(world.nowMicros() - own.nowMicros());
+    hostOf = host -> host;
+    world = own;
+    nodes = ownNodes;
+    return window;
+  }
+
+  /** The manual's steps. */
+  private void takeTheStoreBack() {
+    world.machines().forEach(SimulatedMachine::crash);
+    giveUpTheDescriptions();
+    world.machines().forEach(one -> one.disk().restoreFiles(one.disk().snapshot()));
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(5 * SECOND);
+    runTheCommand(Set.of(), 11);
+    awaitWhole();
+  }
+
+  private void giveUpTheDescriptions() {
+    Map<String, byte[]> objects = world.store().objects();
+    for (String name : List.copyOf(objects.keySet())) {
+      objects.put(name.replace("/cluster/", "/given-up/"), objects.remove(name));
+    }
   }
 
   private void restartAll() {

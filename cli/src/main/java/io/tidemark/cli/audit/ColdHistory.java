@@ -8,10 +8,8 @@ import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Counters;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.loss.LossRecords;
-import io.tidemark.node.ClusterDescription;
 import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.server.cold.StoredCluster;
-import io.tidemark.wire.MalformedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +26,9 @@ public final class ColdHistory extends AuditSource {
   private static final long ANY_KEEP_MICROS = 1;
 
   private final ColdStore store;
-  private volatile ClusterDescription cluster;
+  private volatile StoredCluster cluster;
 
-  private ColdHistory(ColdStore store, ClusterDescription cluster) {
+  private ColdHistory(ColdStore store, StoredCluster cluster) {
     this.store = store;
     this.cluster = cluster;
   }
@@ -38,38 +36,32 @@ public final class ColdHistory extends AuditSource {
   /** As {@link StoredCluster#find}. */
   public static ColdHistory find(ObjectStore objects, OptionalInt identity) throws IOException {
     StoredCluster found = StoredCluster.find(objects, identity);
+    if (found.lacksLane()) {
+      throw new IOException(
+          "The cold store has a lane that its description lacks. Restore a cluster from it first, which describes it again.");
+    }
     int lanes = found.description().layout().members().length;
     ColdStore store =
         new ColdStore(objects, new Counters(), CACHE_BYTES)
             .enter(found.identity())
             .readingAhead(
                 ParallelJobs.CALLS, kind -> kind == SeriesKind.LANE ? lanes : ParallelJobs.THREADS);
-    return new ColdHistory(store, found.description());
-  }
-
-  private static ClusterDescription describe(ColdStore store) throws IOException {
-    try {
-      return store
-          .description(ClusterDescription::read)
-          .orElseThrow(() -> new IOException("The cold store does not describe its cluster."));
-    } catch (MalformedException e) {
-      throw new IOException(e.getMessage(), e);
-    }
+    return new ColdHistory(store, found);
   }
 
   @Override
   public Layout layout() {
-    return cluster.layout();
+    return cluster.description().layout();
   }
 
   @Override
   String clusterId() {
-    return cluster.clusterId();
+    return cluster.description().clusterId();
   }
 
   @Override
   LossRecords losses() {
-    return cluster.losses();
+    return cluster.description().losses();
   }
 
   @Override
@@ -95,7 +87,7 @@ public final class ColdHistory extends AuditSource {
 
   @Override
   void readChanges() throws IOException {
-    cluster = describe(store);
+    cluster = cluster.again();
   }
 
   @Override
@@ -120,6 +112,6 @@ public final class ColdHistory extends AuditSource {
   }
 
   private Catalogs catalogs() {
-    return Catalogs.in(store, cluster);
+    return Catalogs.in(store, cluster.description());
   }
 }

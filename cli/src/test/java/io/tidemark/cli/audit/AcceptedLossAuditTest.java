@@ -2,11 +2,10 @@ package io.tidemark.cli.audit;
 
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.loss.LossRecords;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.server.cold.StoredCluster;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -63,26 +62,27 @@ class AcceptedLossAuditTest {
   }
 
   @Test
-  void aStoreThatHasLostTheDescriptionWithTheLossIsNeitherAuditedNorRestored() throws IOException {
+  void aStoreThatHasLostTheDescriptionWithTheLossIsStillReadByIt() throws IOException {
     BusyCluster cluster = withAStore();
     lose(cluster, Set.of(0, 1));
-    assertThat(find(cluster).description().losses().agreed()).isNotEmpty();
+    LossRecords losses = find(cluster).description().losses();
+    assertThat(losses.agreed()).isNotEmpty();
 
     loseTheNewestDescription(cluster);
 
-    assertThatThrownBy(() -> find(cluster)).hasMessageContaining("lost its newest description");
+    assertThat(find(cluster).again().description().losses()).isEqualTo(losses);
   }
 
   @Test
-  void norIsOneThatHasLostTheDescriptionWithAField() {
+  void soIsOneThatHasLostTheDescriptionWithAField() throws IOException {
     BusyCluster cluster = withAStore();
     cluster.run("ALTER TABLE events ADD card STRING");
     cluster.world.runFor(20 * SECOND);
 
     loseTheNewestDescription(cluster);
 
-    KnownBug.expectFailure(
-        "restore-takes-an-older-description", () -> assertThatThrownBy(() -> find(cluster)));
+    assertThat(find(cluster).description().layout().schema())
+        .isEqualTo(cluster.world.layout().schema());
   }
 
   private static BusyCluster withAStore() {

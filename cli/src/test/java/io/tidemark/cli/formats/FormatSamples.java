@@ -103,7 +103,8 @@ final class FormatSamples {
                   Format.ARCHIVE_RECORD)
               .map(part -> "has " + part + " " + part.version())
               .toList();
-      case SUPERSEDING_MANIFEST -> List.of("has COLD_STORE " + Format.COLD_STORE.version());
+      case SUPERSEDING_MANIFEST, DESCRIPTION_COPY ->
+          List.of("has COLD_STORE " + Format.COLD_STORE.version());
       case CHECKPOINT -> CheckpointSample.lines();
       case STREAM_ID -> List.of(StreamIdSample.of(WINDOW, KEY));
       default -> List.of();

@@ -55,6 +55,7 @@ final class WriterOutlines {
           Map.entry("lane/store/StagedEntries", Format.LOSSES_FILE),
           Map.entry("lane/store/SyncedMark", Format.MARK_FILE),
           Map.entry("lane/store/.*", Format.JOURNAL),
+          Map.entry("history/DescriptionCopy", Format.DESCRIPTION_COPY),
           Map.entry("history/(Cold.*|Manifest)|node/ClusterDescription", Format.COLD_STORE),
           Map.entry("history/(HistoryService|BlockRun)|node/HistorySummary", Format.SERVED_HISTORY),
           Map.entry("history/.*", Format.HISTORY_FILE),

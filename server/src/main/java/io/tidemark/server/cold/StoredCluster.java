@@ -1,16 +1,33 @@
 package io.tidemark.server.cold;
 
+import io.tidemark.history.ColdDescriptions;
 import io.tidemark.history.ColdStore;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.node.ClusterDescription;
 import io.tidemark.server.runtime.SetupException;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
-/** A cluster as a cold store describes it. */
-public record StoredCluster(int identity, ClusterDescription description) {
+/**
+ * A cluster as a cold store describes it.
+ *
+ * @param descriptions from which that one was chosen
+ * @param lacksLane as in {@link ColdDescriptions.Choice}
+ */
+public record StoredCluster(
+    int identity,
+    ClusterDescription description,
+    ColdDescriptions descriptions,
+    boolean lacksLane) {
+  private static final int READS_AT_ONCE = 16;
+
   /**
    * Finds the cluster with that identity, or else the only one. It blocks.
    *
@@ -27,18 +44,39 @@ public record StoredCluster(int identity, ClusterDescription description) {
                   .formatted(found.stream().map("%08x"::formatted).toList()));
     }
     int chosen = identity.orElse(found.get(0));
+    var descriptions = new ColdDescriptions(ClusterDescription.storeOf(objects, chosen));
+    noteAll(descriptions);
+    return newest(chosen, descriptions);
+  }
+
+  /** With what a running cluster has described since. It blocks. */
+  public StoredCluster again() throws IOException {
+    return newest(identity, descriptions);
+  }
+
+  private static StoredCluster newest(int identity, ColdDescriptions descriptions)
+      throws IOException {
     try {
-      ClusterDescription description =
-          ClusterDescription.in(objects, chosen)
-              .orElseThrow(() -> new IOException("The cold store does not describe its cluster."));
-      if (description.isOlderThanManifestsIn(ClusterDescription.storeOf(objects, chosen))) {
-        throw new IOException(
-            "The cold store has lost its newest description: its manifests know of a later accepted loss. Put that object back into %08x/cluster/. A running cluster writes it again."
-                .formatted(chosen));
-      }
-      return new StoredCluster(chosen, description);
+      return descriptions
+          .newest(ClusterDescription::read, Micros.BEGINNING, ClusterDescription::layout)
+          .map(one -> new StoredCluster(identity, one.description(), descriptions, one.lacksLane()))
+          .orElseThrow(() -> new IOException("The cold store does not describe its cluster."));
     } catch (MalformedException e) {
       throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private static void noteAll(ColdDescriptions descriptions) {
+    ExecutorService threads = Executors.newFixedThreadPool(READS_AT_ONCE);
+    try {
+      descriptions.series().stream()
+          .map(id -> CompletableFuture.runAsync(() -> descriptions.note(id), threads))
+          .toList()
+          .forEach(CompletableFuture::join);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } finally {
+      threads.shutdownNow();
     }
   }
 }
