@@ -225,7 +225,7 @@ public final class AuditCommand implements Callable<Integer> {
     WindowSpan span = WindowSpan.parse(from, to);
     if (givenUp != null && history instanceof DataFolders folders) {
       try (var folder = new ScratchFolder(scratch, "tidemark-given-up")) {
-        GivenUpEvents.export(folders, givenUp, folder.path());
+        GivenUpEvents.export(folders, givenUp, span.fromMicros(), folder.path());
       }
     }
     return new Audit(history)

@@ -13,6 +13,8 @@ import io.tidemark.lane.store.GivenUpEntries;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.SavedLane;
 import io.tidemark.lane.store.StoredEntry;
+import io.tidemark.loss.LossRecord;
+import io.tidemark.loss.LossRecords;
 import io.tidemark.membership.SavedChanges;
 import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.server.runtime.FolderDisk;
@@ -24,6 +26,7 @@ import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -34,16 +37,35 @@ import java.util.Optional;
  * Exports, once each, the events that disks have brought back and the cluster has gone on without.
  * They are among the {@link GivenUpEntries}, or anywhere in a folder that has not installed the
  * loss. Both also have events that count, so they are sorted together with the cluster's.
+ *
+ * <p>Where {@code keep} has removed the cluster's events, only a final window shows that one has
+ * counted. Of any other nothing can be said, and the export fails.
  */
 final class GivenUpEvents {
+  /**
+   * A folder that has brought events back.
+   *
+   * @param schema what it calls its fields
+   * @param unknownFromMicros as in the first {@link LossRecord} that it has missed
+   */
+  private record Origin(Schema schema, long unknownFromMicros) {}
+
   private final DataFolders folders;
   private final Settings settings;
   private final ExternalSorter sorter;
   private final EntryDecoder decoder = new EntryDecoder(partition -> true);
   private final LongSummaryStatistics times = new LongSummaryStatistics();
 
-  /** What each folder that is behind a loss calls its fields. The last is being read. */
-  private final List<Schema> schemas = new ArrayList<>(List.of(Schema.EMPTY));
+  /** The last is being read. */
+  private final List<Origin> origins = new ArrayList<>();
+
+  /** The {@code earliest} of the events that may have counted or not. */
+  private final LongSummaryStatistics undecided = new LongSummaryStatistics();
+
+  private final Map<Integer, List<StoredFinals>> archivesByPartition = new HashMap<>();
+
+  private final Ranges incomplete;
+  private final Ranges missingFromLanes;
 
   /** All earlier windows are final, and so lack nothing. */
   private final long fromMicros;
@@ -52,36 +74,58 @@ final class GivenUpEvents {
     this.folders = folders;
     settings = folders.layout().settings();
     sorter = new ExternalSorter(scratch, ParallelJobs.BUDGET_BYTES);
-    fromMicros = folders.incomplete().anywhere().totals().firstFrom(Micros.BEGINNING);
+    incomplete = folders.incomplete().anywhere().totals();
+    missingFromLanes = folders.losses().missingFromLanes();
+    fromMicros = incomplete.firstFrom(Micros.BEGINNING);
   }
 
-  /** The caller deletes {@code scratch} afterwards. */
-  static void export(DataFolders folders, Path file, Path scratch) throws IOException {
+  /**
+   * @param decidedFromMicros earlier events that may have counted are left out without a failure
+   * @param scratch the caller deletes it afterwards
+   */
+  static void export(DataFolders folders, Path file, long decidedFromMicros, Path scratch)
+      throws IOException {
     if (folders.losses().list().isEmpty()) {
       throw new SetupException(
           "None of these folders knows of an accepted loss, so --given-up can't tell what was given up. Name the members' folders too.");
     }
     var events = new GivenUpEvents(folders, scratch);
     for (Path data : folders.byNode().values()) {
-      events.addSetAside(data);
+      events.addSetAside(data, Schema.EMPTY);
     }
     for (Path data : folders.behindALoss()) {
-      events.schemas.add(
-          SavedChanges.read(FolderDisk.forReading(data))
-              .map(saved -> saved.layout().schema())
-              .orElse(Schema.EMPTY));
-      events.addSetAside(data);
-      events.addWhole(FolderDisk.forReading(data));
+      Disk folder = FolderDisk.forReading(data);
+      Schema schema =
+          SavedChanges.read(folder).map(saved -> saved.layout().schema()).orElse(Schema.EMPTY);
+      events.addSetAside(data, schema);
+      events.beginOrigin(schema, LossRecords.savedOn(folder, events.settings).list().size());
+      events.addWhole(folder);
     }
-    events.addWhatCounts(scratch);
+    long removedReachMicros = events.addWhatCounts(scratch);
     try (ExportFile out = new ExportFile(file)) {
-      events.writeTo(out);
+      events.writeTo(out, removedReachMicros, decidedFromMicros);
+    }
+    if (events.undecided.getCount() > 0) {
+      throw new SetupException(
+          "%s lacks %,d of the events that were brought back. They may have counted or not, since keep has removed the cluster's events of their time. Name backups of the members' folders from soon after the loss, or go without those events with --from %d."
+              .formatted(file, events.undecided.getCount(), events.undecided.getMax() + 1));
     }
   }
 
-  private void addSetAside(Path data) throws IOException {
+  private void beginOrigin(Schema schema, int knownRecords) {
+    long unknownFromMicros =
+        folders.losses().list().stream()
+            .skip(knownRecords)
+            .mapToLong(LossRecord::unknownFromMicros)
+            .min()
+            .orElse(Micros.BEGINNING);
+    origins.add(new Origin(schema, unknownFromMicros));
+  }
+
+  private void addSetAside(Path data, Schema schema) throws IOException {
     for (String record : FolderDisk.forReading(data).list(GivenUpEntries.FOLDER)) {
       Disk folder = FolderDisk.forReading(data.resolve(GivenUpEntries.FOLDER).resolve(record));
+      beginOrigin(schema, record.matches("[1-9]\\d{0,8}") ? Integer.parseInt(record) - 1 : 0);
       GivenUpEntries.forEach(folder, entry -> addBroughtBack(decoder.decode(entry)));
       addArchives(folder);
     }
@@ -140,9 +184,12 @@ final class GivenUpEvents {
     }
   }
 
-  private void addWhatCounts(Path scratch) throws IOException {
+  /**
+   * Returns the highest {@code earliest} among the events that {@code keep} took from the lanes.
+   */
+  private long addWhatCounts(Path scratch) throws IOException {
     if (times.getCount() == 0) {
-      return;
+      return Micros.BEGINNING;
     }
     var counting =
         new HistoryReplay.LaneWatcher() {
@@ -154,25 +201,29 @@ final class GivenUpEvents {
           }
         };
     var span = new WindowSpan(times.getMin(), times.getMax() + 2 * settings.horizonMicros() + 1);
-    new HistoryReplay(folders, span, scratch)
-        .watch((lane, entries) -> counting)
-        .watchLost(counting)
-        .run((round, partition) -> result -> {});
+    HistoryReplay replay =
+        new HistoryReplay(folders, span, scratch)
+            .watch((lane, entries) -> counting)
+            .watchLost(counting);
+    replay.run((round, partition) -> result -> {});
+    return replay.logs().removedReachMicros();
   }
 
   /** Before the copy come the number of its schema, and a byte that says whether it counts. */
   private synchronized void add(CopyRow copy, boolean counts) throws IOException {
     SortKey row = copy.sortAmongCopies(copy.sortById(copy.sortByKey(new SortKey())));
-    row.tail().int32(schemas.size() - 1);
+    row.tail().int32(origins.size() - 1);
     sorter.add(copy.attachTo(row.flag(counts)));
   }
 
   /** Copies are of one event as long as each is within two horizons of the one before. */
-  private void writeTo(ExportFile out) throws IOException {
+  private void writeTo(ExportFile out, long removedReachMicros, long decidedFromMicros)
+      throws IOException {
     ExternalSorter.Source rows = sorter.sorted();
     for (byte[] next = rows.next(); next != null; ) {
       CopyRow first = CopyRow.attachedTo(next);
       boolean counts = false;
+      boolean mayBeLost = incomplete.contains(first.earliest());
       Schema schema = Schema.EMPTY;
       for (CopyRow before = first; next != null; next = rows.next()) {
         CopyRow copy = CopyRow.attachedTo(next);
@@ -180,16 +231,39 @@ final class GivenUpEvents {
           break;
         }
         counts |= next[copy.start() - 1] != 0;
-        Schema own =
-            schemas.get(
+        Origin origin =
+            origins.get(
                 new WireReader(next, copy.start() - 1 - Integer.BYTES, Integer.BYTES).int32());
+        mayBeLost |= first.earliest() >= origin.unknownFromMicros();
+        Schema own = origin.schema();
         schema = own.fields().size() > schema.fields().size() ? own : schema;
         before = copy;
       }
-      if (!counts) {
+      if (counts) {
+        continue;
+      }
+      // It may also be the repeat of an event that was removed.
+      if (first.earliest() > removedReachMicros + 2 * settings.horizonMicros()
+          && !isRemovedFromArchives(first)) {
         write(first.toEvent(), schema, out);
+      } else if (mayBeLost && first.earliest() >= decidedFromMicros) {
+        undecided.accept(first.earliest());
       }
     }
+  }
+
+  /** A lost entry stays in its lane for longer than the windows that have stood for it. */
+  private boolean isRemovedFromArchives(CopyRow copy) throws IOException {
+    if (!missingFromLanes.contains(copy.earliest())) {
+      return false;
+    }
+    int partition = folders.layout().partitionOf(copy.toEvent().key());
+    List<StoredFinals> archives = archivesByPartition.get(partition);
+    if (archives == null) {
+      archives = folders.openFinals(partition, new AuditFindings());
+      archivesByPartition.put(partition, archives);
+    }
+    return archives.stream().anyMatch(one -> one.hasRemoved(settings.windowOf(copy.earliest())));
   }
 
   /**

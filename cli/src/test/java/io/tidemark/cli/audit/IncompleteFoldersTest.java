@@ -302,7 +302,10 @@ class IncompleteFoldersTest {
   private List<String> givenUp(Path... roots) throws IOException {
     Path exported = newer.resolve("given-up.ndjson");
     GivenUpEvents.export(
-        DataFolders.find(List.of(roots)), exported, Files.createTempDirectory(newer, "scratch"));
+        DataFolders.find(List.of(roots)),
+        exported,
+        Micros.BEGINNING,
+        Files.createTempDirectory(newer, "scratch"));
     return Files.readAllLines(exported);
   }
 
