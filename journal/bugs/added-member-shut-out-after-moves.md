@@ -17,4 +17,4 @@ A rehearsal's folders are empty or copies until it accepts a loss, which the liv
 **Tests.** `ColdRestoreTest.nodesThatMoveWithTheirFoldersAreNotTakenForARehearsal`, on real processes. `PeerNetworkTest.aCurrentFolderIsNoProofAfterALossThatTheMemberLacks` holds the limit.
 
 **Cost.** One byte in a greeting. By reading, a rehearsal on adopted folders, or on block snapshots that pass for current, can again reach a member that its file lacks, as in 0.2.0.
-Counting losses [was not enough](rehearsal-removes-a-live-member.md), so after any accepted loss such a member still turns the others away, until one lists it.
+Counting losses [was not enough](rehearsal-removes-a-live-member.md), so a greeting now names the last one.

@@ -6,8 +6,10 @@
 
 **Cause.** It admitted a caller with a current folder and no more losses than its own. Each had one loss, but not the same.
 
-**Fix.** A current folder is proof only if the caller has no loss at all. A digest of the losses in the greeting would cost less, and was not built.
+**Fix.** A current folder is proof only if the caller has no loss, or the same last one as the member. A greeting names that by its record's random id.
 
-**Test.** `PeerNetworkTest.aCurrentFolderIsNoProofAfterALossThatTheMemberLacks`.
+At first only a caller without any loss was admitted. So in a cluster that had accepted one, an added member that was down while all others moved turned them away, until one listed it in its file.
 
-**Cost.** In a cluster that has accepted a loss, an added member that was down while all others moved turns them away, until one lists it in its file. Its log says so.
+**Tests.** In `PeerNetworkTest`, `aCurrentFolderIsNoProofAfterALossThatTheMemberLacks` and `aCurrentFolderIsProofAfterTheSameLoss`.
+
+**Cost.** Eight bytes in a greeting. A member that has missed a loss as well as all the moves can't tell the others from a rehearsal, so one must still list it. Its log says so.

@@ -361,6 +361,7 @@ final class RunningNode implements NodeContext {
       network.deliverTo((from, message) -> host.network().receive(from, message, node::receive));
       network.reportLostConnectionsTo(node::connectionLost);
       network.greetAs(node::identity, node::lossCount);
+      node.lossRecords().agreed().forEach(record -> network.greetWithLastLoss(record.id()));
       network.reportGreetingsTo(node::greetedBy);
       network.showLayoutsTo(node::learn, node::takesChangesFromPeers);
       network.tellDuplicates(node::incarnationNotices);

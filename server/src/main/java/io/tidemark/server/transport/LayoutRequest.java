@@ -58,7 +58,8 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
             PeerHello.NO_CONNECTION,
             PeerHello.NO_PROCESS,
             Optional.empty(),
-            false);
+            false,
+            PeerHello.NO_LOSS);
   }
 
   /**

@@ -116,7 +116,8 @@ final class PeerHandshake {
         spareFor,
         process,
         metProcesses,
-        !network.mayRunElsewhere(setup.cluster().numberOf(to)));
+        !network.mayRunElsewhere(setup.cluster().numberOf(to)),
+        network.lastLoss());
   }
 
   /** Whether the sender is who it says, in this cluster, and so is to be answered. */
@@ -143,17 +144,25 @@ final class PeerHandshake {
    * A restored copy has the cluster's id and identity, and its history has the addresses of added
    * members. So a caller at a new address needs an operator's word, which is this node's entry in
    * its cluster file, or must have met a process that this node has met too. Or its folder is
-   * current without any accepted loss, which those of a restore never are. A greeting does not say
-   * which losses it counts.
+   * current, and has no loss that this node lacks. A restore makes folders current only by a loss
+   * of its own.
    */
   private boolean mayBeOfACopy(PeerHello hello, int sender) {
     return (sender < 0 || !hello.peer().equals(setup.addresses().peer(sender)))
-        && !(hello.current() && hello.losses() == 0)
+        && !(hello.current() && hasNoOtherLoss(hello))
         && hello
             .metProcesses()
             .filter(
                 theirs -> !theirs.contains(process) && Collections.disjoint(theirs, met.values()))
             .isPresent();
+  }
+
+  /** A record's id is random, and so stands for the records before it too. */
+  private boolean hasNoOtherLoss(PeerHello hello) {
+    return hello.losses() == 0
+        || (hello.losses() > 0
+            && hello.lastLoss() == network.lastLoss()
+            && hello.lastLoss() != PeerHello.NO_LOSS);
   }
 
   /** Whether another process, at another address, is being heard under the sender's name. */

@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  *     lacks the receiver
  * @param current whether the sender has a current copy of some lane, and has not given the receiver
  *     up
+ * @param lastLoss the id of the record of the last loss that the sender has accepted, or {@link
+ *     #NO_LOSS}
  */
 public record PeerHello(
     String clusterId,
@@ -57,7 +59,8 @@ public record PeerHello(
     long spareFor,
     long process,
     Optional<List<Long>> metProcesses,
-    boolean current) {
+    boolean current,
+    long lastLoss) {
   static final int MAX_BYTES = 8 << 10;
   static final int MAX_HISTORY_BYTES = 16 << 20;
 
@@ -66,6 +69,7 @@ public record PeerHello(
 
   static final long NO_CONNECTION = 0;
   static final long NO_PROCESS = 0;
+  static final long NO_LOSS = 0;
 
   /** "TMP1". The digit is the version of this greeting and of the frames. */
   private static final int MAGIC = 0x31504D54;
@@ -130,6 +134,7 @@ public record PeerHello(
             ? Optional.of(in.list(WireReader::int64))
             : Optional.empty();
     boolean current = in.remaining() > 0 && in.bool();
+    long lastLoss = in.remaining() > 0 ? in.int64() : NO_LOSS;
     return new PeerHello(
         clusterId,
         identity,
@@ -147,7 +152,8 @@ public record PeerHello(
         spareFor,
         process,
         metProcesses,
-        current);
+        current,
+        lastLoss);
   }
 
   public byte[] encode() {
@@ -172,7 +178,7 @@ public record PeerHello(
         .int64(process)
         .bool(metProcesses.isPresent());
     metProcesses.ifPresent(met -> out.list(met, WireWriter::int64));
-    return out.bool(current).toBytes();
+    return out.bool(current).int64(lastLoss).toBytes();
   }
 
   /** Whether both ends belong to a cluster, and not to the same one. */

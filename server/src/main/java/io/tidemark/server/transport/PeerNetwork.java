@@ -63,6 +63,7 @@ public final class PeerNetwork implements Network {
   private Consumer<Layout> learner;
   private BooleanSupplier takesLayouts = () -> true;
   private IntSupplier losses = () -> 0;
+  private long lastLoss = PeerHello.NO_LOSS;
   private IntSupplier identity = () -> SavedIdentity.NONE;
   private IntPredicate mayRunElsewhere = peer -> true;
   private ObjIntConsumer<String> onGreeting = (peer, theirs) -> {};
@@ -122,6 +123,11 @@ public final class PeerNetwork implements Network {
   public void greetAs(IntSupplier identity, IntSupplier losses) {
     this.losses = losses;
     this.identity = identity;
+  }
+
+  /** Gives the id of the last record of a loss that is in force here. */
+  public void greetWithLastLoss(long id) {
+    lastLoss = id;
   }
 
   /** Names the peers that may run in the live cluster, while this node is in a rehearsal. */
@@ -225,6 +231,10 @@ public final class PeerNetwork implements Network {
 
   int identity() {
     return identity.getAsInt();
+  }
+
+  long lastLoss() {
+    return lastLoss;
   }
 
   int losses() {

@@ -282,6 +282,31 @@ class PeerNetworkTest {
   }
 
   @Test
+  @Tag("slow")
+  void aCurrentFolderIsProofAfterTheSameLoss() throws Exception {
+    Layout layout = withNewNode();
+    Peer added = fixture.start(file, layout, 3);
+    Peer moved = fixture.start(fixture.file(3), layout, 0);
+    for (Peer peer : List.of(added, moved)) {
+      peer.loop.execute(
+          () -> {
+            peer.network.greetAs(() -> SavedIdentity.NONE, () -> 1);
+            peer.network.greetWithLastLoss(peer.equals(added) ? 7 : 8);
+            peer.network.greetWarily(other -> false);
+          });
+    }
+
+    for (int tries = 0; tries < 100; tries++) {
+      moved.send(3, "record");
+      Thread.sleep(20);
+    }
+    assertThat(added.received).isEmpty();
+
+    moved.loop.execute(() -> moved.network.greetWithLastLoss(7));
+    connect(moved, 3, added);
+  }
+
+  @Test
   void aNodeThatHasMovedReachesAMemberThatItsFileLacks() throws Exception {
     Layout layout = withNewNode();
     Peer added = fixture.start(file, layout, 3);

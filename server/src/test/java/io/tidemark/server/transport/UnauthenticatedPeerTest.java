@@ -164,7 +164,8 @@ class UnauthenticatedPeerTest {
             PeerHello.NO_CONNECTION,
             1,
             Optional.empty(),
-            false);
+            false,
+            PeerHello.NO_LOSS);
     ByteBuf frames = Unpooled.buffer();
     PeerFrameCodec.write(hello.encode(), frames);
     PeerFrameCodec.write("gossip".getBytes(StandardCharsets.US_ASCII), frames);
