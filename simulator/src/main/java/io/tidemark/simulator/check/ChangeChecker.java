@@ -2,10 +2,14 @@ package io.tidemark.simulator.check;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.loss.LossRecord;
 import io.tidemark.loss.LossRecords;
+import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -53,6 +57,25 @@ public final class ChangeChecker {
     return lost.stream().anyMatch(one -> one.isIn(layout));
   }
 
+  /**
+   * Whether a joining node could not tell restored members that it has been added. It has not
+   * started yet, or lacks the record of a loss, so that they would take none of its changes.
+   */
+  public boolean isUnheardJoiner(int node) {
+    if (world.layout().state(node) != MemberState.JOINING) {
+      return false;
+    }
+    SimulatedDisk disk = world.machine(node).disk();
+    try {
+      SimulatedDisk losses = disk.snapshot(path -> path.startsWith("losses/"));
+      return disk.paths().isEmpty()
+          || LossRecords.savedOn(losses, world.layout().settings()).agreed().size()
+              < records.size();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private boolean adopted(int node, Layout layout) {
     if (isGivenUp(layout)) {
       return false;
@@ -98,20 +121,25 @@ public final class ChangeChecker {
     if (kept < before.version()) {
       List<Proposal> history = before.history();
       Promise.MEMBERS_AGREE.require(
-          history.stream().skip(kept).allMatch(ChangeChecker::isStatement),
+          history.stream()
+              .skip(kept)
+              .allMatch(one -> isStatement(one) || mayLoseEndOfMove(one, record)),
           "a change to the members was lost: only %d of %s are kept",
           kept,
           history);
       giveUp(new Lost(before, kept, record));
     }
     if (kept == record.changes().accepted().size() + 1 && ofFirstToStart.version() < kept) {
-      Proposal last = before.history().get(kept - 1);
-      if (last.change() instanceof MemberChange.Settle
-          && record.lostStatements().contains(last.timeMicros())
-          && !record.changes().undecided().contains(last)) {
+      if (mayLoseEndOfMove(before.history().get(kept - 1), record)) {
         perhapsLost = Optional.of(new Lost(world.layout(), kept - 1, record));
       }
     }
+  }
+
+  private static boolean mayLoseEndOfMove(Proposal proposal, LossRecord record) {
+    return proposal.change() instanceof MemberChange.Settle
+        && record.lostStatements().contains(proposal.timeMicros())
+        && !record.changes().undecided().contains(proposal);
   }
 
   private void giveUp(Lost one) {

@@ -268,7 +268,11 @@ final class Disasters {
     boolean needsAll = running < world.layout().holdersPerLane() || running <= absent;
     boolean noneIsSpared =
         members().stream()
-            .allMatch(node -> victims.contains(node) || lost.contains(node) || isYetToStart(node));
+            .allMatch(
+                node ->
+                    victims.contains(node)
+                        || lost.contains(node)
+                        || nodes.changes().isUnheardJoiner(node));
     if (noneIsSpared) {
       backups.discardThoseOfOtherMembers();
     }
@@ -282,12 +286,6 @@ final class Disasters {
           return harm.staysDown() && (needsAll || noneIsSpared) ? Harm.EMPTIED : harm;
         });
     return harms;
-  }
-
-  /** Such a node knows nothing of the cluster, not even that it has been added. */
-  private boolean isYetToStart(int node) {
-    return world.machine(node).disk().paths().isEmpty()
-        && IntStream.of(world.layout().nodes(MemberState.JOINING)).anyMatch(one -> one == node);
   }
 
   /** A survivor misses the lanes' entries, or its feeds, or all. The first two come much later. */
