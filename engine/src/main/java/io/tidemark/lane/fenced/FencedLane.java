@@ -427,6 +427,9 @@ final class FencedLane implements Lane {
     if (isAheadOfLayout()) {
       return;
     }
+    if (!recovery.admitted() && discovery.givesUpFounding()) {
+      recovery.discoverAgain();
+    }
     if (takesPart() || isHeld()) {
       discovery.look(recovery.hasDiscovered());
     } else if (!recovery.hasDiscovered() || log.last() > log.removed()) {

@@ -24,6 +24,9 @@ final class HolderDiscovery {
   private boolean refusedToBegin;
   private long foundersAskedAtMicros = Micros.BEGINNING;
 
+  /** The first configuration that the home has last given up. */
+  private LaneConfiguration givenUp = LaneConfiguration.NONE;
+
   HolderDiscovery(FencedLane.Shared shared, LaneHolders holders) {
     this.shared = shared;
     this.holders = holders;
@@ -50,6 +53,32 @@ final class HolderDiscovery {
     if (shared.clock().nowMicros() - leaderSeenAtMicros > Timing.REFRESH_MICROS) {
       ask(everyLead(), Timing.REFRESH_MICROS);
     }
+  }
+
+  /**
+   * Whether a joining home has just found that its lane has had no leader, and can get none: a first
+   * leader needs the home's report that it is not blank, and most voters have been removed. The
+   * caller must forget all replies. The home then founds the lane again once every member has
+   * denied a leader, since its own disk may be old. Removed nodes are not listened to.
+   */
+  boolean givesUpFounding() {
+    boolean isNews = !holders.configuration().equals(givenUp) && hasFoundedInVain();
+    if (isNews) {
+      givenUp = holders.configuration();
+    }
+    return isNews;
+  }
+
+  private boolean hasFoundedInVain() {
+    return holders.self == holders.lane
+        && host.layout().state(holders.lane) == MemberState.JOINING
+        && holders.replica.state().blank()
+        && !holders.hasLived()
+        && hasLostMostToRemovals();
+  }
+
+  private boolean foundsAgain() {
+    return holders.configuration().equals(givenUp) && hasFoundedInVain();
   }
 
   /** For a former holder, which keeps its copy until the present holders have all of it. */
@@ -80,7 +109,10 @@ final class HolderDiscovery {
         ? holders.firstStandIns().stream().allMatch(node -> hasAnswered(node) || isAway(node))
             && unheardFounders().noneMatch(this::isAwaitedByJoiner)
         : unheardFounders().findAny().isEmpty() && askToBegin()) {
-      holders.adopt(LaneConfiguration.founding(holders.usual()));
+      holders.adopt(
+          foundsAgain()
+              ? LaneConfiguration.foundingAgain(holders.usual(), host.layout().version())
+              : LaneConfiguration.founding(holders.usual()));
     }
   }
 
@@ -89,7 +121,7 @@ final class HolderDiscovery {
     boolean mayNotRun =
         host.layout().state(node) == MemberState.JOINING
             && holders.peer(node).silenceMicros() > Timing.ROUND_TRIP_MICROS + Timing.TICK_MICROS;
-    return !mayNotRun && !isAway(node) && shared.available().isAvailable(node);
+    return !mayNotRun && (foundsAgain() || (!isAway(node) && shared.available().isAvailable(node)));
   }
 
   private boolean askToBegin() {
@@ -99,7 +131,7 @@ final class HolderDiscovery {
 
   /** Whom a new lane still waits for, in words for an operator. */
   Optional<String> blocker() {
-    if (host.layout().state(holders.lane) == MemberState.JOINING && hasLostMostToRemovals()) {
+    if (host.layout().state(holders.lane) == MemberState.JOINING && hasLostMostToRemovals() && !foundsAgain()) {
       return Optional.of(
           "Most holders of its lane were removed before it had joined. It has saved no event. Remove this node, and add another.");
     }
@@ -128,11 +160,11 @@ final class HolderDiscovery {
   }
 
   private boolean isUnfoundedHome() {
-    return holders.self == holders.lane && !holders.configuration().exists();
+    return holders.self == holders.lane && (!holders.configuration().exists() || foundsAgain());
   }
 
   private boolean asksFounders() {
-    return isUnfoundedHome() && host.layout().version() == 0;
+    return (isUnfoundedHome() && host.layout().version() == 0) || foundsAgain();
   }
 
   private Stream<Integer> unheardFounders() {
@@ -193,7 +225,7 @@ final class HolderDiscovery {
   }
 
   private boolean hasAnswered(int node) {
-    return node == holders.self || holders.hasInformed(holders.peer(node));
+    return node == holders.self || holders.hasInformed(holders.peer(node)) || (holders.peer(node).answeredHello() && foundsAgain());
   }
 
   private boolean isAway(int node) {

@@ -51,6 +51,12 @@ record LaneConfiguration(
     return new LaneConfiguration(0, 0, 1, holders, List.of(), Micros.BEGINNING, LaneDoubt.NONE);
   }
 
+  /** It outranks the foundings under earlier layouts, but none that has had a leader. */
+  static LaneConfiguration foundingAgain(List<Integer> holders, long layoutVersion) {
+    return new LaneConfiguration(
+        0, 0, 1 + layoutVersion, holders, List.of(), Micros.BEGINNING, LaneDoubt.NONE);
+  }
+
   static LaneConfiguration read(WireReader in) {
     int generation = in.natural();
     LaneConfiguration read =

@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import java.util.function.Predicate;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,14 +54,15 @@ class RemovedBeforeBirthTest {
 
   @Test
   void aNodeThatHasLostBothSaysSo() {
-    loseBothHolders();
+    loseBothHoldersOnceTheyCouldElect();
+    world.runFor(30 * SECOND);
 
     assertThat(nodes[JOINER].status().toString()).contains("Remove this node, and add another.");
   }
 
   @Test
   void aNodeThatHasLostBothCanBeRemoved() {
-    loseBothHolders();
+    loseBothHoldersOnceTheyCouldElect();
     world.runFor(5 * SECOND);
 
     remove(List.of(JOINER));
@@ -72,6 +74,52 @@ class RemovedBeforeBirthTest {
     loseBothHolders();
     world.runFor(60 * SECOND);
 
+    assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.ACTIVE);
+    awaitWholeNodesAndFinals();
+  }
+
+  @Test
+  void soDoesOneThatWasDownWhileBothWereRemoved() {
+    List<Integer> holders = foundLaneWithoutReportsOf(2);
+    world.machine(JOINER).crash();
+    remove(holders);
+
+    world.machine(JOINER).start();
+
+    await(() -> world.layout().state(JOINER) == MemberState.ACTIVE);
+    awaitWholeNodesAndFinals();
+  }
+
+  /** The joining node's disk may be old, and the silent member the only one to know of a leader. */
+  @Test
+  void butOnlyOnceEveryMemberHasDeniedALeader() {
+    List<Integer> holders = foundLaneWithoutReportsOf(2);
+    world.machine(JOINER).crash();
+    remove(holders);
+    List<Integer> usual = LaneConfiguration.listOf(world.layout().holders(JOINER));
+    int silent =
+        IntStream.of(world.layout().members())
+            .filter(node -> !usual.contains(node))
+            .findFirst()
+            .orElseThrow();
+    world.machine(silent).pause();
+    world.machine(JOINER).start();
+    world.runFor(30 * SECOND);
+    assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.JOINING);
+    assertThat(nodes[JOINER].status().toString())
+        .contains("Start " + world.layout().cluster().name(silent));
+
+    world.machine(silent).resume();
+
+    await(() -> world.layout().state(JOINER) == MemberState.ACTIVE);
+    awaitWholeNodesAndFinals();
+  }
+
+  @Test
+  void aNodeJoinsThoughTheLostHoldersMayHaveHadALeader() {
+    loseBothHoldersOnceTheyCouldElect();
+    world.runFor(60 * SECOND);
+
     KnownBug.expectFailure(
         "joiner-loses-most-holders",
         () -> assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.ACTIVE));
@@ -79,7 +127,7 @@ class RemovedBeforeBirthTest {
 
   @Test
   void aNodeThatHasLostBothJoinsOnceTheirLossIsAccepted() {
-    loseBothHolders();
+    loseBothHoldersOnceTheyCouldElect();
 
     await(
         () -> {
@@ -99,9 +147,17 @@ class RemovedBeforeBirthTest {
     assertThat(nodes[JOINER].lossRecords().incomplete().anywhere().pairs().isEmpty()).isTrue();
   }
 
-  /** They die one after the other, so that the other lanes go on. */
   private void loseBothHolders() {
-    List<Integer> holders = foundLaneWithoutReportsOf(2);
+    lose(foundLaneWithoutReportsOf(2));
+  }
+
+  /** The joining node is admitted, and says so. For all that it knows, the two have then voted. */
+  private void loseBothHoldersOnceTheyCouldElect() {
+    lose(foundLane(2, report -> report.is(HolderReport.VOTES)));
+  }
+
+  /** They die one after the other, so that the other lanes go on. */
+  private void lose(List<Integer> holders) {
     for (int node : holders) {
       world.machine(node).kill();
       world.runFor(15 * SECOND);
@@ -111,27 +167,35 @@ class RemovedBeforeBirthTest {
 
   /** They answer hellos, so the lane is founded with them, but their reports never arrive. */
   private List<Integer> foundLaneWithoutReportsOf(int count) {
+    return foundLane(count, report -> true);
+  }
+
+  private List<Integer> foundLane(int count, Predicate<HolderReport> isLost) {
     world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
     world.runFor(3 * SECOND);
     propose(new MemberChange.Join(List.of(new MemberChange.Joiner("late", 0, Map.of()))));
     await(() -> world.layout().cluster().size() > JOINER);
     List<Integer> leaving =
         LaneConfiguration.listOf(world.layout().holders(JOINER)).subList(1, 1 + count);
-    world.network().drop((from, to, message) -> leaving.contains(from) && isReport(message));
+    world.network().drop((from, to, message) -> leaving.contains(from) && isReport(message, isLost));
     world.machine(JOINER).start();
     world.runFor(5 * SECOND);
     assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.JOINING);
     return leaving;
   }
 
-  private static boolean isReport(byte[] message) {
+  private static boolean isReport(byte[] message, Predicate<HolderReport> test) {
     if (message[0] != MessageTopic.LANE.code()) {
       return false;
     }
     WireReader in = new WireReader(message);
     in.varint();
     LaneMessageHeader header = LaneMessageHeader.read(in);
-    return header.lane() == JOINER && header.kind() == LaneMessageHeader.Kind.REPORT;
+    if (header.lane() != JOINER || header.kind() != LaneMessageHeader.Kind.REPORT) {
+      return false;
+    }
+    SessionHeader.read(in);
+    return test.test(HolderReport.read(in));
   }
 
   private void remove(List<Integer> leaving) {
