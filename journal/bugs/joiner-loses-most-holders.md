@@ -9,17 +9,19 @@
 **Fix.** A removal waits while most voters of a joining node's lane are leaving or removed, and one of them is not away (`MemberChangeDriver.mayNeedLeavingHolders`). The lane then elects a leader and moves, as any other does.
 At first waiting was rejected, since dead holders could then never be removed. But waiting helps only with holders that run, so it need not apply to the others. Nor does it apply while the joining node is away.
 
-**What remains.** If two of the three holders die, or the joining node is away while both are removed, the lane is still left without a quorum. Status says to remove the node and add another. Two ways round that were thought through, and not built:
+**A second fix,** for holders that die, or are removed while the joining node is away. The node founds its lane again while its own copy is blank, since a first leader needs its report that it is not (`HolderDiscovery.givesUpFounding`).
+
+A first try went by the blank copy alone, and was not kept. The node may have been declared gone meanwhile, or its disk may be old. The removed holders may then have had a leader, whose configuration would outrank the new one.
+So the node now asks every member again, and waits even for those that are away. A member that knows of a leader stops it, and no member listens to a node that it knows to be removed. That is more than a joining node with an empty disk asks for.
+
+**What remains.** Once the joining node has been admitted to its lane, the others may have had a leader without any lost disk. If they are lost after that, and before the node is active, the lane is still left without a quorum. Status says to remove the node and add another. Two ways round that were thought through, and not built:
 
 - Found the lane again. The removed holders may have elected one of themselves, and given entries to a member that has not yet learnt of their removal. Only a forced change makes it drop those.
 - Force the lane without an operator's word. No event is at stake, but an `--accept-loss` that names the joining node picks another forcer, and two could force at once.
   It would also end the promise that only `--accept-loss` forces a lane.
 
-A third was built, and not kept. The joining node founds its lane again, but only while its own copy is blank, since a first leader needs every voter's report that it is not.
-The node then joins in the test below. But a blank copy proves too little: the node may have been declared gone meanwhile, or its disk may be old. The removed holders may then have had a leader,
-whose configuration outranks the new one whenever it turns up, even after events have been saved. Nor does it help a node that is no longer blank. That would risk saved events to spare an operator one command.
-
 The record of an accepted loss does end such a lane safely, and needs to name no node. In simulation the node then joins, and no window is incomplete. The nodes could make that record by themselves.
 That was not chosen: all members stand still for a record, and if one dies meanwhile they wait for it or for an operator. A node that stays joining stops nothing.
 
-**Test.** `RemovedBeforeBirthTest.theRemovalOfBothWaitsUntilTheLaneHasMovedToOthers`. For dead holders, `aNodeThatHasLostBothCanBeRemoved` and `aNodeThatHasLostBothJoinsOnceTheirLossIsAccepted` show the ways out, and `aNodeThatHasLostBothSaysSo` the status. `aNodeThatHasLostBothJoinsAllTheSame` is expected to fail.
+**Test.** `RemovedBeforeBirthTest.theRemovalOfBothWaitsUntilTheLaneHasMovedToOthers`. `aNodeThatHasLostBothJoinsAllTheSame`, `soDoesOneThatWasDownWhileBothWereRemoved` and `butOnlyOnceEveryMemberHasDeniedALeader` fail without the second fix.
+For what remains, `aNodeThatHasLostBothCanBeRemoved` and `aNodeThatHasLostBothJoinsOnceTheirLossIsAccepted` show the ways out, and `aNodeThatHasLostBothSaysSo` the status. `aNodeJoinsThoughTheLostHoldersMayHaveHadALeader` is expected to fail.

@@ -133,6 +133,17 @@ final class CatalogRemoval {
     }
   }
 
+  /** Notes how far {@code keep} has gone in the cold store, if that explains a gap. */
+  void noteRemovalInStore(Boundary first) {
+    synchronized (catalog) {
+      Coverage coverage = catalog.coverage();
+      if (coverage.gaps().firstFrom(Micros.BEGINNING) < first.position()
+          && coverage.furthestRemoval().position() < first.position()) {
+        catalog.change(coverage.withFurthestRemoval(first));
+      }
+    }
+  }
+
   boolean mayExpire(long micros) {
     return micros > expiresAfterMicros;
   }

@@ -92,6 +92,9 @@ record ColdReview(
     if (removed.isPresent()) {
       // The gap goes further if the store begins with a hole.
       catalog.removeBefore(removed.get().end().orEarlier(removedForGood(manifest)));
+    } else if (catalog.id().kind() == SeriesKind.LANE
+        && unoffered.firstFrom(Micros.BEGINNING) < manifest.removed().position()) {
+      catalog.removal().noteRemovalInStore(manifest.removed());
     }
   }
 

@@ -190,6 +190,11 @@ public final class Coverage {
     return new Coverage(removed.orLater(first), furthestRemoval, end, gaps, cold, edges());
   }
 
+  /** For a removal that only the cold store remembers. */
+  Coverage withFurthestRemoval(Boundary removal) {
+    return new Coverage(removed, furthestRemoval.orLater(removal), end, gaps, cold, edges());
+  }
+
   /** With the cold stretches as the store has them: removed by now, lacking, or there. */
   Coverage heldAgainst(Coverage stored) {
     Ranges lacking = cold.without(stored.present());

@@ -117,8 +117,10 @@ sealed interface Message {
    *
    * @param lacksUpToMicros the reach of the entries before its first; {@code NEVER} if it has none
    * @param removedUpToMicros the reach of the entries that {@code keep} has ever removed from it
+   * @param timesOfRemovedGaps as {@link Catalog#timesOfRemovedGaps}
    */
-  record LaneStart(int lane, long lacksUpToMicros, long removedUpToMicros) {
+  record LaneStart(
+      int lane, long lacksUpToMicros, long removedUpToMicros, Ranges timesOfRemovedGaps) {
     /** It lacks nothing for certain while the cold store may have entries before its first. */
     static LaneStart of(Catalog lane, Ranges inStore) {
       Coverage coverage = lane.coverage();
@@ -128,15 +130,18 @@ sealed interface Message {
               ? coverage.edgeAt(first).map(Boundary::reachMicros).orElse(Micros.NEVER)
               : Micros.BEGINNING;
       return new LaneStart(
-          lane.id().number(), lacksUpToMicros, coverage.furthestRemoval().reachMicros());
+          lane.id().number(),
+          lacksUpToMicros,
+          coverage.furthestRemoval().reachMicros(),
+          lane.timesOfRemovedGaps());
     }
 
     static LaneStart read(WireReader in) {
-      return new LaneStart(in.natural(), Micros.read(in), Micros.read(in));
+      return new LaneStart(in.natural(), Micros.read(in), Micros.read(in), Ranges.read(in));
     }
 
     void writeTo(WireWriter out) {
-      out.varint(lane).int64(lacksUpToMicros).int64(removedUpToMicros);
+      timesOfRemovedGaps.writeTo(out.varint(lane).int64(lacksUpToMicros).int64(removedUpToMicros));
     }
 
     /** The start of this copy and another of the same lane, taken together. */
@@ -144,7 +149,8 @@ sealed interface Message {
       return new LaneStart(
           lane,
           Math.min(lacksUpToMicros, other.lacksUpToMicros),
-          Math.max(removedUpToMicros, other.removedUpToMicros));
+          Math.max(removedUpToMicros, other.removedUpToMicros),
+          timesOfRemovedGaps.with(other.timesOfRemovedGaps));
     }
   }
 

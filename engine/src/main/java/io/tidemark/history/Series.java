@@ -97,7 +97,12 @@ final class Series {
         catalog.coverage().gaps().with(catalog.damaged()).within(catalog.coverage().range());
     return lacking.isEmpty() || policy.duty() == SeriesPolicy.Duty.FORMER
         ? Ranges.NONE
-        : lacking.without(rules.lost(catalog.id().number()));
+        : lacking.without(excused());
+  }
+
+  /** What is copied if it turns up, but is not waited for. */
+  private Ranges excused() {
+    return rules.lost(catalog.id().number()).with(catalog.removedGaps());
   }
 
   /** As {@link History#recoverable}. */
@@ -150,7 +155,7 @@ final class Series {
   /** As {@link History#unavailable}. */
   Ranges unavailable() {
     return sources.hasSearchedEverywhere()
-        ? unoffered().without(inColdStore()).without(rules.lost(catalog.id().number()))
+        ? unoffered().without(inColdStore()).without(excused())
         : Ranges.NONE;
   }
 
@@ -196,6 +201,10 @@ final class Series {
       told = coverage;
       rules.onChange(catalog.id().number());
     }
+    catalog.setRemovedGaps(
+        policy.wants().isEmpty()
+            ? List.of()
+            : policy.removedGaps(sources, ownLanes, mayBeInColdStore()));
     survey();
     copier.advance();
     if (context.nowMicros() >= nextChoreAtMicros) {

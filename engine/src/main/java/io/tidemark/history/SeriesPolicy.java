@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -255,6 +256,49 @@ final class SeriesPolicy {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * The parts of gaps that {@code keep} has removed from every disk and from the store, and in an
+   * archive their events too. Unlike a {@link #removal}, they take no earlier position with them.
+   */
+  List<Span> removedGaps(Sources sources, Supplier<List<LaneStart>> ownLanes, Ranges inStore) {
+    if (!sources.haveAnswered(membersWithDisks())) {
+      return List.of();
+    }
+    Coverage coverage = catalog.coverage();
+    List<Inventory> inventories = sources.inventories();
+    Ranges elsewhere = sources.possible().with(catalog.doubtful()).with(inStore);
+    Ranges absent = coverage.gaps().without(elsewhere).without(rules.lost(number));
+    if (catalog.id().kind() == SeriesKind.ARCHIVE) {
+      return absent.within(withoutEvents(inventories, ownLanes.get())).list().stream()
+          .map(range -> new Span(Boundary.ofTime(range.from()), Boundary.ofTime(range.until())))
+          .toList();
+    }
+    List<Span> spans = new ArrayList<>();
+    for (Span gap : coverage.gapSpans()) {
+      leastRemovalInto(gap, inventories)
+          .map(first -> new Span(gap.start(), gap.end().orEarlier(first)))
+          .filter(span -> Ranges.of(span.range()).without(absent).isEmpty())
+          .ifPresent(spans::add);
+    }
+    return spans;
+  }
+
+  /** The windows that can't be computed, since {@code keep} has removed some of their events. */
+  private Ranges withoutEvents(List<Inventory> inventories, List<LaneStart> ownLanes) {
+    List<Range> windows = new ArrayList<>();
+    uncomputable(inventories, ownLanes)
+        .ifPresent(first -> windows.add(new Range(Micros.BEGINNING, first.position())));
+    Stream.concat(ownLanes.stream(), inventories.stream().flatMap(one -> one.lanes().stream()))
+        .flatMap(lane -> lane.timesOfRemovedGaps().list().stream())
+        .map(
+            times ->
+                new Range(
+                    rules.recomputableBefore(times.from()),
+                    rules.recomputableFrom(times.until() - 1)))
+        .forEach(windows::add);
+    return new Ranges(windows);
   }
 
   /** Of the nodes on which {@code keep} has ever gone into a gap, where it has gone least far. */

@@ -197,6 +197,12 @@ final class Archives implements SeriesRules {
   }
 
   @Override
+  public long recomputableBefore(long lanesRemovedFromMicros) {
+    return Math.max(
+        Micros.BEGINNING, settings.windowOf(lanesRemovedFromMicros) - influence.marginMicros());
+  }
+
+  @Override
   public long recomputableFrom(long lanesRemovedUpToMicros) {
     return influence.recomputableFrom(lanesRemovedUpToMicros);
   }

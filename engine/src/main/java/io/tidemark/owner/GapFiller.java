@@ -120,7 +120,10 @@ final class GapFiller {
               SeriesId id = SeriesId.archive(partition);
               history.doWithoutWitnessBefore(id, recomputation.lacksEventsBefore(partition));
               Ranges wanted = wanted(partition).with(history.unwitnessed(id));
-              if (wanted.within(recomputation.unfinished(partition)).isEmpty()) {
+              Range unfinished = recomputation.unfinished(partition);
+              // No feed gets past a removed gap, so each side needs a recomputation of its own.
+              if (wanted.within(unfinished).isEmpty()
+                  || !history.catalog(id).removedGaps().within(unfinished).isEmpty()) {
                 finished.add(partition);
                 long retryAt = host.loop().nowMicros() + settings.paced(Timing.FAILOVER_MICROS);
                 boolean failed = !wanted.within(gap).isEmpty();

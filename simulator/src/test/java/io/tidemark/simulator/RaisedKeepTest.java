@@ -82,16 +82,13 @@ class RaisedKeepTest {
 
   /** A backup has the oldest history, and what followed it has been removed everywhere. */
   @Test
-  void aStretchThatAllHaveRemovedIsLackedUntilItsLossIsAccepted() {
-    saveOldWindow();
-    SimulatedDisk backup = world.machine(2).disk().snapshot();
-    send(300 * SECOND);
-    trimAndRestart("0", 0, 1, 2);
-    world.machine(2).crash();
-    world.machine(2).disk().rollBackTo(backup);
-    world.machine(2).start();
-    world.runFor(40 * SECOND);
-    assertThat(missing(2)).isNotEmpty();
+  void aStretchThatAllHaveRemovedCountsAsRemovedAndOlderHistoryStays() {
+    returnWithHistoryFromBeforeARemovedStretch();
+    requireAllWholeAroundAStretch();
+
+    world.machines().forEach(SimulatedMachine::crash);
+    world.machines().forEach(SimulatedMachine::start);
+    requireAllWholeAroundAStretch();
 
     for (int turn = 0; turn < 8; turn++) {
       for (Node node : nodes) {
@@ -100,6 +97,51 @@ class RaisedKeepTest {
       world.runFor(SECOND);
     }
     requireAllWholeWithTheOldWindow();
+  }
+
+  @Test
+  void theWindowsOnBothSidesOfItCanBeComputedAgain() {
+    returnWithHistoryFromBeforeARemovedStretch();
+    requireAllWholeAroundAStretch();
+
+    IntStream.range(0, 3).forEach(node -> restartWithout(node, "history/archive-"));
+
+    requireAllWholeAroundAStretch();
+  }
+
+  @Test
+  void itIsLackedWhileAMemberIsSilent() {
+    returnWithHistoryFromBeforeARemovedStretch();
+    world.machine(0).kill();
+    world.runFor(40 * SECOND);
+
+    assertThat(askFor(2, OLD_WINDOW + 200 * SECOND)).isNotInstanceOf(Answer.Removed.class);
+    assertThat(missing(2)).isNotEmpty();
+  }
+
+  private void returnWithHistoryFromBeforeARemovedStretch() {
+    saveOldWindow();
+    SimulatedDisk backup = world.machine(2).disk().snapshot();
+    send(300 * SECOND);
+    trimAndRestart("0", 0, 1, 2);
+    world.machine(2).crash();
+    world.machine(2).disk().rollBackTo(backup);
+    world.machine(2).start();
+  }
+
+  private void requireAllWholeAroundAStretch() {
+    world.runFor(10 * SECOND);
+    requireAllWholeWithTheOldWindow();
+    for (int node = 0; node < nodes.length; node++) {
+      assertThat(askFor(node, OLD_WINDOW + 200 * SECOND)).isInstanceOf(Answer.Removed.class);
+      for (long window = OLD_WINDOW; window < OLD_WINDOW + 445 * SECOND; window += SECOND) {
+        if (askFor(node, window) instanceof Answer.Removed removed) {
+          assertThat(window).isBetween(OLD_WINDOW + 135 * SECOND, removed.oldestWindow() - 1);
+        } else {
+          assertThat(askFor(node, window)).isInstanceOf(Answer.OneResult.class);
+        }
+      }
+    }
   }
 
   @Test
@@ -217,8 +259,12 @@ class RaisedKeepTest {
   }
 
   private Answer askForOldWindow(int node) {
+    return askFor(node, OLD_WINDOW);
+  }
+
+  private Answer askFor(int node, long window) {
     List<Answer> answers = new ArrayList<>();
-    Query query = new Query.KeyResult(world.layout().partitionOf(KEY), KEY, OLD_WINDOW);
+    Query query = new Query.KeyResult(world.layout().partitionOf(KEY), KEY, window);
     nodes[node].owner().ask(query, "", 0, answers::add);
     assertThat(world.runUntil(() -> !answers.isEmpty(), SECOND)).isTrue();
     return answers.get(0);

@@ -119,6 +119,42 @@ class RemovedFinalsTest extends LossStories {
     assertThatUploadsGoOn();
   }
 
+  @Test
+  void aBackupThatEndsBeforeTheStoreBeginsIsRestoredWithAllThatItHas() {
+    boot(3, 4 << 10, SizeLimit::usual, Map.of("horizon", "1s", "cold", "file:/simulated"));
+    long inBackup = save(0, "old", 5);
+    saveOthersFor(30);
+    var backups = world.machines().stream().map(machine -> machine.disk().snapshot()).toList();
+    saveOthersFor(20);
+    long removed = save(0, "removed", 7);
+    saveOthersFor(100);
+    uploadAll();
+    for (Node node : nodes) {
+      node.lanes().removeBefore(world.nowMicros() - 30 * SECOND);
+      node.owner().removeBefore(world.nowMicros() - 30 * SECOND);
+    }
+    saveOthersFor(30);
+    long kept = save(0, "kept", 1);
+    uploadAll();
+
+    world.machines().forEach(SimulatedMachine::crash);
+    world.machines().forEach(machine -> machine.disk().restoreFiles(backups.get(machine.node())));
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(5 * SECOND);
+    runTheCommand(Set.of(), 9);
+    world.runFor(20 * SECOND);
+    assertThat(nodes).allSatisfy(node -> assertThat(node.status().copies().missing()).isEmpty());
+    awaitWhole();
+
+    assertThat(finalSum(inBackup)).isEqualTo(5);
+    assertThat(result(removed)).isInstanceOf(Answer.Removed.class);
+    assertThat(finalSum(kept)).isEqualTo(1);
+    for (long window = inBackup; window < kept; window += SECOND) {
+      assertThat(result(window)).isInstanceOfAny(Answer.Removed.class, Answer.OneResult.class);
+    }
+    assertThatUploadsGoOn();
+  }
+
   private void loseEntriesOfTheThirdLane(Set<String> among) {
     Predicate<String> isLost = name -> name.contains(SeriesId.lane(2) + "/data/");
     assertThat(world.store().objects().keySet().removeIf(isLost.and(among::contains))).isTrue();

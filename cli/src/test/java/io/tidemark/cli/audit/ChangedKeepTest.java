@@ -5,6 +5,7 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.lane.store.Journal;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,6 +39,30 @@ class ChangedKeepTest {
         .singleElement()
         .asString()
         .contains("no data folder has its finals");
+  }
+
+  @Test
+  void whatKeepRemovedAfterTheEndOfABackupIsNoDamage() throws IOException {
+    BusyCluster cluster = new BusyCluster(3, NO_KEEP);
+    cluster.world.runFor(25 * SECOND);
+    var backup = cluster.world.machine(2).disk().snapshot();
+    cluster.world.runFor(65 * SECOND);
+    cluster.removeBefore(EPOCH_MICROS + 65 * SECOND, EPOCH_MICROS + 75 * SECOND);
+    cluster.world.machine(2).kill();
+    cluster.world.machine(2).disk().rollBackTo(backup);
+    cluster.world.machine(2).start();
+    cluster.world.runFor(15 * SECOND);
+    assertThat(cluster.allAreWhole()).isTrue();
+    assertThat(cluster.audit(folder).findings()).isEmpty();
+
+    cluster.world.machines().forEach(SimulatedMachine::kill);
+    cluster.world.machines().forEach(SimulatedMachine::start);
+    cluster.world.runFor(15 * SECOND);
+
+    assertThat(cluster.allAreWhole()).isTrue();
+    AuditReport report = cluster.audit(folder);
+    KnownBug.expectFailure(
+        "audit-takes-a-removed-gap-for-damage", () -> assertThat(report.findings()).isEmpty());
   }
 
   @Test

@@ -56,9 +56,9 @@ final class HolderDiscovery {
   }
 
   /**
-   * Whether a joining home has just found that its lane has had no leader, and can get none: a first
-   * leader needs the home's report that it is not blank, and most voters have been removed. The
-   * caller must forget all replies. The home then founds the lane again once every member has
+   * Whether a joining home has just found that its lane has had no leader, and can get none: a
+   * first leader needs the home's report that it is not blank, and most voters have been removed.
+   * The caller must forget all replies. The home then founds the lane again once every member has
    * denied a leader, since its own disk may be old. Removed nodes are not listened to.
    */
   boolean givesUpFounding() {
@@ -131,7 +131,9 @@ final class HolderDiscovery {
 
   /** Whom a new lane still waits for, in words for an operator. */
   Optional<String> blocker() {
-    if (host.layout().state(holders.lane) == MemberState.JOINING && hasLostMostToRemovals() && !foundsAgain()) {
+    if (host.layout().state(holders.lane) == MemberState.JOINING
+        && hasLostMostToRemovals()
+        && !foundsAgain()) {
       return Optional.of(
           "Most holders of its lane were removed before it had joined. It has saved no event. Remove this node, and add another.");
     }
@@ -225,7 +227,9 @@ final class HolderDiscovery {
   }
 
   private boolean hasAnswered(int node) {
-    return node == holders.self || holders.hasInformed(holders.peer(node)) || (holders.peer(node).answeredHello() && foundsAgain());
+    return node == holders.self
+        || holders.hasInformed(holders.peer(node))
+        || (holders.peer(node).answeredHello() && foundsAgain());
   }
 
   private boolean isAway(int node) {

@@ -1,6 +1,5 @@
 package io.tidemark.lane.fenced;
 
-import java.util.function.Predicate;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -177,7 +177,9 @@ class RemovedBeforeBirthTest {
     await(() -> world.layout().cluster().size() > JOINER);
     List<Integer> leaving =
         LaneConfiguration.listOf(world.layout().holders(JOINER)).subList(1, 1 + count);
-    world.network().drop((from, to, message) -> leaving.contains(from) && isReport(message, isLost));
+    world
+        .network()
+        .drop((from, to, message) -> leaving.contains(from) && isReport(message, isLost));
     world.machine(JOINER).start();
     world.runFor(5 * SECOND);
     assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.JOINING);
