@@ -19,4 +19,4 @@ Letting a stand-in compute for a reader whenever the owners are merely silent wo
 `HalfClusterTest` checks that a node which is cut off still blames nobody: with a frontier that stands still, is old or is ahead of the clocks, and when the cut heals.
 
 **Cost.** No message or format changes. With half of the regions silent, a verdict takes one and a half times `away_after`, plus the frontier's lag.
-While the frontier stands still there, as in a stall or under a hold, nobody new counts as away, since that looks the same as being cut off.
+While some lane has no quorum there, nobody new counts as away, since that looks the same as being cut off. A hold needed [a further fix](hold-delays-stand-ins-for-half-the-cluster.md).

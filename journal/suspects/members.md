@@ -20,4 +20,4 @@
 | Three nodes with thousands of partitions never get whole | already fixed | [many-partitions-never-ready](../bugs/many-partitions-never-ready.md) |
 | The web page calls `grace` a stall, calls a frontier that is ahead flowing, and has others stand in for a joiner that never started | fixed | [All three were seen in Chromium.](../bugs/page-says-false-things.md) |
 | Leaving asks open while a node stops can strand a reader, or delay a final | dismissed | The timer ends every open ask before the process may exit, and later asks end when the node stops answering. [60 more seeds](../bugs/planned-restart-outlier.md) broke no promise. Three were 51 to 65 ms late, through a stand-in relay |
-| While half of the cluster is silent and the frontier stands still, no further dead node counts as away | open | [Shown under a hold](../bugs/hold-delays-stand-ins-for-half-the-cluster.md), where it ends with the horizon |
+| While half of the cluster is silent and the frontier stands still, no further dead node counts as away | fixed | [Shown under a hold](../bugs/hold-delays-stand-ins-for-half-the-cluster.md) |

@@ -79,6 +79,22 @@ class HalfClusterTest {
     }
   }
 
+  @Test
+  void underAHoldTheSilentAreAwayOnlyOnceTheLastLaneHasAQuorumToo() {
+    haveQuorums(NODES - 1, 30 * SECOND);
+    assertThat(away()).isEmpty();
+
+    haveQuorums(NODES, 5 * SECOND);
+    assertThat(away()).containsExactly(3, 4, 5);
+  }
+
+  private void haveQuorums(int lanes, long forMicros) {
+    for (long end = world.nowMicros() + forMicros; world.nowMicros() < end; ) {
+      IntStream.range(0, lanes).forEach(lane -> progress[0].hadQuorum(lane, world.nowMicros()));
+      world.runFor(100 * MILLI);
+    }
+  }
+
   private void moveFrontier(long lagMicros, long forMicros) {
     for (long end = world.nowMicros() + forMicros; world.nowMicros() < end; ) {
       progress[0].rowReached(0, world.nowMicros() - lagMicros);

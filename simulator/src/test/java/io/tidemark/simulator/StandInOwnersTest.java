@@ -15,7 +15,6 @@ import io.tidemark.simulator.client.QueryClient;
 import io.tidemark.simulator.client.SimulatedProducer;
 import io.tidemark.simulator.client.SimulatedSubscriber;
 import io.tidemark.simulator.fault.RandomDraws;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
@@ -109,11 +108,7 @@ class StandInOwnersTest {
     crashInTurn(owners);
 
     SimulatedSubscriber late = subscribe(World.EPOCH_MICROS, true);
-    boolean isServedSoon = world.runUntil(() -> late.completeBeforeMicros() > start, 15 * SECOND);
-
-    assertThat(world.runUntil(() -> late.completeBeforeMicros() > start, 30 * SECOND)).isTrue();
-    KnownBug.expectFailure(
-        "hold-delays-stand-ins-for-half-the-cluster", () -> assertThat(isServedSoon).isTrue());
+    assertThat(world.runUntil(() -> late.completeBeforeMicros() > start, 15 * SECOND)).isTrue();
   }
 
   @Test
