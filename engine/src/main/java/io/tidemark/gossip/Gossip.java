@@ -137,10 +137,8 @@ public final class Gossip {
     clock.leaveOut(goneNow);
     failureDetector.leaveOut(goneNow);
     failureDetector.noteFrontier(progress.frontier(), clock.estimateMicros());
-    if (clock.isChecked()) {
-      progress.noteQuorums(clock.estimateMicros());
-      failureDetector.noteQuorums(progress.allHadQuorumAtMicros(), clock.estimateMicros());
-    }
+    progress.noteQuorums(clock.estimateMicros());
+    failureDetector.noteQuorums(progress.allHadQuorumAtMicros(), clock.estimateMicros());
     failureDetector.review();
     if (!peers.areFrom(clock.voters())) {
       peers = new GossipPeers(host, clock.voters());
