@@ -156,7 +156,7 @@ public final class HistoryReplay {
       for (long fromMicros = span.fromMicros(); fromMicros < span.toMicros(); ) {
         WindowSpan windows = new WindowSpan(fromMicros, readRound(fromMicros, jobs));
         lost.release(frontierOf(unfinished()), this::takeLost);
-        withoutAllEvents = source.incomplete().with(lost.stillLacking());
+        withoutAllEvents = source.incomplete().with(lost.stillLacking(source.incomplete()));
         ReplayRound round =
             new ReplayRound(settings, windows, decided(logs()), withoutAllEvents, logs());
         replay(round, listener, jobs);

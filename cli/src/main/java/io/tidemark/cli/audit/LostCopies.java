@@ -173,12 +173,17 @@ final class LostCopies {
     }
   }
 
-  /** The windows that depend on times which neither the lanes nor the archives could give. */
-  IncompleteWindows stillLacking() {
+  /**
+   * The windows that depend on times which neither the lanes nor the archives could give. An
+   * archive's incomplete windows were computed without the lost copies, so they count as absent.
+   */
+  IncompleteWindows stillLacking(IncompleteWindows incomplete) {
     Map<Integer, Windows> lacking = new TreeMap<>();
     scans.forEach(
-        (partition, scan) ->
-            lacking.put(partition, Windows.affectedBy(scan.absent().within(times), settings)));
+        (partition, scan) -> {
+          Ranges absent = scan.absent().with(incomplete.of(partition).totals());
+          lacking.put(partition, Windows.affectedBy(absent.within(times), settings));
+        });
     return new IncompleteWindows(Windows.NONE, lacking);
   }
 }

@@ -34,6 +34,7 @@ import io.tidemark.views.sql.SqlChange;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -178,6 +179,7 @@ public final class ImportCommand implements Callable<Integer> {
       Windows incomplete =
           Windows.affectedBy(absent.within(Micros.BEGINNING, endMicros), founding.settings());
       LossRecords losses = LossRecords.imported(new IncompleteWindows(incomplete, Map.of()));
+      awaitEnd(endMicros);
       // The same input gives the same cluster, so a second run goes on with the first's objects.
       UUID name = sorted.nameWith(losses);
       int identity = SavedIdentity.draw(new SplittableRandom(name.getMostSignificantBits()));
@@ -263,6 +265,19 @@ public final class ImportCommand implements Callable<Integer> {
   private static long endAfter(Stamp span, Settings settings) {
     var influence = new InfluenceBounds(settings);
     return influence.roundUp(span.latest() + 1) + influence.marginMicros();
+  }
+
+  /** The end becomes every lane's frontier, which must not be ahead of the time. */
+  private void awaitEnd(long endMicros) throws InterruptedException {
+    Duration left = Duration.between(Instant.now(), time(endMicros));
+    if (!left.isNegative()) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "Waiting until %s, when the newest records' windows have ended.%n", time(endMicros))
+          .flush();
+      Thread.sleep(left.toMillis() + 1);
+    }
   }
 
   private static void writeAll(

@@ -114,6 +114,11 @@ final class BusyCluster {
     world.runFor(5_000 * MILLI);
   }
 
+  void upload() {
+    nodes.values().forEach(Node::hurryUploads);
+    world.runFor(2_000 * MILLI);
+  }
+
   void propose(int node, MemberChange change) {
     world.machine(node).host().loop().execute(() -> nodes.get(node).propose(change, outcome -> {}));
   }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.cluster.ColdUrl;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.ObjectStore;
@@ -232,6 +234,50 @@ class ColdAuditTest {
     assertThat(
             audit(harmed.exportStore(dir.resolve("later")), WindowSpan.ALL, AuditPart.WHOLE).ok())
         .isFalse();
+  }
+
+  @Test
+  void aRepeatWhoseFirstCopyIsLostEverywhereIsNotReplayedAsFinal(@TempDir Path dir)
+      throws IOException {
+    Path cold = dir.resolve("cold");
+    var harmed =
+        new BusyCluster(
+            3,
+            Map.of("horizon", "15s", "partitions", "1", "cold", "file:" + cold, "keep_local", "0"));
+    harmed.world.runFor(10 * SECOND);
+    harmed.upload();
+    Set<String> names = harmed.world.store().objects().keySet();
+    Set<String> earlier = Set.copyOf(names);
+    long sent = harmed.world.nowMicros();
+    Runnable pay =
+        () -> {
+          EventWriter events = new EventWriter(64);
+          events.add(Event.authorization("resent", "m1", 1_200).withSent(sent));
+          harmed.save(events);
+        };
+    pay.run();
+    harmed.world.runFor(2 * SECOND);
+    harmed.upload();
+    Set<String> withFirstCopy = Set.copyOf(names);
+    harmed.world.runFor(8 * SECOND);
+    pay.run();
+    harmed.world.runFor(400 * SECOND);
+
+    names.removeIf(
+        name -> name.contains("/data/") && withFirstCopy.contains(name) && !earlier.contains(name));
+    harmed.await(() -> !harmed.allAreWhole());
+    harmed.world.runFor(60 * SECOND);
+    harmed.acceptLoss(Set.of());
+    harmed.await(harmed::allAreWhole);
+    harmed.world.runFor(30 * SECOND);
+    harmed.exportStore(cold);
+    Path records = dir.resolve("records");
+    AuditReport report =
+        harmed.prepareAudit(Files.createDirectory(dir.resolve("data"))).records(records).run();
+
+    assertThat(report.findings()).isEmpty();
+    var coverage = RecordsCoverage.beside(records).orElseThrow();
+    assertThat(coverage.lackingIn(records, coverage.records()).contains(sent)).isTrue();
   }
 
   @Test

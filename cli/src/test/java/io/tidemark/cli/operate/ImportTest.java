@@ -12,6 +12,7 @@ import io.tidemark.server.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -162,6 +163,24 @@ class ImportTest {
     assertThat(outcome.exit()).isNotZero();
     assertThat(outcome.err()).contains(fault);
     assertThat(root.resolve("store")).doesNotExist();
+  }
+
+  @Test
+  void noWindowIsStoredAsFinalBeforeItHasEnded() throws Exception {
+    Path records =
+        Files.writeString(
+            root.resolve("records"),
+            """
+            {"id": "a", "key": "m", "kind": "signal", "earliest": %d, "latest": %<d}
+            """
+                .formatted(System.currentTimeMillis() * 1_000));
+
+    var outcome =
+        tidemark("import", "--whole", "--records", records, "--cold", url(), "--set", "window=10s");
+
+    assertThat(outcome.exit()).as(outcome.err()).isZero();
+    String end = outcome.out().replaceFirst("(?s).* until (\\S+), as the cluster.*", "$1");
+    assertThat(Instant.parse(end)).isBeforeOrEqualTo(Instant.now());
   }
 
   @Test
