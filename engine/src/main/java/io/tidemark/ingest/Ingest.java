@@ -393,7 +393,9 @@ public final class Ingest {
         && (furthest == null || now.narrowed().earliest() > furthest.narrowed().earliest())) {
       furthest = now;
     }
-    return frontierAt(passed);
+    return Math.min(
+        frontierAt(passed),
+        holds.limitOfMissedMovesMicros(() -> notices.limitMicros(home, passed)));
   }
 
   private long wantedFrontierOf(Lane otherLane) {

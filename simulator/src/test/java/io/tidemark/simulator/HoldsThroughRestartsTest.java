@@ -67,6 +67,31 @@ class HoldsThroughRestartsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {3, 4, 6, 8})
+  void aHomeThatMissedAMoveKeepsItsLaneBackForAsLongAsTheOtherHoldersDo(int size) {
+    boot(size, LONG_HORIZON);
+    int[] holders = world.layout().holders(0);
+    int[] others = IntStream.of(holders).filter(holder -> holder != 0).toArray();
+    hold(holders);
+    hold(holders);
+    world.runFor(10 * SECOND);
+    stop(0);
+    long moved = hold(others);
+    world.runFor(7 * SECOND);
+
+    world.machine(0).start();
+    awaitReady();
+    world.runFor(10 * SECOND);
+
+    assertThat(send(moved)).isInstanceOf(Receipt.Saved.class);
+    for (int other : others) {
+      nodes.call(other, node -> node.liftHold("backlog", "token"));
+    }
+    world.runFor(SECOND);
+    assertThat(lagMicros()).isLessThan(2 * SECOND);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {6, 8})
   void aHoldOnAllOfALanesHoldersOutlivesTheirRollingRestart(int size) {
     boot(size, LONG_HORIZON);
