@@ -2,7 +2,7 @@
 
 **How it showed.** A source was stopped. An event raised an alert, the view was dropped, and another was made under its name. The source went on with that one as `RUNNING`, and the topic lacked the alert.
 
-**Found by.** Reading, and then a run on real brokers, workers and nodes.
+**Found by.** Reading, and then a run on real brokers, workers and nodes. An independent tester of the clients and connectors found it too.
 
 **Cause.** A task failed only while no view had the name. An offset for a view that it could not find made it begin with the oldest that there was. A paused task did the same.
 

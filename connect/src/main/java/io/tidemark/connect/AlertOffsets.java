@@ -21,7 +21,7 @@ final class AlertOffsets {
   private static final String VIEW = "view";
   private static final String POSITION = "position";
 
-  private static final String UNREAD = "unread";
+  private static final String BEGAN = "began";
 
   record Place(ViewOutline view, AlertPosition position) {}
 
@@ -35,13 +35,17 @@ final class AlertOffsets {
     return Map.of(VIEW, identity(view), POSITION, position.format());
   }
 
-  /** That of a new source, which only says with which view it began. */
-  static Map<String, ?> unread(ViewOutline view, AlertPosition position) {
-    return Map.of(VIEW, identity(view), POSITION, position.format(), UNREAD, true);
+  /** That of a new source, which says where and when it began. */
+  static Map<String, ?> unread(ViewOutline view, AlertPosition position, long beganMicros) {
+    return Map.of(VIEW, identity(view), POSITION, position.format(), BEGAN, beganMicros);
   }
 
   static boolean isUnread(@Nullable Map<String, ?> offset) {
-    return offset != null && offset.containsKey(UNREAD);
+    return offset != null && offset.containsKey(BEGAN);
+  }
+
+  static long beganMicros(Map<String, ?> unread) {
+    return ((Number) requireNonNull(unread.get(BEGAN))).longValue();
   }
 
   static AlertPosition position(Map<String, ?> offset) {
@@ -66,8 +70,8 @@ final class AlertOffsets {
       ViewOutline view = views.get(i);
       var offset = stored != null ? stored : reader.offset(Map.of(VIEW, identity(view)));
       if (offset != null && offset.getOrDefault(VIEW, identity(view)).equals(identity(view))) {
-        return Optional.of(
-            new Place(view, isUnread(offset) ? start.apply(view) : position(offset)));
+        boolean startsLater = isUnread(offset) && start.apply(view).compareTo(position(offset)) > 0;
+        return Optional.of(new Place(view, startsLater ? start.apply(view) : position(offset)));
       }
     }
     if (stored != null) {

@@ -67,6 +67,11 @@ final class AlertReader implements AlertStream.Listener {
     return taken;
   }
 
+  /** Whether the view has been replaced, and this has come to the end of its last window. */
+  boolean hasReadAll(io.tidemark.cluster.Schema schema) {
+    return view.nextEndMicros(stream.join().position().endMicros(), schema) == Micros.NEVER;
+  }
+
   /** Why no more records will come, or null. */
   @Nullable Answer end() {
     Answer why = end;

@@ -1,5 +1,7 @@
 package io.tidemark.connect;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.cluster.Schema;
 import io.tidemark.connect.AlertOffsets.Place;
@@ -41,10 +43,15 @@ public final class AlertsTask extends SourceTask {
    */
   private boolean isNew;
 
+  /** When a new source's first task subscribed, by its worker's clock. */
+  private long beganMicros;
+
   private long marginMicros = Micros.SECOND;
 
   /** Carries a new source's offset, until it has been handed over. */
   private @Nullable SourceRecord opening;
+
+  private boolean hasOpened;
 
   public AlertsTask() {
     this(FirstOffset::storeBeforeAnyRecord, FirstOffset::store);
@@ -71,6 +78,7 @@ public final class AlertsTask extends SourceTask {
     SourceRecord first = opening;
     if (first != null) {
       opening = null;
+      hasOpened = true;
       progressWatch.handedOver(options.progressTopic());
       return new ArrayList<>(List.of(first));
     } else if (alerts == null || alerts.end() != null) {
@@ -110,10 +118,13 @@ public final class AlertsTask extends SourceTask {
         throw AlertOffsets.dropped(name);
       }
       List<ViewOutline> views = viewsNamed(name, schema);
-      Place from = alerts == null ? firstPlace(views, schema) : placeAfter(alerts, views);
+      Place from = alerts == null ? firstPlace(views, schema) : placeAfter(alerts, views, schema);
       alerts = AlertReader.subscribe(client, from.view(), from.position(), options);
     } catch (CompletionException e) {
       LOG.warn("The task waits for its cluster. {}", e.getMessage());
+      // Only a new connection tells a refused token from an outage.
+      client.close();
+      client = null;
     }
   }
 
@@ -141,11 +152,10 @@ public final class AlertsTask extends SourceTask {
     Optional<Place> stored = AlertOffsets.read(context.offsetStorageReader(), views, this::startOf);
     long from = options.getLong(ConnectorOptions.FROM);
     ViewOutline newest = views.get(views.size() - 1);
-    isNew =
-        from == 0
-            && (stored.isEmpty()
-                || AlertOffsets.isUnread(
-                    context.offsetStorageReader().offset(AlertOffsets.partition(newest))));
+    Map<String, Object> offset =
+        context.offsetStorageReader().offset(AlertOffsets.partition(newest));
+    isNew = from == 0 && (stored.isEmpty() || AlertOffsets.isUnread(offset));
+    beganMicros = AlertOffsets.isUnread(offset) ? AlertOffsets.beganMicros(offset) : nowMicros();
     if (stored.isPresent()) {
       return stored.get();
     }
@@ -153,14 +163,16 @@ public final class AlertsTask extends SourceTask {
         from == 0
             ? newest
             : AlertPosition.before(from).nextView(schema, newest.name()).orElse(newest);
-    noteStart(first);
+    noteStart(first, first.sinceMicros() + 1);
     return new Place(first, startOf(first));
   }
 
   /** The view may be replaced before its first window ends, and the next task must not skip it. */
-  private void noteStart(ViewOutline view) throws InterruptedException {
-    Map<String, ?> offset = AlertOffsets.unread(view, startOf(view));
-    startOffset.store(context.offsetStorageReader(), AlertOffsets.partition(view), offset);
+  private void noteStart(ViewOutline view, long fromMicros) throws InterruptedException {
+    Map<String, ?> offset =
+        AlertOffsets.unread(view, AlertPosition.before(fromMicros), beganMicros);
+    FirstOffset.Store store = hasOpened ? firstOffset : startOffset;
+    store.store(context.offsetStorageReader(), AlertOffsets.partition(view), offset);
     if (!options.progressTopic().isEmpty()) {
       opening =
           AlertReader.record(
@@ -168,17 +180,19 @@ public final class AlertsTask extends SourceTask {
               offset,
               options.progressTopic(),
               view.name(),
-              ResultRecords.toProgress(view.firstEndMicros() - view.stepMicros()));
+              ResultRecords.toProgress(view.endFrom(fromMicros) - view.stepMicros()));
     }
   }
 
   /** A view's id is higher than that of any before it. */
-  private Place placeAfter(AlertReader ended, List<ViewOutline> views) {
-    return views.stream()
-        .filter(view -> view.id() > ended.view().id() && !(ended.end() instanceof Answer.Removed))
-        .findFirst()
-        .map(next -> new Place(next, startOf(next)))
-        .orElseGet(() -> new Place(ended.view(), afterEnd(ended.view(), ended.end())));
+  private Place placeAfter(AlertReader ended, List<ViewOutline> views, Schema schema)
+      throws InterruptedException {
+    if (!ended.hasReadAll(schema)) {
+      return new Place(ended.view(), afterEnd(ended.view(), ended.end()));
+    }
+    ViewOutline next =
+        views.stream().filter(view -> view.id() > ended.view().id()).findFirst().orElseThrow();
+    return new Place(next, startOf(next));
   }
 
   private AlertPosition startOf(ViewOutline view) {
@@ -187,19 +201,37 @@ public final class AlertsTask extends SourceTask {
   }
 
   /** {@code keep} moves on while a window is computed again, so each try aims further ahead. */
-  private AlertPosition afterEnd(ViewOutline view, @Nullable Answer end) {
+  private AlertPosition afterEnd(ViewOutline view, @Nullable Answer end)
+      throws InterruptedException {
     if (!(end instanceof Answer.Removed removed)) {
       throw new ConnectException(
           end instanceof Answer.Invalid invalid ? invalid.detail() : String.valueOf(end));
-    } else if (!isNew) {
+    }
+    long from = removed.oldestWindow() + view.sizeMicros() + view.stepMicros() + marginMicros;
+    if (!maySkipTo(from)) {
       throw new ConnectException(
           "The next alerts need events that the cluster no longer keeps. To skip the gap, reset this connector's offsets and leave out %s."
               .formatted(ConnectorOptions.FROM));
     }
-    long from = removed.oldestWindow() + view.sizeMicros() + view.stepMicros() + marginMicros;
     marginMicros *= 2;
     LOG.warn("The view is older than what is kept. Its alerts are written from {} on.", from);
+    noteStart(view, from);
     return AlertPosition.before(from);
+  }
+
+  /**
+   * A new source leaves out only windows that ended before it began. A view that is about as long
+   * as {@code keep} makes it leave out more, but it learns that at once.
+   */
+  private boolean maySkipTo(long fromMicros) {
+    long keepMicros = requireNonNull(client).layout().settings().keepMicros();
+    long firstMicros =
+        Math.min(60 * Micros.SECOND, keepMicros == 0 ? Micros.NEVER : keepMicros / 2);
+    return isNew && (fromMicros <= beganMicros || nowMicros() - beganMicros < firstMicros);
+  }
+
+  private static long nowMicros() {
+    return System.currentTimeMillis() * Micros.MILLI;
   }
 
   /** A paused task is not polled again. */

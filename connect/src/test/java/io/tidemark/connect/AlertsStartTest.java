@@ -18,6 +18,8 @@ import io.tidemark.query.Query;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.runtime.Permission;
+import io.tidemark.server.security.Credentials;
 import io.tidemark.time.Micros;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -25,12 +27,14 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTaskContext;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.junit.jupiter.api.Tag;
@@ -210,31 +214,6 @@ class AlertsStartTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aSourceFailsIfItsViewWasDroppedThoughAnotherHasTheNameByThen(
-      boolean restarts, @TempDir Path dir) throws Exception {
-    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
-        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
-      makeView(cluster, "first");
-      Map<Object, Object> offsets = new HashMap<>();
-      AlertsTask paused = alertSourceWith(cluster, offsets);
-      AlertsTask next = restarts ? alertSourceWith(cluster, offsets) : paused;
-      AlertsTask reset = alertSourceWith(cluster, new HashMap<>());
-      try {
-        awaitAlert(paused, client, "first");
-        runSql(cluster, "DROP VIEW any_event", "drop");
-        makeView(cluster, "second");
-
-        assertThatThrownBy(() -> awaitAlert(next, client, "second"))
-            .hasMessageContainingAll("was dropped", "reset this connector's offsets");
-        awaitAlert(reset, client, "second");
-      } finally {
-        Stream.of(paused, next, reset).distinct().forEach(AlertsTask::stop);
-      }
-    }
-  }
-
   @Test
   void anOffsetWithinAStepDoesNotGoBackToItsEdge(@TempDir Path dir) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
@@ -290,7 +269,7 @@ class AlertsStartTest {
    * A running owner would still have the alerts in its scratch file. One that starts may serve what
    * it had only just removed, until it next applies {@code keep}.
    */
-  private static void restartWithout(long window, LocalCluster cluster, TidemarkClient client)
+  static void restartWithout(long window, LocalCluster cluster, TidemarkClient client)
       throws Exception {
     awaitRemoved(window, client);
     cluster.kill(0);
@@ -307,7 +286,7 @@ class AlertsStartTest {
     }
   }
 
-  private static void makeView(LocalCluster cluster, String aggregate) {
+  static void makeView(LocalCluster cluster, String aggregate) {
     makeView(cluster, aggregate, "SECOND");
   }
 
@@ -322,8 +301,8 @@ class AlertsStartTest {
     runSql(cluster, sql, aggregate);
   }
 
-  private static void runSql(LocalCluster cluster, String sql, String request) {
-    new MembersClient(cluster.addresses(), null, null)
+  static void runSql(LocalCluster cluster, String sql, String request) {
+    new MembersClient(cluster.addresses(), cluster.token(), cluster.sslContext())
         .runSql(sql.getBytes(StandardCharsets.UTF_8), request, new PrintWriter(new StringWriter()));
   }
 
@@ -332,7 +311,7 @@ class AlertsStartTest {
   }
 
   /** Its worker keeps offsets there, by their partitions, and never flushes any. */
-  private static AlertsTask alertSourceWith(LocalCluster cluster, Map<Object, Object> offsets) {
+  static AlertsTask alertSourceWith(LocalCluster cluster, Map<Object, Object> offsets) {
     var stored =
         Proxy.newProxyInstance(
             OffsetStorageReader.class.getClassLoader(),
@@ -346,17 +325,37 @@ class AlertsStartTest {
       LocalCluster cluster, OffsetStorageReader stored, FirstOffset.Store first) {
     AlertsTask source = new AlertsTask(first);
     source.initialize(stub(SourceTaskContext.class, stored));
-    source.start(
-        Map.of(
-            "topic", "finals", "tidemark.view", "any_event", "tidemark.nodes", cluster.address(0)));
+    Map<String, String> values =
+        new HashMap<>(
+            Map.of(
+                "topic",
+                "finals",
+                "tidemark.view",
+                "any_event",
+                "tidemark.nodes",
+                cluster.address(0)));
+    if (cluster.token() != null) {
+      values.put("tidemark.token", new Credentials(cluster.dir()).token(Permission.READ));
+      values.put("tidemark.authority", cluster.file().security().authority().toString());
+    }
+    source.start(values);
     return source;
   }
 
-  private static void awaitAlert(AlertsTask source, TidemarkClient client, String aggregate)
+  static void awaitAlert(AlertsTask source, TidemarkClient client, String aggregate)
       throws InterruptedException {
+    collectUntilAlertOf(aggregate, source, client, new ArrayList<>());
+  }
+
+  static void collectUntilAlertOf(
+      String aggregate, AlertsTask source, TidemarkClient client, List<Object> keys)
+      throws InterruptedException {
+    List<SourceRecord> alerts;
     do {
       send(client);
-    } while (finalsIn(source.poll()).stream()
+      alerts = finalsIn(source.poll());
+      alerts.forEach(alert -> keys.add(alert.key()));
+    } while (alerts.stream()
         .allMatch(alert -> alert.valueSchema().field("values").schema().field(aggregate) == null));
   }
 }
