@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.Reader;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ final class CsvSource implements RawRow.Source {
   private final int cellsRead;
   private final RowBuilder builder = new RowBuilder();
   private Iterator<RawRow> rows;
-  private boolean columnsMoved;
+  private boolean stopped;
 
   /** How many lines came before the present parser's first. */
   private long linesBefore;
@@ -44,7 +43,7 @@ final class CsvSource implements RawRow.Source {
   @Override
   public @Nullable RawRow next() throws IOException {
     try {
-      return !columnsMoved && rows.hasNext() ? rows.next() : null;
+      return !stopped && rows.hasNext() ? rows.next() : null;
     } catch (CsvParseException e) {
       // The parser wraps whatever else is thrown while it runs.
       if (e.getCause() != null && !(e.getCause() instanceof CsvParseException)) {
@@ -54,24 +53,20 @@ final class CsvSource implements RawRow.Source {
       String fault =
           "The row is not valid CSV: a quote is never closed, text follows a closing quote, or a"
               + " cell has over a million characters.";
-      boolean goesOn = live && skipRowOfOneLine(e, line);
+      boolean goesOn = live && skipRowOfOneLine(line);
       rows = goesOn ? parse(in) : Collections.emptyIterator();
-      return new RawRow(
-          line, columns.newCells(), fault + (goesOn ? "" : " The rest was not read."));
+      return new RawRow(line, columns.newCells(), fault + (goesOn ? "" : InputRow.REST_UNREAD));
     }
   }
 
-  /**
-   * Returns whether the broken row closed its quote on its first line. After any other fault, the
-   * next lines may be a cell's text, which must not be taken for events.
-   */
-  private boolean skipRowOfOneLine(CsvParseException fault, long line) throws IOException {
-    Throwable cause = Objects.requireNonNullElse(fault.getCause(), fault);
-    if (!String.valueOf(cause.getMessage()).contains("after closing quote")) {
-      return false;
-    }
+  /** Returns false if the next lines may be a cell's text, which must not be taken for events. */
+  private boolean skipRowOfOneLine(long line) throws IOException {
     in.skipRestOfLine();
-    return in.linesRead() + (in.hasEnded() ? 1 : 0) == line;
+    return in.linesRead() + (in.hasEnded() ? 1 : 0) == line && !lineEndsInQuote();
+  }
+
+  private boolean lineEndsInQuote() {
+    return in.lastQuote().opensCell(header.separator());
   }
 
   private Iterator<RawRow> parse(Reader text) {
@@ -92,6 +87,9 @@ final class CsvSource implements RawRow.Source {
     private @Nullable String fault;
     private boolean blank;
 
+    /** The parser takes a quote after a space for text, and so ends its cell with the line. */
+    private boolean hasQuoteAfterSpace;
+
     /** Where only one cell is read: how many of the others have their own column's name. */
     private int namedUnread;
 
@@ -104,6 +102,7 @@ final class CsvSource implements RawRow.Source {
       cells = columns.newCells();
       fault = null;
       blank = true;
+      hasQuoteAfterSpace = false;
       namedUnread = 0;
     }
 
@@ -121,6 +120,7 @@ final class CsvSource implements RawRow.Source {
         return;
       }
       blank = false;
+      hasQuoteAfterSpace |= !quoted && text[from] == '"';
       int cell = column < cellByColumn.length ? cellByColumn[column] : ColumnMap.IGNORED;
       if (cell == ColumnMap.UNKNOWN) {
         fault = "Cell %s has a value, but the header has no name for it.".formatted(column + 1);
@@ -140,8 +140,11 @@ final class CsvSource implements RawRow.Source {
       if (blank || (isHeader && repeatsHeader())) {
         return null;
       } else if (isHeader) {
-        columnsMoved = true;
-        fault = "This is a header with other columns, or in another order. The rest was not read.";
+        stopped = true;
+        fault = "This is a header with other columns, or in another order." + InputRow.REST_UNREAD;
+      } else if (live && hasQuoteAfterSpace && lineEndsInQuote()) {
+        stopped = true;
+        fault = "A cell has a space before its quote. Take the space out." + InputRow.REST_UNREAD;
       } else if (getFieldCount() != cellByColumn.length) {
         String wording =
             getFieldCount() > cellByColumn.length
@@ -176,7 +179,7 @@ final class CsvSource implements RawRow.Source {
     }
   }
 
-  private static boolean isSpace(char c) {
+  static boolean isSpace(int c) {
     return c == ' ' || c == '\t' || c == NO_BREAK_SPACE;
   }
 }

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What one row of CSV, or one JSON object, turned out to be. */
 public sealed interface InputRow {
+  /** Ends the fault of a row at which the reading stopped. */
+  String REST_UNREAD = " The rest was not read.";
+
   /** The line on which it starts, counted from 1. */
   long line();
 

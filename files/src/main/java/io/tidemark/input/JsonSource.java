@@ -91,7 +91,7 @@ final class JsonSource implements RawRow.Source {
           columns.newCells(),
           "This is not valid JSON. "
               + why
-              + (byLine ? " Put one event on each line." : " The rest was not read."));
+              + (byLine ? " Put one event on each line." : InputRow.REST_UNREAD));
     }
   }
 

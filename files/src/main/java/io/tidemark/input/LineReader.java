@@ -19,6 +19,7 @@ final class LineReader extends Reader {
   private static final int BYTE_ORDER_MARK = 0xFEFF;
 
   private final BufferedReader in;
+  private final LastQuote lastQuote = new LastQuote();
   private long linesRead;
   private int last;
 
@@ -80,6 +81,10 @@ final class LineReader extends Reader {
     return linesRead;
   }
 
+  LastQuote lastQuote() {
+    return lastQuote;
+  }
+
   boolean hasEnded() {
     return last < 0;
   }
@@ -106,6 +111,7 @@ final class LineReader extends Reader {
   private int take() throws IOException {
     int next = in.read();
     last = last == '\r' && next == '\n' ? in.read() : next;
+    lastQuote.take(last == '\r' ? '\n' : last);
     if (last == '\r' || last == '\n') {
       linesRead++;
       return '\n';

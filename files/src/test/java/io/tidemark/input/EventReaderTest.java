@@ -237,6 +237,34 @@ class EventReaderTest {
     assertLines("2: a", "4: .*The rest was not read");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"b\" ,m,signal,,5,\"hello",
+        "\"b\" ,m,signal,,5,\"say \"\"hello\"\"",
+        "\"b\" ,m,signal,,5,\"",
+        "b,m,signal,,5, \"hello"
+      })
+  void soDoesOneWhoseLineEndsInsideAQuote(String line) throws IOException {
+    modes.add(Mode.LIVE);
+
+    read(HEADER + line + "\ninner,m,signal,,5,\nbye\"\n");
+
+    assertLines("2: .*The rest was not read");
+  }
+
+  @Test
+  void aPipeGoesOnAfterABrokenLineThatLeavesNoQuoteOpen() throws IOException {
+    modes.add(Mode.LIVE);
+    String tooLong = "x".repeat(1_100_000);
+
+    for (String cell : List.of(tooLong, '"' + tooLong + '"', "\"12\" pie\"", " \"a, b\"")) {
+      read(HEADER + "a,m,signal,,5," + cell + "\nb,m,signal,,5,\n");
+    }
+
+    assertLines("2: The", "3: b", "2: The", "3: b", "2: The", "3: b", "2: The", "3: b");
+  }
+
   @Test
   void rowsBelowAHeaderInAnotherOrderAreNotRead() throws IOException {
     modes.add(Mode.LIVE);

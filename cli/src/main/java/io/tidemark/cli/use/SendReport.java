@@ -159,7 +159,8 @@ final class SendReport {
 
   private void explain(InputRow row, String code, String detail) {
     notSaved.merge(code, 1L, Long::sum);
-    if (!options.json && lines - saved <= MAX_EXPLAINED) {
+    boolean endsInput = detail.endsWith(InputRow.REST_UNREAD);
+    if (!options.json && (lines - saved <= MAX_EXPLAINED || endsInput)) {
       options.err().printf("Line %s: %s: %s%n", row.line(), code, detail);
     } else if (!options.json && lines - saved == MAX_EXPLAINED + 1) {
       options.err().println("There are more. With --json, every receipt is printed.");

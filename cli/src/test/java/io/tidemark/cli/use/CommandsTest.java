@@ -175,6 +175,15 @@ class CommandsTest {
   }
 
   @Test
+  void soTheyAreAfterMoreBadRowsThanAreNamed(@TempDir Path folder) throws Exception {
+    String rows = "id,key,kind\n" + "short\n".repeat(25) + "a,\"open,signal\nb,quoted,signal\n";
+
+    Run send = run("send", pipe(folder.resolve("pipe"), rows));
+
+    assertThat(send.err()).contains("Line 27: malformed", "The rest was not read.");
+  }
+
+  @Test
   void norShouldTheRestOfACellWithAStrayQuoteBeSaved(@TempDir Path folder) throws Exception {
     String rows = "id,key,kind\na,\"12\" large\ninner,stray,signal\nend\",signal\n";
 
