@@ -163,6 +163,10 @@ final class RecordedAnswers {
         if (field.length == 2) {
           fields.put(field[0], field[1]);
         } else if ("incomplete".equals(fields.get("event")) && hasLostATail(facts)) {
+          JsonNode span = JSON.readTree(fields.get("data"));
+          assertThat(List.of(span.path("from").asLong(), span.path("until").asLong() - 1))
+              .as("%s", span)
+              .allMatch(window -> isNearLoss(facts, window) || isPastCheckpoint(window));
           fields.clear();
         } else if (fields.containsKey("data")) {
           break;
@@ -171,6 +175,15 @@ final class RecordedAnswers {
     }
     assertThat(fields).containsEntry("id", old.get("id").asText());
     compareBody(old, fields.get("data"));
+  }
+
+  /**
+   * A restore from the cold store gives up the rest, and with it the pairs of the window before.
+   */
+  private boolean isPastCheckpoint(long window) {
+    String frontier =
+        facts.get("checkpoint").asText().replaceFirst("(?s).*frontier (\\d+).*", "$1");
+    return window + 2 * Micros.SECOND > Long.parseLong(frontier);
   }
 
   private static void compareBody(JsonNode old, String body) throws IOException {
