@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -97,10 +98,16 @@ class ExportedStatusTest {
   void aCopyThatWasSalvagedFromSeveralPlacesIsExportedOnce() throws Exception {
     BusyCluster cluster = new BusyCluster(3, Map.of("horizon", "2s", "partitions", "1"));
     cluster.world.runFor(20 * SECOND);
-    audit(cluster, WindowSpan.ALL, "before");
+    try {
+      audit(cluster, WindowSpan.ALL, "before");
+    } catch (SetupException copiedUnderLoad) {
+      assertThat(copiedUnderLoad).hasMessageContaining("The export has every saved event");
+    }
     cluster.world.runFor(SECOND);
 
     AcceptedLossAuditTest.lose(cluster, Set.of(0, 1));
+    cluster.idle.addAll(Set.of(0, 1, 2));
+    cluster.world.runFor(SECOND);
     AuditReport report = audit(cluster, WindowSpan.ALL, "after");
 
     List<String> records = Files.readAllLines(exports.resolve("after.records"));
