@@ -26,4 +26,4 @@ This covers keys, totals, lists, pages, streams, digests, the busiest keys, pair
 
 **Cost.** Each stored window takes one more look at the index in memory. A read of a large one starts twice, and with a small heap such reads run one at a time in the whole node. That was not timed.
 
-**Not covered.** Searches for an id, reads of the cold store and views still read records without a claim. 300 look-ups in the same window delayed no receipt.
+**Not covered.** Searches for an id and views still read records without a claim. [Reads of the cold store did too.](cold-reads-exhaust-heap.md) 300 look-ups in the same window delayed no receipt.

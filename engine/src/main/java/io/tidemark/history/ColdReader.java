@@ -56,6 +56,12 @@ final class ColdReader {
     return read(ref, entry.block(), readsAlong).within(ref.range());
   }
 
+  /** As {@link HistoryReader#blockBytes}. */
+  int blockBytes(long position) {
+    ColdRef ref = pieceAt(position);
+    return ref.isIdle() ? 0 : entryAt(ref, position).block().header().contentBytes();
+  }
+
   /** As {@link HistoryReader#attachment}. */
   StoredBlock attachment(long position, int number) {
     ColdRef ref = pieceAt(position);

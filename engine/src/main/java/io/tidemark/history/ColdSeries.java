@@ -112,6 +112,11 @@ final class ColdSeries implements RemoteSeries {
   }
 
   @Override
+  public int blockBytes(long position) throws MissingHistoryException {
+    return read(position, reader -> reader.blockBytes(position));
+  }
+
+  @Override
   public StoredBlock attachment(long position, int index) throws MissingHistoryException {
     return read(position, reader -> reader.attachment(position, index));
   }

@@ -68,9 +68,11 @@ public final class HistoryReader implements Closeable {
         : entry(position).block().header();
   }
 
-  /** The size of {@link #block}, by the index alone. 0 if it is not on this disk. */
+  /** The size of {@link #block}, by the index alone. */
   public int blockBytes(long position) throws IOException {
-    return isRemote(position) ? 0 : entry(position).block().header().contentBytes();
+    return isRemote(position)
+        ? remote.orElseThrow().blockBytes(position)
+        : entry(position).block().header().contentBytes();
   }
 
   /** One attachment of the record at a position. */

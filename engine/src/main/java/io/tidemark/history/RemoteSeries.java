@@ -8,6 +8,11 @@ interface RemoteSeries {
   /** The block of records that covers a position. */
   StoredBlock block(long position) throws MissingHistoryException;
 
+  /** The size of that block's content, or 0 if only reading it would tell. */
+  default int blockBytes(long position) throws MissingHistoryException {
+    return 0;
+  }
+
   StoredBlock attachment(long position, int index) throws MissingHistoryException;
 
   /** The last known boundary that the limit admits. The position is one that the series has. */

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -115,6 +116,43 @@ class JobsOfManyPartitionsTest extends LossStories {
     goOn.run();
     world.runFor(5 * SECOND);
     assertThat(oldAnswers).hasSize(4).hasOnlyElementsOfType(Answer.PairPage.class);
+  }
+
+  @Test
+  void readsOfLargeFinalsFromTheColdStoreTakeTurnsInTheBudget() throws IOException {
+    boot(
+        1,
+        Journal.SEGMENT_BYTES,
+        SizeLimit::usual,
+        Map.of("horizon", "1s", "partitions", "1", "cold", "file:/simulated", "keep_local", "0"));
+    limitMemory();
+    var events = new EventWriter(1 << 10);
+    String padding = "m".repeat(200);
+    for (int i = 0; i < 10_000; i++) {
+      events.add(Event.signal("s", i + padding).withSent(world.nowMicros()));
+    }
+    List<Receipts> receipts = new ArrayList<>();
+    nodes[0].submit(events.batch(), receipts::add);
+    world.runFor(100 * SECOND);
+    var saved = (Receipt.Saved) receipts.get(0).get(0);
+    long window = world.layout().settings().windowOf(saved.stamp().midpoint());
+    Catalog archive = Catalog.open(world.machine(0).disk().snapshot(), SeriesId.archive(0));
+    assertThat(archive.coverage().cold().contains(window)).isTrue();
+
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      nodes[0].querySender().ask(0, new Query.KeyResult(0, i + padding, window), 0, answers::add);
+    }
+    var claimedBytes = new LongSummaryStatistics();
+    for (int step = 0; step < 50_000 && answers.size() < 8; step++) {
+      world.runFor(100);
+      claimedBytes.accept(memory(0).heldBytes(MemoryBudget.Use.WORK));
+    }
+    world.runFor(SECOND);
+
+    assertThat(answers).hasSize(8).hasOnlyElementsOfType(Answer.OneResult.class);
+    assertThat(claimedBytes.getMax()).as("one read's copies").isBetween(6L << 20, 15L << 20);
+    assertThat(memory(0).heldBytes(MemoryBudget.Use.WORK)).isZero();
   }
 
   private Query pairs(long window, int limit) {

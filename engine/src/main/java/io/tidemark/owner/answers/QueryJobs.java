@@ -226,8 +226,7 @@ final class QueryJobs {
       Consumer<T> done) {
     boolean isLong = isInLongTurn(pending, LongTurn.Stage.BEGINNING);
     long claimedBytes = isLong || pending.claim != null ? pending.finalsBytes : 0;
-    long roomBytes =
-        pending.readsCold ? StepLimit.NONE : Math.max(claimedBytes, joinBytes(pending));
+    long roomBytes = Math.max(claimedBytes, joinBytes(pending));
     StepLimit steps =
         new StepLimit(
             context.host, List.of(pending), isLong ? StepLimit.NONE : SHORT_JOB_EVENTS, roomBytes);
@@ -269,10 +268,7 @@ final class QueryJobs {
     JobQueue queue = turns.queueOf(pending, ShardJobs.Line.QUERY);
     queue.running++;
     jobs.whenGranted(
-        granted ->
-            pending.isLive
-                ? context.memory.claimForLiveRead(pending.token, pending.finalsBytes, granted)
-                : context.memory.claimForFinals(pending.token, pending.finalsBytes, granted),
+        granted -> claimForFinals(pending, granted),
         turns.ending(
             queue,
             free -> {
@@ -283,6 +279,15 @@ final class QueryJobs {
               }
               pending.takeClaim().cancel();
             }));
+  }
+
+  private Cancellable claimForFinals(PendingQuery pending, Runnable granted) {
+    if (pending.readsCold) {
+      return context.memory.claimForRead(pending.token, true, pending.finalsBytes, granted);
+    }
+    return pending.isLive
+        ? context.memory.claimForLiveRead(pending.token, pending.finalsBytes, granted)
+        : context.memory.claimForFinals(pending.token, pending.finalsBytes, granted);
   }
 
   /** One search for several look-ups of one queue. They are queued again even if it fails. */
