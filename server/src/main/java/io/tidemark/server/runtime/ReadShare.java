@@ -81,9 +81,9 @@ public final class ReadShare {
     };
   }
 
-  /** Halves the share if other work is suffering, and else gives a little back. */
-  synchronized void adapt(boolean othersSuffer) {
-    double wanted = othersSuffer ? cores / 2 : cores + mostCores / STEPS_TO_RECOVER;
+  /** Takes that part of the share away, up to 1. At 0 it gives a little back. */
+  synchronized void adapt(double part) {
+    double wanted = part > 0 ? cores * (1 - part) : cores + mostCores / STEPS_TO_RECOVER;
     cores = Math.min(mostCores, Math.max(LEAST_CORES, wanted));
   }
 

@@ -3,22 +3,30 @@ package io.tidemark.server.runtime;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Loop;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 
 /**
  * Paces one node's work for views. A fixed share of the cores counts neither the garbage that they
  * make nor what else the machine runs. Both make the node's loop late, so views that are behind get
- * less for as long as it is.
+ * less for as long as it is. They give way only as far as the loop was crowded: one that was
+ * stopped from outside would have been no sooner without them.
  */
 public final class ViewPacer {
   private static final long LATE_MICROS = Timing.BATCH_MICROS / 2;
   private static final long IDLE_LOOKS = Timing.GIVE_UP_MICROS / Timing.HEARTBEAT_MICROS;
 
   private final Loop loop;
+  private final LongSupplier busyMicros;
   private final AtomicBoolean isWatching = new AtomicBoolean();
   private final AtomicBoolean hasWorked = new AtomicBoolean();
 
   public ViewPacer(Loop loop) {
+    this(loop, BusyTime::ofThisThreadMicros);
+  }
+
+  ViewPacer(Loop loop, LongSupplier busyMicros) {
     this.loop = loop;
+    this.busyMicros = busyMicros;
   }
 
   /** As {@link io.tidemark.host.Host#beginViewWork}, for the calling thread. */
@@ -40,22 +48,31 @@ public final class ViewPacer {
   private void noteWork() {
     hasWorked.set(true);
     if (!isWatching.getAndSet(true)) {
-      loop.execute(() -> lookLater(0));
+      loop.execute(() -> lookLater(0, busyMicros.getAsLong()));
     }
   }
 
-  private void lookLater(int idleLooks) {
-    long dueMicros = loop.nowMicros() + Timing.HEARTBEAT_MICROS;
+  private void lookLater(int idleLooks, long busyBeforeMicros) {
+    long fromMicros = loop.nowMicros();
     loop.schedule(
         Timing.HEARTBEAT_MICROS,
         () -> {
-          ReadShare.OF_LATE_VIEWS.adapt(loop.nowMicros() - dueMicros > LATE_MICROS);
+          long spanMicros = loop.nowMicros() - fromMicros;
+          long busyNowMicros = busyMicros.getAsLong();
+          boolean isLate = spanMicros > Timing.HEARTBEAT_MICROS + LATE_MICROS;
+          ReadShare.OF_LATE_VIEWS.adapt(
+              isLate ? crowding(busyNowMicros - busyBeforeMicros, spanMicros) : 0);
           int idle = hasWorked.getAndSet(false) ? 0 : idleLooks + 1;
           if (idle <= IDLE_LOOKS) {
-            lookLater(idle);
+            lookLater(idle, busyNowMicros);
           } else {
             isWatching.set(false);
           }
         });
+  }
+
+  /** From 0 for a loop that was busy for a third of the span or less, to 1 for all of it. */
+  private static double crowding(long busyMicros, long spanMicros) {
+    return Math.max(0, Math.min(1, (3.0 * busyMicros / spanMicros - 1) / 2));
   }
 }

@@ -25,12 +25,12 @@ class ReadShareTest {
   void troubleHalvesTheShareDownToAQuarterOfACoreAndCalmRestoresIt() {
     share = new ReadShare(1, () -> nowNanos, () -> cpuNanos, nanos -> nowNanos += nanos);
     for (long expected : new long[] {2_000, 4_000, 4_000}) {
-      share.adapt(true);
+      share.adapt(0.5);
       millisToWork(1_000);
       assertThat(millisToWork(1_000)).isEqualTo(expected);
     }
     for (int look = 0; look < 100; look++) {
-      share.adapt(false);
+      share.adapt(0);
     }
     assertThat(millisToWork(1_000)).isEqualTo(1_000);
   }

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Loop;
 import java.lang.reflect.Field;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,31 +25,45 @@ class ViewPacerTest {
   @BeforeEach
   @AfterEach
   void restoreTheShare() {
-    IntStream.range(0, ROUNDS).forEach(look -> ReadShare.OF_LATE_VIEWS.adapt(false));
+    IntStream.range(0, ROUNDS).forEach(look -> ReadShare.OF_LATE_VIEWS.adapt(0));
   }
 
   @Test
   void lateViewsKeepTheirShareThroughPausesThatAreNotTheirDoing() throws Exception {
-    assertThat(meanPartOfTheShare(0)).isGreaterThan(0.99);
+    assertThat(meanPartOfTheShare(0, false)).isGreaterThan(0.99);
 
-    double part = meanPartOfTheShare(25 * MILLI);
+    double part = meanPartOfTheShare(25 * MILLI, false);
 
-    KnownBug.expectFailure("pacer-starves-views", () -> assertThat(part).isGreaterThan(0.7));
+    assertThat(part).isGreaterThan(0.7);
   }
 
-  /** The process is stopped for that long in about every 100 ms, for a minute. */
-  private static double meanPartOfTheShare(long stoppedMicros) throws Exception {
+  @Test
+  void theyGiveWayToALoopThatIsLateForLackOfACoreOrThroughTheCollector() throws Exception {
+    double part = meanPartOfTheShare(80 * MILLI, true);
+
+    assertThat(part).isLessThan(0.1 + 0.25 / ofLateViews("mostCores"));
+  }
+
+  /**
+   * The process is stopped for that long in about every 100 ms, for a minute. Its loop is busy for
+   * a quarter of the time besides.
+   */
+  private static double meanPartOfTheShare(long stoppedMicros, boolean isBusyMeanwhile)
+      throws Exception {
     World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
     world.boot(host -> (from, message) -> {});
     SimulatedMachine machine = world.machine(0);
     world.runFor(100 * MILLI);
-    ViewPacer pacer = new ViewPacer(machine.host().loop());
+    Loop loop = machine.host().loop();
+    AtomicLong heldUpMicros = new AtomicLong();
+    ViewPacer pacer = new ViewPacer(loop, () -> loop.nowMicros() / 4 + heldUpMicros.get());
     double sum = 0;
     for (int round = 0; round < ROUNDS; round++) {
       pacer.begin(false);
       world.runFor(world.random().nextInt(50, 100) * MILLI);
       machine.pause();
       world.runFor(stoppedMicros);
+      heldUpMicros.addAndGet(isBusyMeanwhile ? stoppedMicros : 0);
       machine.resume();
       sum += ofLateViews("cores") / ofLateViews("mostCores");
     }
