@@ -60,6 +60,8 @@ class BackPressureTest {
   private final List<Consumer<Push>> followed = new ArrayList<>();
   private Executor tasks = Runnable::run;
   private long lastCall;
+  private long nowMicros;
+  private long withdrawalMicros;
 
   @BeforeEach
   void greet() {
@@ -113,6 +115,22 @@ class BackPressureTest {
     channel.close();
 
     assertThat(asked).isEmpty();
+  }
+
+  /** Followers take a lane over once its home has been silent for 140 ms more than usual. */
+  @Test
+  void theLoopGoesOnWhileThousandsOfAsksAreWithdrawn() {
+    ask(10_000);
+    withdrawalMicros = 20;
+
+    channel.close();
+
+    assertThat(nowMicros).isLessThan(1_000);
+    while (!asked.isEmpty()) {
+      long beforeMicros = nowMicros;
+      timersByDelay.remove(0L).run();
+      assertThat(nowMicros - beforeMicros).isLessThan(1_000);
+    }
   }
 
   /** To ask again would cost the client a round trip, though its final may be a moment away. */
@@ -210,7 +228,10 @@ class BackPressureTest {
           @Override
           public Cancellable ask(int node, Query query, long wait, Consumer<Answer> reply) {
             asked.add(reply);
-            return () -> asked.remove(reply);
+            return () -> {
+              nowMicros += withdrawalMicros;
+              asked.remove(reply);
+            };
           }
 
           @Override
@@ -229,7 +250,7 @@ class BackPressureTest {
                   return null;
                 },
                 "nowMicros",
-                args -> 0L,
+                args -> nowMicros,
                 "schedule",
                 args -> {
                   timersByDelay.put((Long) args[0], (Runnable) args[1]);
