@@ -13,6 +13,10 @@ import java.util.function.LongSupplier;
  */
 public final class ViewPacer {
   private static final long LATE_MICROS = Timing.BATCH_MICROS / 2;
+
+  /** Beyond this even views that keep up get less. A new view does, however costly it is. */
+  private static final long VERY_LATE_MICROS = Timing.TICK_MICROS;
+
   private static final long IDLE_LOOKS = Timing.GIVE_UP_MICROS / Timing.HEARTBEAT_MICROS;
 
   private final Loop loop;
@@ -31,10 +35,10 @@ public final class ViewPacer {
 
   /** As {@link io.tidemark.host.Host#beginViewWork}, for the calling thread. */
   public Runnable begin(boolean keepsUp) {
+    noteWork();
     if (keepsUp) {
       return ReadShare.OF_VIEWS.beginUrgent();
     }
-    noteWork();
     Runnable ofAll = ReadShare.OF_VIEWS.begin();
     Runnable ofLate = ReadShare.OF_LATE_VIEWS.begin();
     return () -> {
@@ -59,9 +63,10 @@ public final class ViewPacer {
         () -> {
           long spanMicros = loop.nowMicros() - fromMicros;
           long busyNowMicros = busyMicros.getAsLong();
-          boolean isLate = spanMicros > Timing.HEARTBEAT_MICROS + LATE_MICROS;
-          ReadShare.OF_LATE_VIEWS.adapt(
-              isLate ? crowding(busyNowMicros - busyBeforeMicros, spanMicros) : 0);
+          long lateMicros = spanMicros - Timing.HEARTBEAT_MICROS;
+          double crowding = crowding(busyNowMicros - busyBeforeMicros, spanMicros);
+          ReadShare.OF_LATE_VIEWS.adapt(lateMicros > LATE_MICROS ? crowding : 0);
+          ReadShare.OF_VIEWS.adapt(lateMicros > VERY_LATE_MICROS ? crowding : 0);
           int idle = hasWorked.getAndSet(false) ? 0 : idleLooks + 1;
           if (idle <= IDLE_LOOKS) {
             lookLater(idle, busyNowMicros);
