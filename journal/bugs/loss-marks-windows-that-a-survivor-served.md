@@ -1,12 +1,10 @@
-# An accepted loss marks a few windows that a survivor still served as final
-
-**Open.** No fix was tried.
+# An accepted loss marked a few windows that a survivor still served as final
 
 **How it shows.** One of four nodes is cut off during a change of placement. The other three are emptied, and the loss is accepted. Two windows of 100 ms become incomplete before the time up to which the survivor had shown its finals, less the usual margin.
 
 **Found by.** The simulation, with seed 5205176 at 7481fe0c.
-That seed first breaks `MEMBERS_AGREE`: the end of a move is lost behind a lost statement, and [the check allows only one of the two](checker-forbids-losing-the-end-of-a-move.md).
-With that allowed for one run, it breaks `INCOMPLETE_ONLY_WHERE_LOST`. The check itself was not changed.
+That seed first breaks `MEMBERS_AGREE`: the end of a move is lost behind a lost statement, and [the check allowed only one of the two](checker-forbids-losing-the-end-of-a-move.md).
+With that allowed for one run, it breaks `INCOMPLETE_ONLY_WHERE_LOST`.
 
 **Cause.** `LossPlan` takes the highest `storedBeforeMicros` that any node has heard of, even if the disks that stored those windows are lost.
 It salvages owners' events only from a time derived from that, and counts a lost lane's earlier entries as lost. `Remains.incompleteWithout` then marks the windows that need those entries, unless every partition has them in an archive. Finals in an owner's memory don't count.
@@ -14,7 +12,15 @@ An owner stores windows without events only once in a store period, which is the
 
 In the seed, the survivor had all events up to 4.37 s and finals up to 4.3 s, but two of its archives ended at 3.7 s. The plan took 6.5 s as stored, gave up two lanes' entries before 1.3 s, and marked totals from 3.7 s and pairs from 3.5 s, up to 3.9 s.
 
-**What is left to try.** Let a survivor store all its finals before it reports. Or let the salvage reach back to the end of the archives that are left.
+**Fix.** An owner stores all its finals once its frontier has stood still for 2 to 3 s.
 
-**Test.** `UnstoredFinalsInLossTest.theyStayFinalIfAnEmptiedNodeHasHeardHowFarTheOthersHadStored` is expected to fail. It needs no change of placement. One node is emptied 300 ms before the other two, so that it hears their gossip.
-With a horizon of 10 s, totals are marked from 7 s earlier than if all three are emptied at once. A window that the survivor gave as final just before the loss was accepted is then incomplete on all owners. It was not tried on real processes.
+The first try stored them when the node froze for the loss. That passed the test and the seed, but on real processes still marked nine of ten windows.
+There the survivor had heard how far the others had come, had skipped ahead, and had so forgotten its finals before the operator's word.
+The other way was to let the salvage reach back to where the remaining archives end. After a cut of an hour, that would copy an hour of every other partition's events, to save ten idle seconds.
+
+`MEMBERS_AGREE` now lets the end of a move be lost behind a lost statement, on the same terms as alone: it lies in the record's lost time, and no survivor had it.
+
+**Cost.** One small write for each idle partition at the start of a stall. Finals that a survivor could not write are still marked.
+
+**Tests.** `UnstoredFinalsInLossTest.theyStayFinalIfAnEmptiedNodeHasHeardHowFarTheOthersHadStored`. One node is emptied 300 ms before the other two, so that it hears their gossip.
+With a horizon of 10 s, totals were marked from 7 s earlier than if all three are emptied at once. `theyStayFinalIfTheSurvivorHasRestarted` has a survivor that has lost its memory.

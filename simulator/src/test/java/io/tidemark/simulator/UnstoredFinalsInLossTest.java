@@ -9,7 +9,6 @@ import io.tidemark.node.DiskLoss;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Status;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,10 +48,19 @@ class UnstoredFinalsInLossTest {
     world.runFor(300 * MILLI);
     cluster.empty(Set.of(others.get(1), others.get(2)));
 
-    List<Status> statuses = statusesAfterTheLoss(window);
-    KnownBug.expectFailure(
-        "loss-marks-windows-that-a-survivor-served",
-        () -> assertThat(statuses).containsOnly(Status.FINAL));
+    assertThat(statusesAfterTheLoss(window)).containsOnly(Status.FINAL);
+  }
+
+  @Test
+  void theyStayFinalIfTheSurvivorHasRestarted() {
+    long window = cutOff();
+    cluster.empty(Set.copyOf(others));
+    world.machine(survivor).kill();
+    world.machine(survivor).start();
+    world.network().heal();
+    world.runFor(4 * SECOND);
+
+    assertThat(statusesOnceAccepted(window)).containsOnly(Status.FINAL);
   }
 
   /** Returns a window that ended three seconds or more before that. */
@@ -68,6 +76,10 @@ class UnstoredFinalsInLossTest {
     world.network().heal();
     world.runFor(4 * SECOND);
     assertThat(statusAt(survivor, window)).isEqualTo(Status.FINAL);
+    return statusesOnceAccepted(window);
+  }
+
+  private List<Status> statusesOnceAccepted(long window) {
 
     cluster.tellAll(new TreeSet<>(others), DiskLoss.Declaration.ACCEPT_LOSS);
     cluster.await("finals", cluster::finalsFlow);

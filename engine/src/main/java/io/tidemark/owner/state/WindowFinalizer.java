@@ -68,6 +68,7 @@ public final class WindowFinalizer {
   private long retryAtMicros = Long.MIN_VALUE;
   private long nextSliceAtMicros = Long.MIN_VALUE;
   private long syncedBeforeMicros;
+  private long hurriedBeforeMicros = Micros.BEGINNING;
 
   /**
    * @param syncedBeforeMicros how far the archive is durable already
@@ -102,6 +103,12 @@ public final class WindowFinalizer {
     if (!storing && context.loop.nowMicros() >= retryAtMicros) {
       storeNext();
     }
+  }
+
+  /** The windows that are final now no longer wait for a store period, even if they are empty. */
+  public void storeAllFinals() {
+    hurriedBeforeMicros = marks.finalBeforeMicros();
+    advance();
   }
 
   private void countNext() {
@@ -299,7 +306,8 @@ public final class WindowFinalizer {
     } else if (marks.finalBeforeMicros() - marks.storedBeforeMicros()
             >= state.influence.storePeriodMicros()
         || isStillToStore(marks.exactFromMicros())
-        || isStillToStore(storeByMicros)) {
+        || isStillToStore(storeByMicros)
+        || isStillToStore(hurriedBeforeMicros)) {
       store(
           WindowFinals.none(state.partition, marks.finalBeforeMicros() - settings.windowMicros()),
           null);
