@@ -6,7 +6,7 @@
 
 **Cause.** The worker asks for each new partition's position before it tells the task, and does not catch a timeout.
 
-**Fix.** `PatientRebalance` has the worker ask again. In the same run, with a pause and a resume during the wait, 727 of 727 records counted.
+**Fix.** `PatientRebalance` keeps such a partition from the worker, and the task opens it once it has a position. Having the worker ask again [could hang the task](deleted-topic-hangs-the-sink.md).
 
 **Test.** `BrokerDownInRebalanceTest`, with real brokers and a worker.
 

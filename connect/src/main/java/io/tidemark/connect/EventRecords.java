@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Struct;
@@ -151,10 +152,15 @@ final class EventRecords {
     return members;
   }
 
+  /** A cast may have made a narrower number or a string of one. */
   private static void requireUncutNumbers(Set<Long> cut, Map<Object, Object> value) {
+    if (cut.isEmpty()) {
+      return;
+    }
+    Set<String> spelled = cut.stream().map(String::valueOf).collect(Collectors.toSet());
     value.forEach(
         (name, field) -> {
-          if (field instanceof Long number && cut.contains(number)) {
+          if (spelled.contains(String.valueOf(field))) {
             throw malformed("'" + name + "' does not fit in 64 bits.");
           }
         });

@@ -90,6 +90,21 @@ class TransformsTest extends TaskFixture {
   }
 
   @Test
+  void aCastDoesNotHideThatANumberWasCutTo64Bits() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, CASTING, 0);
+
+    put(
+        sink,
+        cast("{\"amount\": 18446744073709551716}", 100),
+        transformed(
+            "{\"key\": 89014103211118510720}",
+            Map.of("kind", "signal", "key", "-3219617157429247360")));
+
+    assertThat(deadLettersOnceCommitted(sink)).hasSize(2).allMatch(why -> why.contains("64 bits"));
+  }
+
+  @Test
   void aDeadLetterDoesNotCountAfterTheOffsetsAreReset() throws Exception {
     startCluster(1);
     SinkRecord record = withTill();
@@ -119,7 +134,11 @@ class TransformsTest extends TaskFixture {
   }
 
   private SinkRecord cast(String written, int amount) {
-    SinkRecord given = record(0, now(), Map.of("kind", "authorization", "amount", amount));
+    return transformed(written, Map.of("kind", "authorization", "amount", amount));
+  }
+
+  private SinkRecord transformed(String written, Map<String, Object> value) {
+    SinkRecord given = record(0, now(), value);
     var original =
         new ConsumerRecord<>(
             "events",
