@@ -17,6 +17,8 @@ The model leaves skipping out, and is unchanged.
 
 **What is left.** If `skip` is of no use either, and the entries that follow the unconfirmed ones are on no disk, nothing anywhere tells whether those were committed or replaced. They then stay in their file and are not served.
 Finals wait for that gap, as they would anyway for the rest of it, and an accepted loss covers all of it.
+On three real processes, one holder was put back to just after a receipt, one skipped that entry and lost its journal and `skip`, and the third lost its disk. All answered 503 for that window.
+After the accepted loss all had it as incomplete with the payment's 900, and new finals flowed.
 
 **Tests.** `JournalTest.theLastCopyIsKeptThoughNoOtherDiskKnowsItsTerm`, which was an expected failure, and `UnconfirmedEntriesTest`. They have no elections above the journals.
 

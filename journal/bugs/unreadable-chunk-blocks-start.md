@@ -18,3 +18,4 @@ A copy with garbage in it, as for the other files, was not chosen: the node woul
 
 **What is left.** If the journal does not reach the chunk's end either, and no later entry can be read, the chunk alone shows how far the lane has got. The node then stays down on purpose, and logs why.
 So it may if the lane's `coverage` is missing and its journal is behind as well, since it can't look for a later entry then.
+On three real processes under load, a node without its journal and open chunks, whose closed chunk gave EIO, stayed down through four starts and said why. It became whole on an empty disk, and every node's finals matched the receipts.

@@ -25,3 +25,4 @@
 | Seed 133 of `--cold`: finals wait for a node that has not started | [The schedule was wrong](../bugs/simulator-overlooks-the-note-at-a-start.md) |
 | Seed 157 of `--cold`: a list is `Removed` where nothing should be | [A bug, which is fixed](../bugs/raised-keep-leaves-finals-removed.md) |
 | Seed 242 of `--cold`: a node is `whole` with a bad sector in a lane's file | [The check was wrong](../bugs/simulator-reads-a-handover-from-the-disk.md) |
+| Reads from the store claim no memory | Shown on a real process, and [fixed](../bugs/cold-reads-exhaust-heap.md) |

@@ -29,4 +29,4 @@
 | The simulated disk hides bugs, since spilled ids are plain heap there, and it has no links or deleted open files | already fixed | The bugs that it hid are [spilled-ids-unchecked](../bugs/spilled-ids-unchecked.md), [too-many-mappings](../bugs/too-many-mappings.md), [linked-folder-removed](../bugs/linked-folder-removed.md), [emptied-while-running](../bugs/emptied-while-running.md). It still has no folders or descriptors |
 | A restart or a power cut while found damage is being mended makes the node `whole` too early | dismissed | 40 runs of eight power cuts each, at random writes after the note of [restart-forgets-found-damage](../bugs/restart-forgets-found-damage.md) was saved. The node was never `whole` before it had the entries again |
 | A node stays down if an unreadable chunk alone shows how far its lane has got | not changed | It does, and says why: `HarmedHistoryTest.aChunkThatAloneShowsHowFarItsLaneHasGotIsNotSetAside`. Its journal must be lost too. By reading, a start without that chunk could give its numbers to other entries, while it may be their last copy. Nothing new was run |
-| Entries whose terms are lost on every disk are not served | not changed | By reading only. [Nothing then tells](../bugs/terms-lost-on-every-disk.md) whether they were committed or replaced, and the entries after them are on no disk, so finals must wait anyway |
+| Entries whose terms are lost on every disk are not served | held | Tried on real processes. [Nothing then tells](../bugs/terms-lost-on-every-disk.md) whether they were committed or replaced, and the entries after them are on no disk, so finals must wait anyway |

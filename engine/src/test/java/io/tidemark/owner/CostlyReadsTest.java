@@ -44,6 +44,7 @@ class CostlyReadsTest {
       new Query.Pairs(0, "m", ms(0), Grade.POSSIBLE, null, null, 3);
 
   private long fileReads;
+  private Runnable onRead = () -> {};
   private Runnable onLargeRead = () -> {};
 
   @Test
@@ -147,6 +148,24 @@ class CostlyReadsTest {
                     .as("one short read's copies, and a long one's")
                     .isBetween(3L << 20, 15L << 20));
     assertThat(memory.heldBytes(MemoryBudget.Use.WORK)).isZero();
+  }
+
+  @Test
+  void aCountFromPagesIsChargedForItsKeys() {
+    List<Event> events =
+        IntStream.range(0, 20_000)
+            .mapToObj(n -> n + "m".repeat(240))
+            .map(name -> at(ms(1), Event.signal("s", name).withDevice(name)))
+            .toList();
+    OwnerFixture fixture = new OwnerFixture(1, ONE_PARTITION, 8 << 20, events, this::countingReads);
+    fixture.settle(ms(0), ms(1));
+    MemoryBudget memory = fixture.machine.host().memory();
+    List<Long> chargedAtReads = new ArrayList<>();
+    onRead = () -> chargedAtReads.add(memory.heldBytes(MemoryBudget.Use.WORK));
+
+    fixture.settle(ms(60_000));
+
+    assertThat(chargedAtReads.stream().max(Long::compare).orElseThrow()).isGreaterThan(1L << 20);
   }
 
   @Test
@@ -333,6 +352,9 @@ class CostlyReadsTest {
             new Class<?>[] {type},
             (self, method, args) -> {
               fileReads += method.getName().startsWith("read") ? 1 : 0;
+              if (method.getName().equals("read")) {
+                onRead.run();
+              }
               if (method.getName().equals("read")
                   && Arrays.stream(args).anyMatch(CostlyReadsTest::isLarge)) {
                 onLargeRead.run();

@@ -33,6 +33,9 @@ final class WindowCounter {
   /** About what a join takes for each event of a usual window. */
   private static final long USUAL_EVENT_BYTES = 48;
 
+  /** About what the slow path takes for an event with a long key of its own. */
+  private static final long OWN_KEY_EVENT_BYTES = 1 << 10;
+
   /** However little the memory, finals of this size are counted as one block. */
   private static final long LEAST_BLOCK_BYTES = 64 << 10;
 
@@ -65,7 +68,7 @@ final class WindowCounter {
       throws DamagedException {
     long window = totals.startMicros();
     long limitBytes = Math.min(WindowJoin.mostBytes(views), context.memory.countingBytes());
-    MemoryBudget.Account work = charge(views, limitBytes);
+    MemoryBudget.Account work = charge(views, USUAL_EVENT_BYTES, limitBytes);
     try {
       WindowTotals.PairWriter pairs = join.count(totals, views, archive, limitBytes);
       if (totals.encodedBytes() > partBytes()) {
@@ -88,7 +91,7 @@ final class WindowCounter {
       throws DamagedException {
     CountFromPages count = new CountFromPages(settings, archive, window, views);
     long limitBytes = context.memory.countingBytes();
-    MemoryBudget.Account work = charge(views, limitBytes);
+    MemoryBudget.Account work = charge(views, OWN_KEY_EVENT_BYTES, limitBytes);
     try {
       if (before != null) {
         CountFromPages.Round round =
@@ -122,7 +125,7 @@ final class WindowCounter {
       List<ScratchFile.Piece> pieces)
       throws DamagedException {
     long limitBytes = context.memory.countingBytes();
-    MemoryBudget.Account work = charge(views, limitBytes);
+    MemoryBudget.Account work = charge(views, OWN_KEY_EVENT_BYTES, limitBytes);
     try {
       return scratch.tryTo(file -> rest.deal(views, archive, limitBytes, file, pieces));
     } finally {
@@ -130,10 +133,9 @@ final class WindowCounter {
     }
   }
 
-  private MemoryBudget.Account charge(List<PageView> views, long limitBytes) {
+  private MemoryBudget.Account charge(List<PageView> views, long eventBytes, long limitBytes) {
     MemoryBudget.Account work = context.memory.openWork();
-    work.set(
-        Math.min(limitBytes, USUAL_EVENT_BYTES * views.stream().mapToLong(PageView::count).sum()));
+    work.set(Math.min(limitBytes, eventBytes * views.stream().mapToLong(PageView::count).sum()));
     return work;
   }
 
