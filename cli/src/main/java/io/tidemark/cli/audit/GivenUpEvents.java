@@ -206,6 +206,11 @@ final class GivenUpEvents {
             .watch((lane, entries) -> counting)
             .watchLost(counting);
     replay.run((round, partition) -> result -> {});
+    if (!replay.damage().isEmpty()) {
+      throw new SetupException(
+          "--given-up has written nothing, since it can't read all events that count. %s Name the folders of all sound members, and make sure that their cold store can be reached."
+              .formatted(replay.damage().get(0).detail()));
+    }
     return replay.logs().removedReachMicros();
   }
 
@@ -239,7 +244,8 @@ final class GivenUpEvents {
         schema = own.fields().size() > schema.fields().size() ? own : schema;
         before = copy;
       }
-      if (counts) {
+      // A final window lacks nothing, even if no named folder has the archive that stands for it.
+      if (counts || (!mayBeLost && missingFromLanes.contains(first.earliest()))) {
         continue;
       }
       // It may also be the repeat of an event that was removed.

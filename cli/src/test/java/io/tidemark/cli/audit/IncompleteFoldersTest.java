@@ -229,6 +229,7 @@ class IncompleteFoldersTest {
     assertThat(audit().findings()).isEmpty();
     assertThat(new Audit(DataFolders.find(List.of(folder, unstarted))).run().findings()).isEmpty();
     List<String> ofUnstarted = givenUp(folder, unstarted);
+    assertThatNothingIsExportedBesideAMemberWithoutLogs(unstarted);
 
     restore(world.machine(0), late);
     world.runFor(15 * Micros.SECOND);
@@ -240,6 +241,22 @@ class IncompleteFoldersTest {
         .noneMatch(line -> line.contains("one-that-counts"))
         .filteredOn(line -> line.contains("the-last"))
         .hasSize(1);
+  }
+
+  /** Events that count would look given up. */
+  private void assertThatNothingIsExportedBesideAMemberWithoutLogs(Path late) throws IOException {
+    SimulatedDisk bare =
+        world
+            .machine(2)
+            .disk()
+            .snapshot(path -> !path.startsWith("history/") && !path.endsWith(".log"));
+    FileTamperer.export(bare, newer.resolve("bare"));
+    Files.delete(newer.resolve("given-up.ndjson"));
+
+    assertThatThrownBy(() -> givenUp(newer.resolve("bare"), late))
+        .isInstanceOf(SetupException.class)
+        .hasMessageContaining("can't read all events that count");
+    assertThat(newer.resolve("given-up.ndjson")).doesNotExist();
   }
 
   /** The cluster goes on to give the card's place to the country. */
