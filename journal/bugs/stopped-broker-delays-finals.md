@@ -12,6 +12,7 @@ A single try to connect would be simpler. But a load balancer may refuse new con
 
 **Test.** `BrokerLinkTest`, and in `StreamProgressTest`: `aLeaderThatHasStoppedDelaysNothingThoughAQuestionWentUnanswered` and `aTaskThatStartsBesideAStoppedBrokerDelaysNothing`.
 
-**Cost.** A thread and a connection for each task and broker. A task that starts after the failure has only the refusal to go by, so behind such a balancer, late resends become dead letters, as in 0.2.0.
+**Cost.** A thread and a connection for each worker and broker.
 
 **What it does not cover.** A registered broker whose address is silent, or has no name any more, looks like one that has just lost power, and Kafka does not say since when it is fenced. It delays finals after each task's start until it is unregistered.
+So does one that had stopped before that worker first ran the sink, since [a refusal alone proves nothing](restarted-task-takes-a-frozen-broker-for-stopped.md).

@@ -7,7 +7,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import jdk.net.ExtendedSocketOptions;
 
@@ -17,7 +20,8 @@ import jdk.net.ExtendedSocketOptions;
  * for it. Kafka's admin client reports that as a timeout, like a broker that is frozen.
  *
  * <p>No new connection is tried while one is open, since a load balancer may refuse them for a
- * frozen broker, and leave the old ones hanging.
+ * frozen broker, and leave the old ones hanging. So a refusal alone proves nothing, and a worker's
+ * tasks share their links, which outlive a task's restart.
  */
 final class BrokerLink {
   private static final int CONNECT_MS = 1_000;
@@ -26,15 +30,21 @@ final class BrokerLink {
   /** Keeps a gateway from forgetting the connection. */
   private static final int KEEP_ALIVE_SECONDS = 60;
 
+  private static final Executor AFTER_RESTARTS =
+      CompletableFuture.delayedExecutor(10, TimeUnit.MINUTES);
+
+  /** By address. It is also the lock of each one's {@link #users}. */
+  private static final Map<String, BrokerLink> OPEN = new HashMap<>();
+
+  private int users;
   private final String host;
   private final int port;
   private final Thread thread;
-  private final CompletableFuture<Void> firstTry = new CompletableFuture<>();
   private volatile boolean isStopped;
   private volatile long stoppedAtMicros = Long.MIN_VALUE;
 
-  /** Whether the last connection ended in another way than by the broker's closing it. */
-  private boolean isBroken;
+  /** Whether there has been a connection, and the last one ended by the broker's closing it. */
+  private boolean wasClosed;
 
   private BrokerLink(String host, int port) {
     this.host = host;
@@ -43,21 +53,18 @@ final class BrokerLink {
   }
 
   static BrokerLink open(String host, int port) {
-    var link = new BrokerLink(host, port);
-    link.thread.setDaemon(true);
-    link.thread.start();
-    // A name's look-up has no timeout.
-    link.firstTry.completeOnTimeout(null, CONNECT_MS, TimeUnit.MILLISECONDS);
-    return link;
+    synchronized (OPEN) {
+      BrokerLink link = OPEN.computeIfAbsent(host + ":" + port, any -> new BrokerLink(host, port));
+      if (link.users++ == 0) {
+        link.thread.setDaemon(true);
+        link.thread.start();
+      }
+      return link;
+    }
   }
 
   boolean leadsTo(String otherHost, int otherPort) {
     return host.equals(otherHost) && port == otherPort;
-  }
-
-  /** Done once {@link #isStopped} means something. */
-  CompletableFuture<Void> firstTry() {
-    return firstTry;
   }
 
   boolean isStopped() {
@@ -70,17 +77,28 @@ final class BrokerLink {
   }
 
   void close() {
-    thread.interrupt();
+    close(AFTER_RESTARTS);
+  }
+
+  void close(Executor later) {
+    later.execute(
+        () -> {
+          synchronized (OPEN) {
+            if (--users == 0) {
+              OPEN.remove(host + ":" + port);
+              thread.interrupt();
+            }
+          }
+        });
   }
 
   private void run() {
     try {
       while (true) {
-        isStopped = connectAndAwaitEnd() && !isBroken;
+        isStopped = connectAndAwaitEnd() && wasClosed;
         if (isStopped) {
           stoppedAtMicros = MovingHold.monotonicMicros();
         }
-        firstTry.complete(null);
         Thread.sleep(CONNECT_AGAIN_MS);
       }
     } catch (InterruptedException closed) {
@@ -111,13 +129,12 @@ final class BrokerLink {
 
   private void awaitEnd(SocketChannel channel) throws IOException {
     isStopped = false;
-    isBroken = true;
-    firstTry.complete(null);
+    wasClosed = false;
     channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
     if (channel.supportedOptions().contains(ExtendedSocketOptions.TCP_KEEPIDLE)) {
       channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS);
     }
     channel.socket().getInputStream().transferTo(OutputStream.nullOutputStream());
-    isBroken = false;
+    wasClosed = true;
   }
 }

@@ -59,7 +59,8 @@ final class BrokerRollCall {
     Set<Integer> asked = new HashSet<>();
     Set<Integer> fenced = new HashSet<>();
     listed.forEach(broker -> (broker.isFenced() ? fenced : asked).add(broker.id()));
-    List<CompletableFuture<?>> steps = linkTo(listed);
+    linkTo(listed);
+    List<CompletableFuture<?>> steps = new ArrayList<>();
     asked.forEach(
         id -> steps.add(calls.send(admin, id, new MetadataRequest.Builder(List.of(), false))));
     return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
@@ -69,20 +70,16 @@ final class BrokerRollCall {
   /**
    * One that is no longer listed keeps its link, since Kafka before 4.0 lists no stopped broker.
    */
-  private synchronized List<CompletableFuture<?>> linkTo(Collection<Node> listed) {
-    List<CompletableFuture<?>> firstTries = new ArrayList<>();
+  private synchronized void linkTo(Collection<Node> listed) {
     for (Node broker : listed) {
       BrokerLink old = links.get(broker.id());
       if (!isClosed && (old == null || !old.leadsTo(broker.host(), broker.port()))) {
         if (old != null) {
           old.close();
         }
-        BrokerLink link = BrokerLink.open(broker.host(), broker.port());
-        links.put(broker.id(), link);
-        firstTries.add(link.firstTry());
+        links.put(broker.id(), BrokerLink.open(broker.host(), broker.port()));
       }
     }
-    return firstTries;
   }
 
   /** See {@link KafkaOffsets#stoppedBrokers}. */

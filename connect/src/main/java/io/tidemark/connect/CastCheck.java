@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CastCheck {
   private static final String CAST = "org.apache.kafka.connect.transforms.Cast$Value";
+  private static final String HEADER = "tidemark.cast";
+
+  /** The value of that header, which no converter can make. */
+  private record Changed(String field) {}
 
   private final Set<Object> changed = Collections.newSetFromMap(new IdentityHashMap<>());
   private @Nullable Object input;
@@ -54,7 +58,7 @@ final class CastCheck {
       }
     }
     if (cast != null) {
-      stages.add(stageLike(cast, check::requireUnchanged));
+      stages.add(stageLike(cast, check::afterAll));
       WorkerFields.declared(chain, "transformationStages").set(chain, stages);
     }
   }
@@ -185,13 +189,21 @@ final class CastCheck {
     return new String(value.toString().toCharArray());
   }
 
-  private SinkRecord requireUnchanged(SinkRecord record) {
+  private SinkRecord afterAll(SinkRecord record) {
     for (String name : RecordBytes.UNCHANGEABLE) {
       if (changed.contains(member(record.value(), name))) {
-        throw EventRecords.malformed("A cast has changed the number in '" + name + "'.");
+        record.headers().add(HEADER, new Changed(name), null);
       }
     }
     return record;
+  }
+
+  /** The task asks this, and not a step, since it looks a record up before it refuses it. */
+  static void requireUnchanged(SinkRecord record) {
+    var mark = record.headers().lastWithName(HEADER);
+    if (mark != null && mark.value() instanceof Changed changed) {
+      throw EventRecords.malformed("A cast has changed the number in '" + changed.field() + "'.");
+    }
   }
 
   private static @Nullable Object member(@Nullable Object value, String name) {

@@ -47,6 +47,7 @@ final class EventRecords {
   /** Throws a {@link DataException} for the dead-letter topic if the record is no event. */
   static Event toEvent(
       SinkRecord record, Settings settings, Schema schema, List<String> ignored, FilingTime time) {
+    CastCheck.requireUnchanged(record);
     return read(record, settings, schema, ignored::contains, time);
   }
 

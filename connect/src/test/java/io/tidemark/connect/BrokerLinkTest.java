@@ -34,7 +34,7 @@ class BrokerLinkTest {
 
   @AfterEach
   void close() throws IOException {
-    link.close();
+    link.close(Runnable::run);
     accepted.close();
   }
 
@@ -56,6 +56,28 @@ class BrokerLinkTest {
     }
   }
 
+  @Test
+  void aRestartedTaskKnowsWhatTheLastOneSaw() throws Exception {
+    link.close();
+    accepted.close();
+
+    link = BrokerLink.open(InetAddress.getLoopbackAddress().getHostAddress(), port);
+
+    while (!link.isStopped()) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
+  void aRefusalAloneIsNoStop() throws Exception {
+    link.close(Runnable::run);
+
+    link = BrokerLink.open(InetAddress.getLoopbackAddress().getHostAddress(), port);
+    Thread.sleep(1_500);
+
+    assertThat(link.isStopped()).isFalse();
+  }
+
   /** A machine that has lost power resets each connection only when that is next used. */
   @Test
   void aResetIsNoStop() throws Exception {
@@ -69,7 +91,7 @@ class BrokerLinkTest {
 
   @Test
   void closingTheLinkEndsItsThread() throws Exception {
-    link.close();
+    link.close(Runnable::run);
 
     while (Thread.getAllStackTraces().keySet().stream()
         .anyMatch(one -> one.getName().endsWith(":" + port))) {

@@ -1,7 +1,10 @@
 package io.tidemark.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tidemark.cluster.Settings;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +48,8 @@ class CastCheckTest {
           Time.SYSTEM,
           new ErrorHandlingMetrics(new ConnectorTaskId("test", 0), metrics));
 
+  private SinkRecord last;
+
   @AfterEach
   void stop() {
     metrics.stop();
@@ -87,6 +92,34 @@ class CastCheckTest {
     assertThat(chain.apply(Map.of("amt", 12.7, "items", 12L))).isEqualTo(CUT);
     assertThat(chain.apply(Map.of("amt", 12L, "items", 12.7)))
         .isEqualTo(Map.of("amount", (byte) 12, "items", (byte) 12));
+  }
+
+  @Test
+  void aCutRecordCanBeLookedUpSinceAnEarlierReleaseMayHaveSavedIt() throws Exception {
+    assertThat(
+            chain(rename("amt:amount"), cast("amount:int64"))
+                .apply(
+                    Map.of(
+                        "kind",
+                        "authorization",
+                        "id",
+                        "a",
+                        "amt",
+                        12.7,
+                        "sent",
+                        1_800_000_000_000_000L)))
+        .isEqualTo(CUT);
+
+    assertThatThrownBy(
+            () ->
+                EventRecords.toEvent(
+                    last,
+                    Settings.DEFAULTS,
+                    io.tidemark.cluster.Schema.EMPTY,
+                    List.of(),
+                    FilingTime.RECORD))
+        .hasMessage(CUT);
+    assertThat(EventRecords.underLoosestSettings(last, Settings.DEFAULTS).id()).isEqualTo("a");
   }
 
   @Test
@@ -154,7 +187,9 @@ class CastCheckTest {
       Schema schema = value instanceof Struct struct ? struct.schema() : null;
       SinkRecord result =
           chain.apply(context, new SinkRecord("events", 0, null, "m42", schema, value, 0));
-      return context.failed() ? context.error().getMessage() : result.value();
+      last = result;
+      Throwable refusal = catchThrowable(() -> CastCheck.requireUnchanged(result));
+      return refusal != null ? refusal.getMessage() : result.value();
     };
   }
 }
