@@ -6,6 +6,6 @@
 
 **Cause.** The stop was part of a row's fault, and `send` prints only 20. The rule went by the kind of fault, which says nothing of whether a quote is open.
 
-**Fix.** A stop is always printed. The rule looks at the line's last quote.
+**Fix.** A stop is always printed. The rule asks whether a quote is open.
 
 **Tests.** `CommandsTest.soTheyAreAfterMoreBadRowsThanAreNamed`, `EventReaderTest.aPipeGoesOnAfterABrokenLineThatLeavesNoQuoteOpen`.

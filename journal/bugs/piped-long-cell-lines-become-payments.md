@@ -8,7 +8,7 @@
 
 **Cause.** After a fault of syntax, `CsvSource` started a new parser at the next line, which was still inside the cell.
 
-**Fix.** A pipe goes on only after a broken row of one line whose last quote begins no cell. Any other fault of syntax ends the reading, as it does in a file.
+**Fix.** A pipe goes on only after a broken row of one line that leaves no quote open. Any other fault of syntax ends the reading, as it does in a file.
 The first rule went by the kind of fault, and [an attack broke it both ways](pipe-stops-without-saying-so.md).
 
 **Why the rest can't be fixed.** `a,"12" large` with a good row below it has the same bytes as the first two lines of such a cell. 0.2.0 promises to save that row as it comes, before any later line can tell the two apart.

@@ -6,6 +6,6 @@
 
 **Cause.** The rest of a broken line was skipped with the quote that it opened. The parser takes a quote after a space for text.
 
-**Fix.** The reading ends if such a line's last quote begins a cell.
+**Fix.** The reading ends if such a line leaves a quote open.
 
 **Test.** `EventReaderTest.soDoesOneWhoseLineEndsInsideAQuote`.

@@ -22,6 +22,10 @@ final class CsvSource implements RawRow.Source {
   private final int[] cellByColumn;
   private final int cellsRead;
   private final RowBuilder builder = new RowBuilder();
+
+  /** It sees only a pipe, since a file is not read by lines. */
+  private final QuoteWatch quotes;
+
   private Iterator<RawRow> rows;
   private boolean stopped;
 
@@ -37,6 +41,8 @@ final class CsvSource implements RawRow.Source {
     this.header = header;
     this.cellByColumn = cellByColumn;
     cellsRead = (int) IntStream.of(cellByColumn).filter(cell -> cell >= 0).count();
+    quotes = new QuoteWatch(header.separator());
+    in.watch(quotes::take);
     rows = parse(live ? in : in.rest());
   }
 
@@ -62,11 +68,7 @@ final class CsvSource implements RawRow.Source {
   /** Returns false if the next lines may be a cell's text, which must not be taken for events. */
   private boolean skipRowOfOneLine(long line) throws IOException {
     in.skipRestOfLine();
-    return in.linesRead() + (in.hasEnded() ? 1 : 0) == line && !lineEndsInQuote();
-  }
-
-  private boolean lineEndsInQuote() {
-    return in.lastQuote().opensCell(header.separator());
+    return in.linesRead() + (in.hasEnded() ? 1 : 0) == line && !quotes.isOpen();
   }
 
   private Iterator<RawRow> parse(Reader text) {
@@ -87,9 +89,6 @@ final class CsvSource implements RawRow.Source {
     private @Nullable String fault;
     private boolean blank;
 
-    /** The parser takes a quote after a space for text, and so ends its cell with the line. */
-    private boolean hasQuoteAfterSpace;
-
     /** Where only one cell is read: how many of the others have their own column's name. */
     private int namedUnread;
 
@@ -102,7 +101,6 @@ final class CsvSource implements RawRow.Source {
       cells = columns.newCells();
       fault = null;
       blank = true;
-      hasQuoteAfterSpace = false;
       namedUnread = 0;
     }
 
@@ -120,7 +118,6 @@ final class CsvSource implements RawRow.Source {
         return;
       }
       blank = false;
-      hasQuoteAfterSpace |= !quoted && text[from] == '"';
       int cell = column < cellByColumn.length ? cellByColumn[column] : ColumnMap.IGNORED;
       if (cell == ColumnMap.UNKNOWN) {
         fault = "Cell %s has a value, but the header has no name for it.".formatted(column + 1);
@@ -142,7 +139,8 @@ final class CsvSource implements RawRow.Source {
       } else if (isHeader) {
         stopped = true;
         fault = "This is a header with other columns, or in another order." + InputRow.REST_UNREAD;
-      } else if (live && hasQuoteAfterSpace && lineEndsInQuote()) {
+      } else if (quotes.isOpen()) {
+        // The parser takes a quote after a space for text, and so ends its cell with the line.
         stopped = true;
         fault = "A cell has a space before its quote. Take the space out." + InputRow.REST_UNREAD;
       } else if (getFieldCount() != cellByColumn.length) {

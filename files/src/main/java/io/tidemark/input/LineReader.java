@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ final class LineReader extends Reader {
   private static final int BYTE_ORDER_MARK = 0xFEFF;
 
   private final BufferedReader in;
-  private final LastQuote lastQuote = new LastQuote();
+  private IntConsumer watcher = character -> {};
   private long linesRead;
   private int last;
 
@@ -81,8 +82,9 @@ final class LineReader extends Reader {
     return linesRead;
   }
 
-  LastQuote lastQuote() {
-    return lastQuote;
+  /** Shows it each character that is read or skipped from now on. */
+  void watch(IntConsumer watcher) {
+    this.watcher = watcher;
   }
 
   boolean hasEnded() {
@@ -111,7 +113,7 @@ final class LineReader extends Reader {
   private int take() throws IOException {
     int next = in.read();
     last = last == '\r' && next == '\n' ? in.read() : next;
-    lastQuote.take(last == '\r' ? '\n' : last);
+    watcher.accept(last == '\r' ? '\n' : last);
     if (last == '\r' || last == '\n') {
       linesRead++;
       return '\n';

@@ -248,9 +248,22 @@ class EventReaderTest {
   void soDoesOneWhoseLineEndsInsideAQuote(String line) throws IOException {
     modes.add(Mode.LIVE);
 
-    read(HEADER + line + "\ninner,m,signal,,5,\nbye\"\n");
+    for (char separator : ",;|\t".toCharArray()) {
+      read((HEADER + line + "\ninner,m,signal,,5,\nbye\"\n").replace(',', separator));
+    }
 
-    assertLines("2: .*The rest was not read");
+    String stop = "2: .*The rest was not read";
+    assertLines(stop, stop, stop, stop);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\" \"", "\"Dear Sir,\"", "\"\""})
+  void aQuoteThatClosesACellIsNotTakenForAnOpenOne(String cell) throws IOException {
+    modes.add(Mode.LIVE);
+
+    read(HEADER + "\"12\" pie,m,signal,,5," + cell + "\nb,m,signal,,5,\n");
+
+    assertLines("2: The row is not valid CSV", "3: b");
   }
 
   @Test

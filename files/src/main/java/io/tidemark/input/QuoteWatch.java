@@ -1,0 +1,34 @@
+package io.tidemark.input;
+
+/** Follows the quotes of CSV, also past a fault at which the parser gives up. */
+final class QuoteWatch {
+  private enum Place {
+    BEFORE_CELL,
+    IN_QUOTES,
+    AFTER_QUOTE,
+    IN_TEXT
+  }
+
+  private final char separator;
+  private Place place = Place.BEFORE_CELL;
+
+  QuoteWatch(char separator) {
+    this.separator = separator;
+  }
+
+  void take(int character) {
+    if (place == Place.IN_QUOTES) {
+      place = character == '"' ? Place.AFTER_QUOTE : place;
+    } else if (character == separator || character == '\n') {
+      place = Place.BEFORE_CELL;
+    } else if (character == '"' && place != Place.IN_TEXT) {
+      place = Place.IN_QUOTES;
+    } else if (place != Place.BEFORE_CELL || !CsvSource.isSpace(character)) {
+      place = Place.IN_TEXT;
+    }
+  }
+
+  boolean isOpen() {
+    return place == Place.IN_QUOTES;
+  }
+}
