@@ -9,9 +9,14 @@
 
 **Cause.** Not known. The collector was suspected, but in the second run the longest pauses, of 295 to 398 ms, came 13 s before the refusal. The node logged nothing.
 
-**What is left to try.** Give each node cores of its own, and record what its loop does when a connection with thousands of open asks closes. No fix has been tried.
+**One possible cause, fixed.** When a connection closed, the loop withdrew all of its open asks, up to 10,000, in one task. A profile of the flood had 8% of the loop's samples there. They are now withdrawn one in each of the token's turns.
 
-**Test.** Only that probe.
+Nothing shows that this was the cause. The refusal did not come again in seven runs without that change, on three cores or two, nor in two runs with it.
+On two cores, the slowest receipt took 359 and 389 ms without it, and 390 and 679 ms with it.
+
+**What is left to try.** An owner's loop reads the asks that other nodes pass on as they come, up to 1 MB for each token, and not in turns.
+
+**Test.** `BackPressureTest.theLoopGoesOnWhileThousandsOfAsksAreWithdrawn` shows the withdrawals. Only the probe has shown the refusal.
 An attempt to show it in simulated time failed. Three nodes that [pay for their work](../charging-for-work.md) took 20,000 events a second. For 10 s one was offered 12,000 such queries a second, and those still open were cancelled each second.
 
 | How the queries entered the loop | Result |

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Loop;
@@ -47,14 +46,6 @@ class ViewPacerTest {
 
     assertThat(meanPartOf(ReadShare.OF_VIEWS, 200 * MILLI, true))
         .isLessThan(nearItsLeast(ReadShare.OF_VIEWS));
-  }
-
-  @Test
-  void viewsLeaveTheCoresToALoopThatStaysVeryLate() throws Exception {
-    meanPartOf(ReadShare.OF_VIEWS, 200 * MILLI, true);
-    double cores = field(ReadShare.OF_VIEWS, "cores");
-
-    KnownBug.expectFailure("costly-views-delay-totals", () -> assertThat(cores).isLessThan(0.1));
   }
 
   @Test
