@@ -134,4 +134,4 @@ The nodes' loops also took 1.9 cores in place of 0.7, probably for feeds that as
 
 A second reader ran the last row with and without the pacer, once each, with heaps of 1.1 GB and a load of about 100. Totals took 152 and 1,497 ms with it, and 1,392 and 12,854 without, so it stays.
 Both runs refused over 500,000 events as overloaded. With the pacer, 15,500 were `unavailable`, and the logs show that one home lost the lead of its lane twice.
-The pacer has a price. While a node's loop is late in a tenth of its looks, for any reason, late views and merges get little more than a quarter of a core. Views that need more don't catch up there until that ends.
+The pacer has a price. While a node's loop is often late [and busy](bugs/pacer-starves-views.md), late views and merges get little more than a quarter of a core. Views that need more don't catch up there until that ends.

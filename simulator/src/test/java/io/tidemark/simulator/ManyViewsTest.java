@@ -80,7 +80,9 @@ class ManyViewsTest {
     nodes.bootEmpty(costs.scaled(Scenario.AMPLE));
     nodes.call(0, first -> first.found(requireNonNull(first.status().foundCode()), outcome -> {}));
     new RecoveryCheck(nodes).awaitReady();
-    world.loop().every(HeavyLoad.PERIOD_MICROS, () -> IntStream.range(0, NODES).forEach(load::sendNext));
+    world
+        .loop()
+        .every(HeavyLoad.PERIOD_MICROS, () -> IntStream.range(0, NODES).forEach(load::sendNext));
     world.runFor(8 * SECOND);
     world.setWarmingUp(false);
     return nodes;
