@@ -25,7 +25,9 @@ The cluster now has a way out, which its status points to. Of two histories the 
 That costs the windows of the outage. It can't bring back what the rehearsal's `keep` has deleted. `StoreInLossTest.aClusterTakesItsStoreBackFromARehearsal` follows the steps, and then restores both old and new finals from the store alone.
 
 **The worst harm is gone.** Any other accepted loss before those steps took the rehearsal's record from the store, and so gave up all that the cluster had saved since. On real processes the command exited with 0, and named the window of a final payment of 900 as incomplete.
-The coordinator now sees that its lanes have run on after a restore that they don't know, and waits until an operator has chosen between the two histories. It can't choose itself, since old machines that boot after a real restore look the same.
-That payment stays final (`StoreInLossTest.anotherLossWaitsRatherThanContinueARehearsalsHistory`, and real processes). The cost is a stall until the objects are moved. A cluster that has not run since shows no second history, and a rehearsal under 0.2.0 leaves no claim, so neither is noticed.
+The coordinator now sees that its lanes have run on after a record that they don't know, or that a folder is current which a restore took for lost. It then waits until an operator has chosen between the two histories. It can't choose itself, since old machines that boot after a real restore look the same.
+That payment stays final (`StoreInLossTest.anotherLossWaitsRatherThanContinueARehearsalsHistory`, and real processes). The cost is a stall until the objects are moved.
+The first rule went by frontiers, and needed the restore's claim. An independent tester broke it with `grace`, and with a rehearsal under 0.2.0, which leaves no claim (`soItDoesWithLessEvidence`).
+Folders that show no time after the rehearsal still take its record if they are copies, or if it left no claim. They then look like backups from before a real loss.
 
 A rehearsal whose credentials only read can do no harm, and [now runs to its end](restore-waits-for-a-full-store.md).

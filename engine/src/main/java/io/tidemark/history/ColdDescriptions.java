@@ -206,7 +206,11 @@ public final class ColdDescriptions {
   }
 
   /** How an operator gives up all of them. */
-  public String howToGiveUp() {
+  public synchronized String howToGiveUp() {
+    if (listsNone()) {
+      return "create the empty object "
+          + store.fullName(GIVEN_UP + ColdStore.countdown(neededRank));
+    }
     return "move all objects from %s to %s"
         .formatted(store.fullName(FOLDER), store.fullName(GIVEN_UP));
   }

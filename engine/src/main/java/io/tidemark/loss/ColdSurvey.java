@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Makes the {@link ColdReport}, once all nodes have reported. It only reads, so a full store will
@@ -104,12 +105,11 @@ final class ColdSurvey {
   private void readDescription(
       ColdStore store, Collection<Report> reports, Consumer<Optional<RecordsNotice>> done) {
     var descriptions = new ColdDescriptions(store);
-    List<StoredLane> copies =
-        reports.stream().flatMap(report -> report.holdings().lanes().stream()).toList();
+    List<Report> frozen = List.copyOf(reports);
     Runnable choose =
         () ->
             reads.read(
-                () -> chooseAmong(descriptions, new ColdClaims(store), copies),
+                () -> chooseAmong(descriptions, new ColdClaims(store), frozen),
                 choice -> {
                   choice.ifPresent(one -> describedBeforeMicros = one.describedBeforeMicros());
                   done.accept(choice.map(Choice::description));
@@ -134,27 +134,34 @@ final class ColdSurvey {
   }
 
   /**
-   * It blocks. If these nodes have run on after a restore that they do not know, there are two
-   * histories, and a record gives up one of them. Only an operator knows which is a rehearsal's.
+   * It blocks. There are two histories if these nodes have run on after a record that they do not
+   * know, or have the very disks that an unknown restore took for lost. A record gives up one of
+   * them, and only an operator knows which is a rehearsal's.
    */
   private Optional<Choice<RecordsNotice>> chooseAmong(
-      ColdDescriptions descriptions, ColdClaims claims, List<StoredLane> copies) {
+      ColdDescriptions descriptions, ColdClaims claims, List<Report> reports) {
     long cutMicros = records.endings().mapToLong(LaneEnding::sinceMicros).max().orElse(0);
     Optional<Choice<RecordsNotice>> newest =
         descriptions.newest(node.description(), cutMicros, this::layoutWith);
-    boolean hasTwoHistories =
+    List<LossRecord> unknown =
         newest.stream()
             .map(choice -> choice.description().records())
             .filter(records::fits)
             .flatMap(stored -> stored.agreed().stream().skip(records.agreed().size()))
-            .anyMatch(unknown -> ranOnAfter(unknown, copies) && claims.wasPlaced(unknown.claim()));
-    if (!hasTwoHistories) {
+            .toList();
+    boolean ranOn =
+        unknown.stream().flatMap(one -> copiesEndedBy(one, reports)).anyMatch(EndedCopy::ranOn);
+    boolean outlivedRestore =
+        unknown.stream()
+            .filter(one -> copiesEndedBy(one, reports).anyMatch(EndedCopy::isCurrent))
+            .anyMatch(one -> claims.wasPlaced(one.claim()));
+    if (!ranOn && !outlivedRestore) {
       return newest;
-    } else if (descriptions.listsNone()) {
+    } else if (ranOn && descriptions.listsNone()) {
       return Optional.empty();
     }
     throw new MalformedException(
-        "A restore has taken that store, and these nodes have run on since, so there are two histories. If the restore was a rehearsal, stop it for good, and %s. To keep its history instead, use empty folders and 'restore --cold'."
+        "That store has a restore or a loss that these nodes have outlived, so there are two histories. If the other is a rehearsal's, stop that for good, and %s. To keep the other instead, use empty folders and 'restore --cold'."
             .formatted(descriptions.howToGiveUp()));
   }
 
@@ -162,19 +169,26 @@ final class ColdSurvey {
     return layout.fits(described.changes()) ? layout.upTo(described.changes()) : layout;
   }
 
-  /** Whether a generation that the record has ended has committed a later frontier. */
-  private static boolean ranOnAfter(LossRecord record, List<StoredLane> copies) {
-    for (LaneEnding ending : record.endings()) {
-      long term =
-          LaneEnding.firstTerm(ending.lane(), ending.sinceMicros(), ending.holders().get(0));
-      var later = new Range(ending.sinceMicros(), Micros.NEVER);
-      if (copies.stream()
-          .filter(copy -> copy.lane() == ending.lane() && copy.last().term() < term)
-          .anyMatch(copy -> later.contains(copy.frontierMicros()))) {
-        return true;
-      }
-    }
-    return false;
+  /** A copy of a generation that a record has ended. It ran on if it has committed a later time. */
+  private record EndedCopy(boolean isCurrent, boolean ranOn) {}
+
+  private static Stream<EndedCopy> copiesEndedBy(LossRecord record, List<Report> reports) {
+    return record.endings().stream()
+        .flatMap(ending -> reports.stream().flatMap(report -> copiesEndedBy(ending, report)));
+  }
+
+  /** Grace and holds keep the frontier back, so the events' times count too. */
+  private static Stream<EndedCopy> copiesEndedBy(LaneEnding ending, Report report) {
+    long term = LaneEnding.firstTerm(ending.lane(), ending.sinceMicros(), ending.holders().get(0));
+    var later = new Range(ending.sinceMicros(), Micros.NEVER);
+    Optional<Boundary> end = report.edgesOf(ending.lane()).stream().reduce((first, last) -> last);
+    boolean hasLaterEvent = end.filter(edge -> later.contains(edge.reachMicros())).isPresent();
+    return report.holdings().lanes().stream()
+        .filter(copy -> copy.lane() == ending.lane() && copy.last().term() < term)
+        .map(
+            copy ->
+                new EndedCopy(
+                    copy.isCurrent(), hasLaterEvent || later.contains(copy.frontierMicros())));
   }
 
   /** {@code changes} are those of the description, unless they are not this cluster's any more. */

@@ -284,6 +284,28 @@ class StoreInLossTest extends LossStories {
     assertThatUploadsGoOn();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"no claim", "no run since"})
+  void soItDoesWithLessEvidence(String lacking) {
+    rehearseBesideTheStoppedCluster();
+    if (lacking.equals("no claim")) {
+      world.store().objects().keySet().removeIf(name -> name.contains("/restores/"));
+      restartAll();
+      world.runFor(10 * SECOND);
+    } else {
+      world.machine(0).start();
+    }
+    List.of(1, 2).forEach(this::empty);
+    world.runFor(5 * SECOND);
+
+    runTheCommand(Set.of(1, 2), 10);
+
+    assertThat(records().list()).isEmpty();
+    giveUpTheDescriptions();
+    awaitWhole();
+    assertThatNewEventsBecomeFinal(0);
+  }
+
   /** Its folders then look like backups from before a real restore. */
   @Test
   void aClusterThatHasNotRunSinceTakesItsStoreBackToo() {
