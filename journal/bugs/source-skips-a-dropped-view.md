@@ -12,4 +12,4 @@
 
 **Cost.** After a drop, a restart is no longer enough, even if no alert was missed.
 
-**What it does not cover.** An offset of 0.2.0 is found only through its view. So a source that has written nothing since its upgrade takes itself for new.
+At first that missed [the offsets of 0.2.0](old-offset-hides-a-dropped-view.md).

@@ -2,12 +2,16 @@ package io.tidemark.connect;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.result.ViewOutline;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
@@ -78,6 +82,19 @@ final class AlertOffsets {
       throw dropped(oldest.name());
     }
     return Optional.empty();
+  }
+
+  /** Once {@link #read} has found none. Only the cluster's history names a dropped view. */
+  static void requireNoneOfDroppedView(OffsetStorageReader reader, Layout now, String name) {
+    Layout then = new Layout(now.founding());
+    Set<String> identities = new HashSet<>();
+    for (Proposal change : now.history()) {
+      then = then.after(change);
+      ViewOutline.find(then.schema(), name).map(AlertOffsets::identity).ifPresent(identities::add);
+    }
+    if (identities.stream().anyMatch(each -> reader.offset(Map.of(VIEW, each)) != null)) {
+      throw dropped(name);
+    }
   }
 
   /** Nothing can tell any more whether the view had alerts that the source had not read. */

@@ -159,6 +159,8 @@ public final class AlertsTask extends SourceTask {
     if (stored.isPresent()) {
       return stored.get();
     }
+    AlertOffsets.requireNoneOfDroppedView(
+        context.offsetStorageReader(), requireNonNull(client).layout(), newest.name());
     ViewOutline first =
         from == 0
             ? newest

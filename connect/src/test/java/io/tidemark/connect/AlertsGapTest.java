@@ -20,6 +20,7 @@ import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -65,6 +66,52 @@ class AlertsGapTest {
       } finally {
         Stream.of(paused, next, reset).distinct().forEach(AlertsTask::stop);
       }
+    }
+  }
+
+  @Test
+  void anOffsetThatWasKeptUnderTheViewsIdentityShowsADropToo(@TempDir Path dir) throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      makeView(cluster, "first");
+      var first = client.view("any_event").outline();
+      Map<Object, Object> offsets = new HashMap<>();
+      offsets.put(
+          Map.of("view", first.id() + " since " + first.sinceMicros()),
+          Map.of("position", first.firstEndMicros() + "-"));
+      runSql(cluster, "DROP VIEW any_event", "drop");
+      makeView(cluster, "second");
+
+      AlertsTask upgraded = alertSourceWith(cluster, offsets);
+      try {
+        assertThatThrownBy(() -> awaitAlert(upgraded, client, "second"))
+            .hasMessageContaining("was dropped");
+      } finally {
+        upgraded.stop();
+      }
+    }
+  }
+
+  /** Release 0.2.0 stored none before its first record, so it looks like a new source. */
+  @Test
+  void aSourceWithoutAnOffsetWritesTheAlertsOfAViewThatWasReplacedMeanwhile(@TempDir Path dir)
+      throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      makeView(cluster, "first", "DAY");
+      assertThat(client.send(Event.signal("early", "m42")).get()).isInstanceOf(Receipt.Saved.class);
+      Thread.sleep(2_000);
+      makeView(cluster, "second");
+
+      AlertsTask upgraded = alertSourceWith(cluster, new HashMap<>());
+      List<Object> keys = new ArrayList<>();
+      try {
+        collectUntilAlertOf("second", upgraded, client, keys);
+      } finally {
+        upgraded.stop();
+      }
+      KnownBug.expectFailure(
+          "old-offset-hides-a-dropped-view", () -> assertThat(keys).contains("early"));
     }
   }
 
