@@ -6,6 +6,7 @@
 
 **Cause.** The rule guessed from the character before the line's last quote, and skipped tabs as spaces.
 
-**Fix.** `QuoteWatch` follows every quote from the header on, and so needs no guess.
+**Fix.** `QuoteWatch` follows every quote from the header on.
+A further attack broke that with `"TV 55""` before the note, whose opening quote then seemed to close that cell. So a quote between a separator and text always opens one.
 
 **Tests.** In `EventReaderTest`: `soDoesOneWhoseLineEndsInsideAQuote`, with all four separators, and `aQuoteThatClosesACellIsNotTakenForAnOpenOne`.

@@ -11,6 +11,7 @@ final class QuoteWatch {
 
   private final char separator;
   private Place place = Place.BEFORE_CELL;
+  private int lastButQuotes;
 
   QuoteWatch(char separator) {
     this.separator = separator;
@@ -23,9 +24,13 @@ final class QuoteWatch {
       place = Place.BEFORE_CELL;
     } else if (character == '"' && place != Place.IN_TEXT) {
       place = Place.IN_QUOTES;
+    } else if (place == Place.AFTER_QUOTE && lastButQuotes == separator) {
+      // Text can't follow a closing quote. So an earlier cell lacks its own, and this one opens.
+      place = Place.IN_QUOTES;
     } else if (place != Place.BEFORE_CELL || !CsvSource.isSpace(character)) {
       place = Place.IN_TEXT;
     }
+    lastButQuotes = character == '"' ? lastButQuotes : character;
   }
 
   boolean isOpen() {

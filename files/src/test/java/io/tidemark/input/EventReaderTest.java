@@ -243,6 +243,8 @@ class EventReaderTest {
         "\"b\" ,m,signal,,5,\"hello",
         "\"b\" ,m,signal,,5,\"say \"\"hello\"\"",
         "\"b\" ,m,signal,,5,\"",
+        "\"TV 55\"\",m,signal,,5,\"hello",
+        "\"TV 55\"\",m,signal,,5,\"\"\"hello\"\"",
         "b,m,signal,,5, \"hello"
       })
   void soDoesOneWhoseLineEndsInsideAQuote(String line) throws IOException {
