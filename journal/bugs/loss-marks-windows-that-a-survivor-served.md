@@ -18,7 +18,7 @@ The first try stored them when the node froze for the loss. That passed the test
 There the survivor had heard how far the others had come, had skipped ahead, and had so forgotten its finals before the operator's word.
 The other way was to let the salvage reach back to where the remaining archives end. After a cut of an hour, that would copy an hour of every other partition's events, to save ten idle seconds.
 
-`MEMBERS_AGREE` now lets the end of a move be lost behind a lost statement, on the same terms as alone: it lies in the record's lost time, and no survivor had it.
+`MEMBERS_AGREE` now lets the end of a move be lost behind a lost statement, on the same terms as alone: it lies in the record's lost time, and no survivor had it. That is looser than before, and `ChangeCheckerTest` holds the limit.
 
 **Cost.** One small write for each idle partition at the start of a stall. Finals that a survivor could not write are still marked.
 

@@ -11,6 +11,7 @@ They went on with the members of their backups, as [the manual says](../../docs/
 The world has one list of members, so a disaster that spares no node draws only backups with the present members. It took any joining node with a file on its disk as spared.
 The first guesses, two commands at once and the earlier loss of all disks, had no part in it but for that record.
 
-**Fix.** A joining node that lacks a record spares nothing either. No check has changed, and the seed passes at cd934839's engine.
+**Fix.** A joining node that lacks a record spares nothing either. The seed then passes with the same engine.
+This needed no change to a check. The same commit loosens `MEMBERS_AGREE` for [another seed](loss-marks-windows-that-a-survivor-served.md).
 
-**Test.** `JoinerInRestoreTest` restores the members beside a joining node with the record and without it. It requires that the simulator foresees both outcomes.
+**Test.** `JoinerInRestoreTest` restores the members beside a joining node with the record and without it. It requires that the simulator foresees both outcomes, and that finals flow once the loss is accepted.

@@ -20,6 +20,10 @@ import java.util.List;
  * computes answers treats those windows like any others.
  */
 record IncompleteFilter(Windows windows, Settings settings) {
+  private static final Answer COUNTED_COPY_UNKNOWN =
+      new Answer.Unavailable(
+          "A repeat of the event was saved, but this owner lacks the copy that counts. Ask another.");
+
   /** What to ask the shard. A digest ends where incomplete windows begin. */
   Query narrow(Query query) {
     if (query instanceof Query.Digest digest) {
@@ -30,7 +34,13 @@ record IncompleteFilter(Windows windows, Settings settings) {
   }
 
   Answer label(Query query, Answer answer) {
-    if (windows.isEmpty()) {
+    if (answer instanceof Answer.Lost lacking) {
+      // A look-up has found a repeat, but not the copy before it.
+      long first = windows.totals().firstFrom(lacking.fromMicros());
+      return first < lacking.untilMicros()
+          ? new Answer.Lost(first, windows.totals().skip(first))
+          : COUNTED_COPY_UNKNOWN;
+    } else if (windows.isEmpty()) {
       return answer;
     } else if (answer instanceof Answer.Blocks blocks) {
       return query instanceof Query.Finals finals

@@ -47,6 +47,13 @@ class JoinerInRestoreTest {
     assertThat(FOUNDERS)
         .map(node -> world.machine(node).host().layout().isMember(JOINER))
         .containsOnly(hasHeard);
-    assertThat(story.nodes.notReady(JOINER)).isNotEmpty();
+
+    story.beginToAccept(FOUNDERS);
+    world.runFor(20 * SECOND);
+
+    long window = story.save(0, "payment", "shop", 7);
+    int owner = world.machine(0).host().layout().owners(world.layout().partitionOf("shop"))[0];
+    assertThat(story.read(owner, "shop", window)).isEqualTo("FINAL 7");
+    assertThat(story.nodes.notReady(JOINER).isEmpty()).isEqualTo(hasHeard);
   }
 }

@@ -31,7 +31,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 
 /**
  * Exports, once each, the events that disks have brought back and the cluster has gone on without.
@@ -227,7 +229,7 @@ final class GivenUpEvents {
     ExternalSorter.Source rows = sorter.sorted();
     for (byte[] next = rows.next(); next != null; ) {
       CopyRow first = CopyRow.attachedTo(next);
-      boolean counts = false;
+      NavigableSet<Long> kept = new TreeSet<>();
       boolean mayBeLost = incomplete.contains(first.earliest());
       Schema schema = Schema.EMPTY;
       for (CopyRow before = first; next != null; next = rows.next()) {
@@ -235,7 +237,9 @@ final class GivenUpEvents {
         if (!copy.repeats(before, settings)) {
           break;
         }
-        counts |= next[copy.start() - 1] != 0;
+        if (next[copy.start() - 1] != 0) {
+          kept.add(copy.earliest());
+        }
         Origin origin =
             origins.get(
                 new WireReader(next, copy.start() - 1 - Integer.BYTES, Integer.BYTES).int32());
@@ -245,7 +249,7 @@ final class GivenUpEvents {
         before = copy;
       }
       // A final window lacks nothing, even if no named folder has the archive that stands for it.
-      if (counts || (!mayBeLost && missingFromLanes.contains(first.earliest()))) {
+      if (counts(first, kept) || (!mayBeLost && missingFromLanes.contains(first.earliest()))) {
         continue;
       }
       // It may also be the repeat of an event that was removed.
@@ -263,13 +267,43 @@ final class GivenUpEvents {
     if (!missingFromLanes.contains(copy.earliest())) {
       return false;
     }
-    int partition = folders.layout().partitionOf(copy.toEvent().key());
+    return archivesOf(copy.toEvent()).stream()
+        .anyMatch(one -> one.hasRemoved(settings.windowOf(copy.earliest())));
+  }
+
+  /**
+   * Whether an event counts, of which the cluster has copies with those {@code earliest}. If the
+   * first copy was lost, windows that were stored before still have the others as repeats.
+   */
+  private boolean counts(CopyRow first, NavigableSet<Long> kept) throws IOException {
+    if (kept.isEmpty()
+        || kept.first() == first.earliest()
+        || !missingFromLanes.contains(first.earliest())) {
+      return !kept.isEmpty();
+    }
+    Event event = first.toEvent();
+    for (long earliest : kept) {
+      List<Boolean> verdicts = new ArrayList<>();
+      for (StoredFinals archive : archivesOf(event)) {
+        archive.counts(settings.windowOf(earliest), event).ifPresent(verdicts::add);
+        archive.close();
+      }
+      // A window that no archive has is yet to be computed, without the first copy.
+      if (verdicts.isEmpty() || verdicts.contains(true)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<StoredFinals> archivesOf(Event event) throws IOException {
+    int partition = folders.layout().partitionOf(event.key());
     List<StoredFinals> archives = archivesByPartition.get(partition);
     if (archives == null) {
       archives = folders.openFinals(partition, new AuditFindings());
       archivesByPartition.put(partition, archives);
     }
-    return archives.stream().anyMatch(one -> one.hasRemoved(settings.windowOf(copy.earliest())));
+    return archives;
   }
 
   /**

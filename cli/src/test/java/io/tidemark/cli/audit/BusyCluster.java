@@ -18,7 +18,9 @@ import io.tidemark.node.DiskLoss;
 import io.tidemark.node.Node;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
+import io.tidemark.query.Answer;
 import io.tidemark.query.HedgedReads;
+import io.tidemark.query.Query;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
 import io.tidemark.server.cold.ObjectStores;
@@ -34,6 +36,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -179,6 +182,15 @@ final class BusyCluster {
       world.runFor(100 * MILLI);
     }
     assertThat(condition.getAsBoolean()).isTrue();
+  }
+
+  /** Node 0 must own the partition. */
+  Answer ask(Query query) {
+    List<Answer> answers = new ArrayList<>();
+    Node node = Objects.requireNonNull(nodes.get(0));
+    world.machine(0).host().loop().execute(() -> node.querySender().ask(0, query, 0, answers::add));
+    await(() -> !answers.isEmpty());
+    return answers.get(0);
   }
 
   boolean allAreWhole() {

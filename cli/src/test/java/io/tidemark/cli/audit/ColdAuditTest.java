@@ -3,15 +3,19 @@ package io.tidemark.cli.audit;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.tidemark.cluster.ColdUrl;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.event.Kind;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.ObjectStore;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
 import io.tidemark.server.cold.ObjectStores;
 import io.tidemark.testkit.world.SimulatedStore;
 import io.tidemark.testkit.world.World;
@@ -257,6 +261,7 @@ class ColdAuditTest {
         };
     pay.run();
     harmed.world.runFor(2 * SECOND);
+    FileTamperer.export(harmed.world.machine(0).disk().snapshot(), dir.resolve("old"));
     harmed.upload();
     Set<String> withFirstCopy = Set.copyOf(names);
     harmed.world.runFor(8 * SECOND);
@@ -278,6 +283,19 @@ class ColdAuditTest {
     assertThat(report.findings()).isEmpty();
     var coverage = RecordsCoverage.beside(records).orElseThrow();
     assertThat(coverage.lackingIn(records, coverage.records()).contains(sent)).isTrue();
+
+    // So the payment counts nowhere.
+    Path givenUp = dir.resolve("given-up");
+    GivenUpEvents.export(
+        DataFolders.find(List.of(dir.resolve("data"), dir.resolve("old"))),
+        givenUp,
+        0,
+        Files.createDirectory(dir.resolve("scratch")));
+    String exported = Files.readString(givenUp);
+    Answer found = harmed.ask(new Query.FindEvent(0, "m1", Kind.AUTHORIZATION, "resent", sent));
+    assertAll(
+        () -> assertThat(exported).containsOnlyOnce("resent"),
+        () -> assertThat(found).isInstanceOf(Answer.Lost.class));
   }
 
   @Test

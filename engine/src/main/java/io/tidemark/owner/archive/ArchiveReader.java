@@ -2,6 +2,7 @@ package io.tidemark.owner.archive;
 
 import io.tidemark.batch.EventColumns;
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.Catalogs;
 import io.tidemark.history.Coverage;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One partition's stored finals as they stood when it was opened. It writes nothing, and is safe
@@ -124,6 +126,26 @@ public final class ArchiveReader implements Closeable {
       visitor.accept(page.get().events);
     }
     return views.isPresent();
+  }
+
+  /**
+   * Whether a copy that counts, and passes the test, has its {@code earliest} in a window. Empty if
+   * the window is not stored.
+   */
+  public Optional<Boolean> countsAny(long window, Predicate<Event> test) throws IOException {
+    return read(
+        window,
+        () -> {
+          for (PageView view : archive.pages(window, window + 1)) {
+            EventPage page = archive.load(view);
+            for (int row = 0; row < view.count(); row++) {
+              if (view.marks().counts(row) && test.test(page.event(row))) {
+                return true;
+              }
+            }
+          }
+          return false;
+        });
   }
 
   /** Reads the whole stored range, and says what is corrupt or missing. */

@@ -121,9 +121,7 @@ public final class ChangeChecker {
     if (kept < before.version()) {
       List<Proposal> history = before.history();
       Promise.MEMBERS_AGREE.require(
-          history.stream()
-              .skip(kept)
-              .allMatch(one -> isStatement(one) || mayLoseEndOfMove(one, record)),
+          history.stream().skip(kept).allMatch(one -> mayFollowLostStatement(one, record)),
           "a change to the members was lost: only %d of %s are kept",
           kept,
           history);
@@ -134,6 +132,10 @@ public final class ChangeChecker {
         perhapsLost = Optional.of(new Lost(world.layout(), kept - 1, record));
       }
     }
+  }
+
+  static boolean mayFollowLostStatement(Proposal proposal, LossRecord record) {
+    return isStatement(proposal) || mayLoseEndOfMove(proposal, record);
   }
 
   private static boolean mayLoseEndOfMove(Proposal proposal, LossRecord record) {
