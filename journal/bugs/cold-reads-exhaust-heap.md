@@ -6,8 +6,11 @@
 
 **Cause.** A stored window's finals are read whole. A read of the disk first claims room for them, but one of the store did not, and each partition makes four at once.
 
-**Fix.** It learns the size from the piece's index, and claims in the same way. It uses the pool of cold reads, so a store that hangs holds up no read of the disk.
+**Fix.** It learns the size from the piece's index, and claims in the same way. These claims have a pool of their own, so a store that hangs holds up no read of the disk.
 
-**Test.** `JobsOfManyPartitionsTest.readsOfLargeFinalsFromTheColdStoreTakeTurnsInTheBudget`.
+They first shared the small pool of long cold reads. An independent tester found that one caller's list of a million keys then timed out behind its own partitions, which ran one by one. The pool is now eight times as large, and may pass the ceiling of `work`.
+That list is given again with 1 GB and with 512 MB, and so is this case's. A slower store or a larger window may still get 503. [Look-ups claim nothing yet.](cold-look-ups-exhaust-heap.md)
 
-**Cost.** Such reads take turns. In the same case the node lived, and of 600 reads in 20 s, 189 got their sum and 411 got 503.
+**Test.** `JobsOfManyPartitionsTest.readsOfLargeFinalsFromTheColdStoreTakeTurnsInTheBudget`, and `severalOfThemWaitForTheStoreAtOnceIfThereIsRoom`.
+
+**Cost.** Such reads take turns. In the same case the node lived, and of 255 reads in 8 s, 183 got their sum and 72 got 503.

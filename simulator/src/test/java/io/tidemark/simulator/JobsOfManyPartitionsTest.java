@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.history.Catalog;
@@ -17,6 +18,7 @@ import io.tidemark.lane.store.Journal;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -120,12 +122,31 @@ class JobsOfManyPartitionsTest extends LossStories {
 
   @Test
   void readsOfLargeFinalsFromTheColdStoreTakeTurnsInTheBudget() throws IOException {
+    assertThat(mostClaimedByColdReads(BUDGET_BYTES, false))
+        .as("one read's copies")
+        .isBetween(6L << 20, 15L << 20);
+  }
+
+  @Test
+  void severalOfThemWaitForTheStoreAtOnceIfThereIsRoom() throws IOException {
+    assertThat(mostClaimedByColdReads(4 * BUDGET_BYTES, false)).isGreaterThan(20L << 20);
+  }
+
+  @Test
+  void lookUpsInSuchAWindowClaimMemoryToo() throws IOException {
+    long claimedBytes = mostClaimedByColdReads(BUDGET_BYTES, true);
+
+    KnownBug.expectFailure(
+        "cold-look-ups-exhaust-heap", () -> assertThat(claimedBytes).isPositive());
+  }
+
+  private long mostClaimedByColdReads(int budgetBytes, boolean looksUp) throws IOException {
     boot(
         1,
         Journal.SEGMENT_BYTES,
         SizeLimit::usual,
         Map.of("horizon", "1s", "partitions", "1", "cold", "file:/simulated", "keep_local", "0"));
-    limitMemory();
+    world.machine(0).setMemory(budgetBytes, Long.MAX_VALUE);
     var events = new EventWriter(1 << 10);
     String padding = "m".repeat(200);
     for (int i = 0; i < 10_000; i++) {
@@ -141,7 +162,11 @@ class JobsOfManyPartitionsTest extends LossStories {
 
     List<Answer> answers = new ArrayList<>();
     for (int i = 0; i < 8; i++) {
-      nodes[0].querySender().ask(0, new Query.KeyResult(0, i + padding, window), 0, answers::add);
+      Query query =
+          looksUp
+              ? new Query.FindEvent(0, i + padding, Kind.SIGNAL, "s", window)
+              : new Query.KeyResult(0, i + padding, window);
+      nodes[0].querySender().ask(0, query, 0, answers::add);
     }
     var claimedBytes = new LongSummaryStatistics();
     for (int step = 0; step < 50_000 && answers.size() < 8; step++) {
@@ -150,9 +175,11 @@ class JobsOfManyPartitionsTest extends LossStories {
     }
     world.runFor(SECOND);
 
-    assertThat(answers).hasSize(8).hasOnlyElementsOfType(Answer.OneResult.class);
-    assertThat(claimedBytes.getMax()).as("one read's copies").isBetween(6L << 20, 15L << 20);
+    assertThat(answers)
+        .hasSize(8)
+        .hasOnlyElementsOfType(looksUp ? Answer.Found.class : Answer.OneResult.class);
     assertThat(memory(0).heldBytes(MemoryBudget.Use.WORK)).isZero();
+    return claimedBytes.getMax();
   }
 
   private Query pairs(long window, int limit) {

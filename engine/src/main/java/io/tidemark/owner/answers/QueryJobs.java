@@ -283,7 +283,7 @@ final class QueryJobs {
 
   private Cancellable claimForFinals(PendingQuery pending, Runnable granted) {
     if (pending.readsCold) {
-      return context.memory.claimForRead(pending.token, true, pending.finalsBytes, granted);
+      return context.memory.claimForColdFinals(pending.token, pending.finalsBytes, granted);
     }
     return pending.isLive
         ? context.memory.claimForLiveRead(pending.token, pending.finalsBytes, granted)

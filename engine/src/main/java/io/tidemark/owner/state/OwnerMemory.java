@@ -25,6 +25,7 @@ public final class OwnerMemory {
   private final ReadMemory liveReads;
   private final ReadMemory snapshots;
   private final ReadMemory storedFinals;
+  private final ReadMemory coldFinals;
   private final AtomicInteger shards = new AtomicInteger();
 
   /** What the spills that are under way will free. */
@@ -37,6 +38,7 @@ public final class OwnerMemory {
     liveReads = new ReadMemory(budget);
     snapshots = new ReadMemory(budget);
     storedFinals = new ReadMemory(budget);
+    coldFinals = new ReadMemory(budget);
   }
 
   /**
@@ -52,6 +54,14 @@ public final class OwnerMemory {
   /** For a short job that reads large finals from the disk. It must not wait for long reads. */
   public Cancellable claimForFinals(String token, long bytes, Runnable granted) {
     return storedFinals.claim(token, bytes, workBytes() / 8, granted);
+  }
+
+  /**
+   * The same from the cold store. Such a job mostly waits, and a list needs one for each partition
+   * within seconds, so many must fit at once.
+   */
+  public Cancellable claimForColdFinals(String token, long bytes, Runnable granted) {
+    return coldFinals.claim(token, bytes, workBytes(), granted);
   }
 
   /** For any job of a live stream, which must wait for no other kind of read. */
