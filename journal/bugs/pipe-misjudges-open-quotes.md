@@ -7,6 +7,6 @@
 **Cause.** The rule guessed from the character before the line's last quote, and skipped tabs as spaces.
 
 **Fix.** `QuoteWatch` follows every quote from the header on.
-A further attack broke that with `"TV 55""` before the note, whose opening quote then seemed to close that cell. So a quote between a separator and text always opens one.
+A further attack broke that with `"TV 55""` before the note, whose opening quote then seemed to close that cell. So a quote between a quoted separator and text opens one. Counting the separator before the cell too had ended a pipe at `""Big""`.
 
 **Tests.** In `EventReaderTest`: `soDoesOneWhoseLineEndsInsideAQuote`, with all four separators, and `aQuoteThatClosesACellIsNotTakenForAnOpenOne`.

@@ -11,26 +11,29 @@ final class QuoteWatch {
 
   private final char separator;
   private Place place = Place.BEFORE_CELL;
-  private int lastButQuotes;
+  private boolean followsQuotedSeparator;
 
   QuoteWatch(char separator) {
     this.separator = separator;
   }
 
   void take(int character) {
-    if (place == Place.IN_QUOTES) {
+    boolean isQuoted = isOpen();
+    if (isQuoted) {
       place = character == '"' ? Place.AFTER_QUOTE : place;
     } else if (character == separator || character == '\n') {
       place = Place.BEFORE_CELL;
     } else if (character == '"' && place != Place.IN_TEXT) {
       place = Place.IN_QUOTES;
-    } else if (place == Place.AFTER_QUOTE && lastButQuotes == separator) {
+    } else if (place == Place.AFTER_QUOTE && followsQuotedSeparator) {
       // Text can't follow a closing quote. So an earlier cell lacks its own, and this one opens.
       place = Place.IN_QUOTES;
     } else if (place != Place.BEFORE_CELL || !CsvSource.isSpace(character)) {
       place = Place.IN_TEXT;
     }
-    lastButQuotes = character == '"' ? lastButQuotes : character;
+    if (character != '"') {
+      followsQuotedSeparator = isQuoted && character == separator;
+    }
   }
 
   boolean isOpen() {

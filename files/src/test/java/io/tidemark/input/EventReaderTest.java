@@ -259,7 +259,7 @@ class EventReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\" \"", "\"Dear Sir,\"", "\"\""})
+  @ValueSource(strings = {"\" \"", "\"Dear Sir,\"", "\"\"", "\"\"Big\"\""})
   void aQuoteThatClosesACellIsNotTakenForAnOpenOne(String cell) throws IOException {
     modes.add(Mode.LIVE);
 
