@@ -287,8 +287,15 @@ class ChunkCopyingTest {
     skip(third, first);
 
     world.runFor(30 * SECOND);
-    assertThat(log(third).has(1)).isTrue();
-    assertThat(missing(third)).isNotEmpty();
+    assertThat(log(third).removed()).isZero();
+    long gapEnd = log(first).removed();
+    assertThat(gapEnd).isGreaterThan(100);
+    for (long number = 1; number <= LAST; number++) {
+      assertThat(log(third).has(number))
+          .as("entry %d", number)
+          .isEqualTo(number <= 100 || number > gapEnd);
+    }
+    assertThat(missing(third)).as("all have said that the gap is removed").isEmpty();
   }
 
   @Test

@@ -21,6 +21,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holders of a joining node's lane are removed before its first leader. Times are simulated. */
 @Tag("slow")
@@ -60,9 +62,10 @@ class RemovedBeforeBirthTest {
     assertThat(nodes[JOINER].status().toString()).contains("Remove this node, and add another.");
   }
 
-  @Test
-  void aNodeThatHasLostBothCanBeRemoved() {
-    loseBothHoldersOnceTheyCouldElect();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNodeThatHasLostBothCanBeRemoved(boolean isBlank) {
+    lose(foundLane(2, report -> isBlank || report.is(HolderReport.VOTES)));
     world.runFor(5 * SECOND);
 
     remove(List.of(JOINER));
@@ -93,6 +96,24 @@ class RemovedBeforeBirthTest {
   /** The joining node's disk may be old, and the silent member the only one to know of a leader. */
   @Test
   void butOnlyOnceEveryMemberHasDeniedALeader() {
+    world.machine(leaveItWaitingForASilentMember()).resume();
+
+    await(() -> world.layout().state(JOINER) == MemberState.ACTIVE);
+    awaitWholeNodesAndFinals();
+  }
+
+  @Test
+  void whileItWaitsItCanBeRemoved() {
+    int silent = leaveItWaitingForASilentMember();
+    world.machine(silent).kill();
+
+    remove(List.of(JOINER));
+
+    world.machine(silent).start();
+    awaitWholeNodesAndFinals();
+  }
+
+  private int leaveItWaitingForASilentMember() {
     List<Integer> holders = foundLaneWithoutReportsOf(2);
     world.machine(JOINER).crash();
     remove(holders);
@@ -108,11 +129,7 @@ class RemovedBeforeBirthTest {
     assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.JOINING);
     assertThat(nodes[JOINER].status().toString())
         .contains("Start " + world.layout().cluster().name(silent));
-
-    world.machine(silent).resume();
-
-    await(() -> world.layout().state(JOINER) == MemberState.ACTIVE);
-    awaitWholeNodesAndFinals();
+    return silent;
   }
 
   @Test
@@ -125,9 +142,10 @@ class RemovedBeforeBirthTest {
         () -> assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.ACTIVE));
   }
 
-  @Test
-  void aNodeThatHasLostBothJoinsOnceTheirLossIsAccepted() {
-    loseBothHoldersOnceTheyCouldElect();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNodeThatHasLostBothJoinsOnceTheirLossIsAccepted(boolean isBlank) {
+    lose(foundLane(2, report -> isBlank || report.is(HolderReport.VOTES)));
 
     await(
         () -> {
