@@ -1,5 +1,7 @@
 # An accepted loss marked a few windows that a survivor still served as final
 
+**Open** for a survivor that was paused or killed.
+
 **How it shows.** One of four nodes is cut off during a change of placement. The other three are emptied, and the loss is accepted. Two windows of 100 ms become incomplete before the time up to which the survivor had shown its finals, less the usual margin.
 
 **Found by.** The simulation, with seed 5205176 at 7481fe0c.
@@ -21,6 +23,10 @@ The other way was to let the salvage reach back to where the remaining archives 
 `MEMBERS_AGREE` now lets the end of a move be lost behind a lost statement, on the same terms as alone: it lies in the record's lost time, and no survivor had it. That is looser than before, and `ChangeCheckerTest` holds the limit.
 
 **Cost.** One small write for each idle partition at the start of a stall. Finals that a survivor could not write are still marked.
+
+**What stays open.** An independent tester paused or killed the survivor, on real processes, and seven of ten idle windows were still marked. Neither sees its frontier stand still.
+A killed one has those finals on no disk. To keep them, every idle window would have to be written before it is served, which is up to ten times the idle syncs.
+A paused one skips ahead as soon as it wakes, and would have to wait for its disk first. Neither was tried. `theyStayFinalIfTheSurvivorWasKilledInPlaceOfBeingCutOff` is expected to fail.
 
 **Tests.** `UnstoredFinalsInLossTest.theyStayFinalIfAnEmptiedNodeHasHeardHowFarTheOthersHadStored`. One node is emptied 300 ms before the other two, so that it hears their gossip.
 With a horizon of 10 s, totals were marked from 7 s earlier than if all three are emptied at once. `theyStayFinalIfTheSurvivorHasRestarted` has a survivor that has lost its memory.

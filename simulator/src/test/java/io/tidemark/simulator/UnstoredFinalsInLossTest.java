@@ -9,6 +9,7 @@ import io.tidemark.node.DiskLoss;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Status;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,23 @@ class UnstoredFinalsInLossTest {
     world.runFor(4 * SECOND);
 
     assertThat(statusesOnceAccepted(window)).containsOnly(Status.FINAL);
+  }
+
+  @Test
+  void theyStayFinalIfTheSurvivorWasKilledInPlaceOfBeingCutOff() {
+    world.runFor(4 * SECOND);
+    long window = world.layout().settings().windowOf(world.nowMicros() - 4 * SECOND);
+    world.machine(survivor).kill();
+    world.runFor(30 * SECOND);
+    cluster.empty(Set.copyOf(others));
+    world.machine(survivor).start();
+    world.runFor(4 * SECOND);
+
+    List<Status> statuses = statusesOnceAccepted(window);
+
+    KnownBug.expectFailure(
+        "loss-marks-windows-that-a-survivor-served",
+        () -> assertThat(statuses).containsOnly(Status.FINAL));
   }
 
   /** Returns a window that ended three seconds or more before that. */
