@@ -188,8 +188,10 @@ final class RollbackCheck {
 
   /** Whom the frontier waits for, in words for an operator. */
   Optional<String> blocker() {
-    if (poll.filter(open -> !lane.leads() && mayHaveGoneBack() && !open.hasHeardMost())
-        .isPresent()) {
+    // A leader that has removed itself hears from no successor, and so keeps its poll.
+    if (lane.holders.isVoter()
+        && poll.filter(open -> !lane.leads() && mayHaveGoneBack() && !open.hasHeardMost())
+            .isPresent()) {
       return Optional.of(
           "Most holders of %s's lane have restarted, so it saves nothing until most members have answered. Start the silent ones, or declare them gone."
               .formatted(lane.name()));

@@ -10,6 +10,7 @@ import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.ScratchFile;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.WireWriter;
@@ -37,6 +38,20 @@ class KeyRangesTest {
       read[i] = eventsRead;
     }
     assertThat(read[1]).isLessThan(6 * read[0]);
+  }
+
+  @Test
+  void theBordersFitInTheMemoryForCounting() throws IOException {
+    long limitBytes = 128 << 10;
+    long arrayHeaderBytes = 16;
+    CountFromPages count = new CountFromPages(Settings.DEFAULTS, archive, 0, pages(15_000));
+
+    List<byte[]> held = count.nextRound(count.allKeys(), limitBytes, 1 << 20).rest().borders();
+
+    long heldBytes = held.stream().mapToLong(key -> arrayHeaderBytes + key.length).sum();
+    KnownBug.expectFailure(
+        "borders-of-a-closing-window-exhaust-heap",
+        () -> assertThat(heldBytes).isLessThan(limitBytes));
   }
 
   private byte[] count(List<PageView> pages, long limitBytes) throws IOException {
