@@ -39,6 +39,16 @@ Views, subscribers to provisional results, the cold store and the Kafka sink wer
 | `failures.json` | 37,772,419 | 175, 464, 563 |
 | `maintenance.json` | 42,631,359 | 198, 354, 408 |
 
+So did 8482ce9b and 0b88003a, in turn. All six runs passed.
+
+| 8482ce9b, then 0b88003a | CPU seconds per million events | Slowest window, ms |
+|---|---|---|
+| `attrition.json` | 43.2, 40.8 | 632, 567 |
+| `maintenance.json` | not kept | 358, 599 |
+| `everyday.json` | 29.1, 32.2 | 205, 201 |
+
+The host was busy in the first run of `attrition.json`, and the second of `maintenance.json`.
+
 ## Promises
 
 An independent tester recorded what clients sent and got back while real nodes failed, and judged that record.
@@ -62,7 +72,14 @@ Of the 52 reproductions, 44 ran at 806ddc98, and the eight with Kafka at cd93483
 7,750 new seeds at 7481fe0c failed 13 times, in four ways: [a leak of memory for reads](bugs/closed-shard-keeps-the-memory-for-reads.md), [a joiner's halt](bugs/joiner-halts-when-all-members-stop.md), [slow elections](bugs/outvoted-owner-is-waited-for.md) and [a loss that marks too much](bugs/loss-marks-windows-that-a-survivor-served.md). The 400 seeds before had shown none of them.
 The fuzzers' 26 targets had [one finding](bugs/forged-view-halts-without-a-reason.md). That target has had no full run since its fix.
 
+At 0b88003a a third tester recorded 19 runs with 301 faults, and judged 900,379 final totals and 89,751 alerts. All held, and its checker caught all 61 forgeries.
+Of the 276 promises it called 67 held, 146 partly judged and 52 unjudged. Other testers' finds broke 11. It loosened three checks that had failed, and a second reader found two of those too lax: when views' results go under `keep`, and how long a look-up may be incomplete.
+Ten of the 30 parts of `check/run` ran there, and passed: `failures`, `members`, `machines`, `fleet` and `hubs`.
+
+4,658 new seeds at 0b88003a all passed. Of 6,522 at fbd5c21b, [one failed](bugs/former-leader-is-never-whole.md).
+
 Real clusters of 926ea8bf and 8482ce9b, one with a cold store, were upgraded to be0628e6. Their 9,296 finals, 22,680 events, 6,987 pairs, 1,285 cursors and 1,707 alerts were the same afterwards.
+At 0b88003a, `check/upgrade.py` passed from both releases, and so did six stories of another tester. Those allow for two documented breaks: Java clients of 0.2.0 can't read views with `window` over 1 s, and about nine windows that 926ea8bf gave as final after a loss become incomplete.
 
 ## What we got wrong
 
@@ -75,6 +92,8 @@ Attacks on the fixes found many further bugs. Three patterns came back.
 Later attacks found further regressions. Three fixes were undone: [a check of casts](bugs/cast-check-refuses-valid-payments.md), [one of changed transforms](bugs/orderly-change-of-a-transform-fails-the-sink.md), and [reading a broken row again](bugs/piped-open-quote-swallows-rows.md).
 Each guessed at what its input had been, and harmed plain use when the guess was wrong.
 
+The rule for [stopping a pipe](bugs/pipe-misjudges-open-quotes.md) took five versions, since an attack broke each of the first four. Our own examples had passed every time.
+
 ## Tests that became weaker
 
 Most changed tests were read by someone who had not changed them. These were not found as strict.
@@ -82,3 +101,5 @@ Most changed tests were read by someone who had not changed them. These were not
 - `ViewEdgesTest.aViewIsInForceOnlyOnceItHasBegunHoweverLongWindowsAre` now gives the time of the beginning itself. No test shows that `/v1/sql` waits for an edge that is 3 to 25 s away.
 - `check/upgrade.py` requires the older release to refuse a folder only if the format has risen, which it has not since 0.2.0.
 - The simulation's missing holder comes back after 5 s if another node's machine [notices that its disk went back](bugs/simulator-overlooks-the-note-at-a-start.md), as it already did with `mark_dir`. Such a node counts as empty, so finals wait for the missing one. That is a cost of noticing.
+- `ChangeChecker` lets the end of a move be lost behind a lost statement, and the simulation no longer draws [a restore that loses an unheard joiner](bugs/nodes-accept-different-statements.md).
+- `ExportedStatusTest.aCopyThatWasSalvagedFromSeveralPlacesIsExportedOnce` makes its second export from an idle cluster. The fuzzer of entries skips those with a partition from 2^20 on.

@@ -8,4 +8,4 @@
 
 **Fix.** It goes on only if its position is past the old view's last window. Any other end fails it, and a restart goes on from its offset. If the cluster does not answer after an end, it connects anew, so a token that is still refused fails it too.
 
-**Test.** `AlertsStartTest.aSourceWhoseTokenWasRefusedDoesNotTakeThatForItsViewsEnd`.
+**Test.** `AlertsGapTest.aSourceWhoseTokenWasRefusedDoesNotTakeThatForItsViewsEnd`.

@@ -9,6 +9,6 @@
 **Fix.** That offset says when the source began, and is stored again whenever it moves on. After its first minute, or half of `keep` if that is less, it leaves out only windows that ended before it began. That holds for a running task too.
 To end the right at any restart would be simpler, but would fail a new source of an old view in its first rebalance.
 
-**Test.** `AlertsStartTest.aSourceThatHasOnlyStoredItsStartNoticesAGap`.
+**Test.** `AlertsGapTest.aSourceThatHasOnlyStoredItsStartNoticesAGap`.
 
 **Cost.** The time is the worker's, so a clock that is far off moves that limit.

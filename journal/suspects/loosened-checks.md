@@ -11,7 +11,7 @@ All ran on three cores that other clusters shared. The trials had a light load, 
 | 102 damaged only a closed chunk | All holders' open chunks were flipped, cut and deleted, in a young cluster and after a restart. Each time the audit failed or had every event, and the finals stayed right | Held. Restored as clause 158 |
 | 97 waits for a chunk that all three holders have begun | Not tried: it needs the full flood | By reading, it compares the names of all chunks that begin after the skip, and fails if there is none. The earlier wait could end before there was one |
 | 9 allows finals to be 15 ms early while three of six clocks are that far ahead | With three clocks 15 ms ahead, none of 17,378 finals was early. That shows little, since on these cores the quickest came 203 ms after its window's end | It stays. That is one more than `clock_faults`, and all six intervals then hold the false time, so no node can tell it from the true one. With two such clocks, and at all other times, no final may be early |
-| `hubs` failed 62 and 63 on four busy cores, and was run again | Not tried: twelve nodes and the flood don't fit on three cores | Open. `check/run --trial hubs --timed` on idle cores is the case |
+| `hubs` failed 62 and 63 on four busy cores, and was run again | One run at 0b88003a, on 32 cores that other work kept busy | Held. It has not run with `--timed` |
 
 ## Tests of the engine
 

@@ -47,6 +47,7 @@ class JoinerInRestoreTest {
     assertThat(FOUNDERS)
         .map(node -> world.machine(node).host().layout().isMember(JOINER))
         .containsOnly(hasHeard);
+    assertThat(story.nodes.notReady(JOINER)).isNotEmpty();
 
     story.beginToAccept(FOUNDERS);
     world.runFor(20 * SECOND);
