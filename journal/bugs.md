@@ -243,6 +243,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [accept-loss-hides-the-remedy-for-damage](bugs/accept-loss-hides-the-remedy-for-damage.md): `--accept-loss` waited for damaged journals, and did not say what to do
 - [accept-loss-never-returns](bugs/accept-loss-never-returns.md): `--gone --accept-loss` never returned if all three holders came back empty
 - [accept-loss-splits-members](bugs/accept-loss-splits-members.md): After an accepted loss, nodes kept different lists of members
+- [accept-loss-waits-for-a-later-gap](bugs/accept-loss-waits-for-a-later-gap.md): `restore --accept-loss` keeps waiting after the cold store has lost several objects
 - [accept-loss-waits-for-removed-node](bugs/accept-loss-waits-for-removed-node.md): `--gone --accept-loss` waited for a node that had been removed long before
 - [accepted-loss-overlooks-the-cold-store](bugs/accepted-loss-overlooks-the-cold-store.md): After an accepted loss, owners computed windows again that the cold store had whole
 - [accepted-loss-skips-store-of-other-nodes](bugs/accepted-loss-skips-store-of-other-nodes.md): An accepted loss dropped stored events if the first node did not see the store
@@ -275,21 +276,26 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-passes-after-lane-is-lost](bugs/audit-passes-after-lane-is-lost.md): The audit called the logs whole after a lane had lost all of its entries
 - [audit-passes-an-emptied-store](bugs/audit-passes-an-emptied-store.md): `audit --cold` passed a store that had lost all its history
 - [audit-skips-finals-found-later](bugs/audit-skips-finals-found-later.md): The audit did not compare finals that it found at its second look
+- [audit-takes-a-removed-gap-for-damage](bugs/audit-takes-a-removed-gap-for-damage.md): An audit takes what keep has removed for damage, if older history has come back
 - [audit-walks-idle-time](bugs/audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
 - [backup-across-a-loss-spoils-all-history](bugs/backup-across-a-loss-spoils-all-history.md): A backup that spanned an accepted loss restored wrongly
 - [backup-across-failovers-gives-up-stored-history](bugs/backup-across-failovers-gives-up-stored-history.md): Failovers during a backup passed for a forgotten loss
 - [backup-of-earlier-cluster-is-accepted](bugs/backup-of-earlier-cluster-is-accepted.md): A backup of an earlier cluster with the same `id` was accepted
 - [backup-of-format-8-passes-for-current](bugs/backup-of-format-8-passes-for-current.md): A backup of 926ea8bf that was restored with `cp -r` gave final zeros
-- [backup-restore-takes-an-older-description](bugs/backup-restore-takes-an-older-description.md): A restore from backups gives up stored finals if the store has lost a description
+- [backup-older-than-keep-hangs-restore](bugs/backup-older-than-keep-hangs-restore.md): With a cold store, the restore of a backup that was older than keep did not end
+- [backup-restore-takes-an-older-description](bugs/backup-restore-takes-an-older-description.md): A restore from backups gave up stored finals if the store had lost a description
 - [bad-clock-backdates-sql](bugs/bad-clock-backdates-sql.md): A new `HAVING` graded windows that had ended before it was sent
 - [binary-ask-withdrawn-too-soon](bugs/binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
 - [blank-learner-hides-a-loss](bugs/blank-learner-hides-a-loss.md): A blank learner made the named loss too short
+- [borders-of-a-closing-window-exhaust-heap](bugs/borders-of-a-closing-window-exhaust-heap.md): A window with millions of long keys in many partitions ends a small node as it closes
+- [broker-down-in-a-rebalance-fails-the-sink](bugs/broker-down-in-a-rebalance-fails-the-sink.md): A broker that was down in a rebalance failed the sink for good
 - [busiest-empty-without-a-window](bugs/busiest-empty-without-a-window.md): The busiest keys were an empty list while a partition had no final window
 - [busiest-mixes-windows](bugs/busiest-mixes-windows.md): One list of the busiest keys had results of two windows
 - [ca-reads-commented-out-certificate](bugs/ca-reads-commented-out-certificate.md): `--ca` read certificates that were commented out
 - [ca-reads-one-certificate](bugs/ca-reads-one-certificate.md): `--ca` trusted only the first certificate of a bundle
 - [ca-refuses-file-with-key](bugs/ca-refuses-file-with-key.md): `--ca` refused a file with a certificate and a private key
 - [cast-check-refuses-valid-payments](bugs/cast-check-refuses-valid-payments.md): A check for casts refused valid payments
+- [cast-hides-numbers-over-64-bits](bugs/cast-hides-numbers-over-64-bits.md): `Cast` hid that `JsonConverter` had cut a number to 64 bits
 - [catch-up-exhausts-heap](bugs/catch-up-exhausts-heap.md): The catch-up after a stall ran a node out of memory
 - [catch-up-refuses-events](bugs/catch-up-refuses-events.md): Catching up got new events refused
 - [check-alerts-excuses-a-replaced-views-alerts](bugs/check-alerts-excuses-a-replaced-views-alerts.md): `--check-alerts` passed a file that lacked a replaced view's last window
@@ -312,12 +318,16 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [clock-step-back-idles-a-lane](bugs/clock-step-back-idles-a-lane.md): A clock that stepped back a little left a lane without events standing for 100 ms
 - [closed-shard-keeps-the-memory-for-reads](bugs/closed-shard-keeps-the-memory-for-reads.md): An owner that started a partition again never answered a long read again
 - [closing-client-halts-a-restart](bugs/closing-client-halts-a-restart.md): A client that hung up during an accepted loss halted its node
+- [closing-window-exhausts-heap](bugs/closing-window-exhausts-heap.md): A window with many long keys ran a node out of memory as it closed
 - [cold-block-reaches-into-local-windows](bugs/cold-block-reaches-into-local-windows.md): A list of events failed where cold history met local history
+- [cold-look-ups-exhaust-heap](bugs/cold-look-ups-exhaust-heap.md): Look-ups in a large window of the cold store can run a node out of memory
+- [cold-reads-exhaust-heap](bugs/cold-reads-exhaust-heap.md): Reads of a large window from the cold store ran a node out of memory
 - [cold-reads-wait-for-each-other](bugs/cold-reads-wait-for-each-other.md): Reads of cold windows waited up to 24 s for each other
 - [cold-store-only-copy](bugs/cold-store-only-copy.md): Pieces were not read back before their files went, and nothing mended the store
 - [commented-out-authority-trusted-on-jdk-25](bugs/commented-out-authority-trusted-on-jdk-25.md): On JDK 25, an authority that was commented out was still trusted
 - [configure-back-is-ignored](bugs/configure-back-is-ignored.md): `configure` with the old values did nothing, and the change that it should take back took effect
 - [configure-deletes-last-files](bugs/configure-deletes-last-files.md): `configure` deleted the last files of windows that the store had lost
+- [copy-on-xfs-spoils-the-markers](bugs/copy-on-xfs-spoils-the-markers.md): After a copy of its folder on the same XFS, a full node again kept restarted nodes out
 - [costly-views-delay-totals](bugs/costly-views-delay-totals.md): Far too many costly views delay totals, and get events refused
 - [costly-views-stop-nodes](bugs/costly-views-stop-nodes.md): Costly views exhausted the heap of every node, and could keep half of a disk for good
 - [credit-of-a-sink-without-partitions](bugs/credit-of-a-sink-without-partitions.md): A node without partitions gave more credit than its budget had
@@ -330,6 +340,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [damaged-manifest-write-stops-uploads](bugs/damaged-manifest-write-stops-uploads.md): One garbled manifest stopped its series for good
 - [damaged-start-loses-votes](bugs/damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
 - [dead-peer-connection-never-redialled](bugs/dead-peer-connection-never-redialled.md): A connection that delivered nothing was never replaced
+- [deleted-topic-hangs-the-sink](bugs/deleted-topic-hangs-the-sink.md): A topic that was deleted during a rebalance hung the sink
 - [deleted-topic-leaves-a-hold](bugs/deleted-topic-leaves-a-hold.md): Deleting one of a Kafka sink's topics often left a hold that stopped all finals
 - [demo-ends-without-audit-on-signal](bugs/demo-ends-without-audit-on-signal.md): After Ctrl-C, the demo crashed before its audit
 - [digest-forgeable](bugs/digest-forgeable.md): A producer can give two lists of pairs one digest
@@ -352,7 +363,9 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [engine-restart-keeps-memory](bugs/engine-restart-keeps-memory.md): The restart of an engine kept the old one on the heap, and the leases of its open calls
 - [event-list-not-marked-provisional](bugs/event-list-not-marked-provisional.md): A window's list of events did not say whether it was final, and a final one could list a repeat
 - [evicted-frames-stay-queued](bugs/evicted-frames-stay-queued.md): The frames of a connection that had to give way stayed in memory
+- [exactly-once-source-has-no-first-offset](bugs/exactly-once-source-has-no-first-offset.md): An exactly-once source forgot with which view it had begun
 - [expired-window-looks-like-a-cold-backlog](bugs/expired-window-looks-like-a-cold-backlog.md): An expired window looked like a backlog of the cold store
+- [export-counts-a-repeat-after-a-loss](bugs/export-counts-a-repeat-after-a-loss.md): After a loss of older history, an export counted a resend whose first copy was lost
 - [export-drops-a-confirmed-event](bugs/export-drops-a-confirmed-event.md): An export left out a confirmed event
 - [export-empty-after-a-removed-lane](bugs/export-empty-after-a-removed-lane.md): `export` wrote nothing once `keep` had removed all of a former member's lane
 - [export-gives-short-sums-for-finals](bugs/export-gives-short-sums-for-finals.md): After a lane was lost, exports gave short sums for windows that were still final
@@ -385,6 +398,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [forgotten-marks-of-two-starts](bugs/forgotten-marks-of-two-starts.md): Marks from before and after a restart could make an owner count a resend twice
 - [format-changed-again-but-not-raised](bugs/format-changed-again-but-not-raised.md): The formats changed again, and again their versions did not
 - [format-changed-but-not-raised](bugs/format-changed-but-not-raised.md): The formats changed, but their versions did not
+- [former-leader-is-never-whole](bugs/former-leader-is-never-whole.md): A former stand-in was never whole again after the cluster had grown
 - [forwarded-asks](bugs/forwarded-asks.md): One token filled an owner's heap with asks that other nodes forwarded
 - [forwarded-asks-cost-owner-its-lane](bugs/forwarded-asks-cost-owner-its-lane.md): One token's forwarded asks kept an owner from taking events
 - [forwarded-asks-fill-link](bugs/forwarded-asks-fill-link.md): Forwarded asks could fill a link between nodes
@@ -394,7 +408,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [full-btrfs-stops-node](bugs/full-btrfs-stops-node.md): A full btrfs stopped a node whose ids had spilled
 - [full-disk-takes-declined-entries-at-a-restart](bugs/full-disk-takes-declined-entries-at-a-restart.md): A full disk was sent all that it had declined, once another node restarted
 - [full-disk-with-a-slow-link-fills-up](bugs/full-disk-with-a-slow-link-fills-up.md): A full disk behind a slow link took all entries again
-- [full-xfs-disk-blocks-a-restart](bugs/full-xfs-disk-blocks-a-restart.md): On XFS, a disk that another program has filled still keeps a restarted node out
+- [full-xfs-disk-blocks-a-restart](bugs/full-xfs-disk-blocks-a-restart.md): On XFS, a disk that another program had filled still kept a restarted node out
 - [gap-split-between-files](bugs/gap-split-between-files.md): A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files
 - [get-calls-open-window-final](bugs/get-calls-open-window-final.md): `get` called an open window final if it had no event yet
 - [given-up-disk-stops-lane](bugs/given-up-disk-stops-lane.md): A disk that was given up and then put back stopped its lanes again
@@ -402,7 +416,9 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [given-up-export-is-empty](bugs/given-up-export-is-empty.md): `audit --given-up` exported nothing from the disk of a removed node, and passed
 - [given-up-export-lists-events-that-count](bugs/given-up-export-lists-events-that-count.md): `audit --given-up` also exported events that count, and each several times
 - [given-up-folders-save-events](bugs/given-up-folders-save-events.md): Nodes that had asked to be emptied went on to save events
-- [given-up-lists-what-keep-removed](bugs/given-up-lists-what-keep-removed.md): `audit --given-up` lists payments that counted, once `keep` has removed them
+- [given-up-lists-what-it-cannot-read](bugs/given-up-lists-what-it-cannot-read.md): `audit --given-up` listed payments that count, if it could not read their entries
+- [given-up-lists-what-keep-removed](bugs/given-up-lists-what-keep-removed.md): `audit --given-up` listed payments that had counted, once `keep` had removed them
+- [given-up-omits-a-resent-payment](bugs/given-up-omits-a-resent-payment.md): A lost payment that had been resent was not exported, and its look-up gave 503 for good
 - [gone-advised-in-partition](bugs/gone-advised-in-partition.md): Nodes that are only cut off can be given up, and go on confirming events
 - [gone-names-year-38504](bugs/gone-names-year-38504.md): `--gone` named a time in the year 38504
 - [gone-never-starts-new-cluster](bugs/gone-never-starts-new-cluster.md): With a founder that never started, `--gone` waited for ever, and `--accept-loss` named nothing
@@ -419,7 +435,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [healthy-node-halts-after-a-loss](bugs/healthy-node-halts-after-a-loss.md): After an accepted loss, a healthy node halted as if it had been replaced
 - [high-copy-rate-overflows](bugs/high-copy-rate-overflows.md): A very high `copy_mb_per_s` stopped a node that copied
 - [history-copied-by-a-long-detour](bugs/history-copied-by-a-long-detour.md): A node copied its history by a long detour, though a nearer node had it
-- [hold-delays-stand-ins-for-half-the-cluster](bugs/hold-delays-stand-ins-for-half-the-cluster.md): Under a hold, stand-ins come late if half of the regions die
+- [hold-delays-stand-ins-for-half-the-cluster](bugs/hold-delays-stand-ins-for-half-the-cluster.md): Under a hold, stand-ins came late if half of the regions died
 - [hold-left-on-a-paused-node-stops-finals](bugs/hold-left-on-a-paused-node-stops-finals.md): A hold that the Kafka sink left on a paused node stopped all finals
 - [hold-look-ups-give-503](bugs/hold-look-ups-give-503.md): Under a long hold with little memory, every look-up of an absent event gave 503
 - [holders-all-send-the-backlog](bugs/holders-all-send-the-backlog.md): After a long cut, all of a lane's holders sent a relay the same backlog
@@ -438,6 +454,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [id-prefixes-collide](bugs/id-prefixes-collide.md): Two files with different `--id-prefix` could share ids
 - [idle-partitions-keep-buffers-until-heap-ends](bugs/idle-partitions-keep-buffers-until-heap-ends.md): Each partition kept the buffers of its largest batch
 - [import-calls-cut-windows-final](bugs/import-calls-cut-windows-final.md): An import called windows final whose events the export lacked
+- [import-ends-in-the-future](bugs/import-ends-in-the-future.md): With a long `window`, an import of fresh records put the frontier into the future
 - [init-makes-absolute-data-relative](bugs/init-makes-absolute-data-relative.md): `init` made an absolute data folder relative
 - [java-client-drops-signals-amount](bugs/java-client-drops-signals-amount.md): The Java client dropped a signal's amount without a word
 - [java-client-leaves-its-hold](bugs/java-client-leaves-its-hold.md): The Java client took another node's `frontier-passed` for the answer of the node with the hold
@@ -484,8 +501,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [list-says-false-things](bugs/list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
 - [lists-of-a-large-window-exhaust-heap](bugs/lists-of-a-large-window-exhaust-heap.md): Many lists of one large window ran an owner out of heap
 - [lists-of-a-large-window-make-a-node-deaf](bugs/lists-of-a-large-window-make-a-node-deaf.md): Lists of a large window left a small node deaf after their readers had gone
-- [live-export-has-unsaved-events](bugs/live-export-has-unsaved-events.md): An export from data folders may have an event that is never saved
-- [live-stream-waits-behind-long-reads](bugs/live-stream-waits-behind-long-reads.md): A live stream of a large window waits behind its token's costly reads
+- [live-export-has-unsaved-events](bugs/live-export-has-unsaved-events.md): An export from data folders passed with an event that was never saved
+- [live-stream-waits-behind-long-reads](bugs/live-stream-waits-behind-long-reads.md): A live stream of a large window waited behind its token's costly reads
 - [local-chronyd-is-trusted](bugs/local-chronyd-is-trusted.md): A chronyd without a source is trusted
 - [local-read-stops-waiting-at-60s](bugs/local-read-stops-waiting-at-60s.md): With `local=true`, a read silently stopped waiting after 60 s
 - [logs-not-whole-after-faults](bugs/logs-not-whole-after-faults.md): A node had not shown its logs whole 30 s after all faults had ended
@@ -499,6 +516,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [long-walk-back-never-ends](bugs/long-walk-back-never-ends.md): The look-up of an id that was repeated for hours gave 503 every time
 - [long-within-looks-like-overload](bugs/long-within-looks-like-overload.md): A long `within` looked like overload
 - [longer-keep-leaves-a-hole-in-the-store](bugs/longer-keep-leaves-a-hole-in-the-store.md): A new store took what an earlier `keep` had removed for missing
+- [longer-keep-never-whole](bugs/longer-keep-never-whole.md): No node became whole if one brought history from before what keep had removed
 - [look-up-503-beside-lost-windows](bugs/look-up-503-beside-lost-windows.md): Look-ups of intact events beside lost windows gave 503 for good
 - [look-up-denies-in-lost-windows](bugs/look-up-denies-in-lost-windows.md): A look-up gave a final 404 for a time whose events were lost
 - [look-up-ignores-pace](bugs/look-up-ignores-pace.md): At a slow pace, a healthy cluster could not deny an event
@@ -507,7 +525,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [look-up-reads-beyond-the-archive-after-a-loss](bugs/look-up-reads-beyond-the-archive-after-a-loss.md): A look-up among lost times took the end of the archive for damage
 - [lookup-404-after-late-repeat](bugs/lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
 - [lookup-gives-another-event](bugs/lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
-- [loss-marks-windows-that-a-survivor-served](bugs/loss-marks-windows-that-a-survivor-served.md): An accepted loss marks a few windows that a survivor still served as final
+- [loss-marks-windows-that-a-survivor-served](bugs/loss-marks-windows-that-a-survivor-served.md): An accepted loss marked a few windows that a survivor still served as final
 - [loss-withholds-windows-before-it](bugs/loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names
 - [lost-description-goes-unnoticed](bugs/lost-description-goes-unnoticed.md): A store that had lost its description counted as healthy
 - [lost-disk-brings-back-members](bugs/lost-disk-brings-back-members.md): A disk that was given up brought back a change to the members
@@ -534,13 +552,14 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [new-streams-keep-a-queue-full](bugs/new-streams-keep-a-queue-full.md): After an overload, new streams kept a relay's network queue full
 - [newest-view-result-is-stale-final](bugs/newest-view-result-is-stale-final.md): A cut-off node gave an old window as a view's newest final
 - [node-on-old-store-deletes-its-files](bugs/node-on-old-store-deletes-its-files.md): A node on a moved store's old URL deleted its files
-- [nodes-accept-different-statements](bugs/nodes-accept-different-statements.md): In one simulated run, a node accepted other statements than the cluster had
+- [nodes-accept-different-statements](bugs/nodes-accept-different-statements.md): The simulator demanded a new member that a restore had rightly lost
 - [nodes-trust-commented-out-authority](bugs/nodes-trust-commented-out-authority.md): Nodes trusted an authority that was commented out
 - [note-condemns-a-newer-folder](bugs/note-condemns-a-newer-folder.md): A machine's note took a newer folder for an old copy
 - [old-alerts-stop-the-live-view](bugs/old-alerts-stop-the-live-view.md): A reader of old alerts stopped the view for everyone
 - [old-damaged-journals-exhaust-heap-at-start](bugs/old-damaged-journals-exhaust-heap-at-start.md): Old damaged journals exhausted the heap at a start
 - [old-java-reader-skips-a-views-first-window](bugs/old-java-reader-skips-a-views-first-window.md): With long windows, a Java reader of 0.2.0 skipped a new view's first alerts
 - [old-news-looks-new](bugs/old-news-looks-new.md): Old news of a dead node looked new
+- [old-offset-hides-a-dropped-view](bugs/old-offset-hides-a-dropped-view.md): Places that 0.2.0 had kept hid a dropped or replaced view
 - [old-terms-are-forgotten](bugs/old-terms-are-forgotten.md): A holder that had missed over 256 leaders dropped entries that it may have acknowledged
 - [one-batch-ends-node-with-small-heap](bugs/one-batch-ends-node-with-small-heap.md): One allowed batch ended a node with a small heap
 - [one-busy-key-throttles-all](bugs/one-busy-key-throttles-all.md): One busy key gets all other keys' events refused
@@ -555,24 +574,29 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [one-short-keep-empties-the-store](bugs/one-short-keep-empties-the-store.md): One node's short `keep` emptied the cold store
 - [only-witness-of-rollback-is-away](bugs/only-witness-of-rollback-is-away.md): A lane that went back gives finals while the only node that knows is away
 - [orderly-change-of-a-transform-fails-the-sink](bugs/orderly-change-of-a-transform-fails-the-sink.md): A harmless change of a transform failed a healthy sink
+- [orderly-stop-leaves-saved-records-uncommitted](bugs/orderly-stop-leaves-saved-records-uncommitted.md): Records counted twice after a transform was changed as the manual says
 - [other-format-is-mended](bugs/other-format-is-mended.md): A folder of another format was searched for bad sectors, and changed
 - [output-errors-go-unnoticed](bugs/output-errors-go-unnoticed.md): The commands never noticed that their output was lost
 - [outvoted-owner-is-waited-for](bugs/outvoted-owner-is-waited-for.md): A lane waited for a node that could not be elected
 - [overload-after-a-stall-is-not-steered](bugs/overload-after-a-stall-is-not-steered.md): An overload soon after a stall delayed all finals by 14 s
 - [owner-begins-before-the-salvage](bugs/owner-begins-before-the-salvage.md): An emptied owner computed an incomplete window without events that an archive had
 - [owners-crowd-into-a-large-region](bugs/owners-crowd-into-a-large-region.md): Owners in all regions survived less than `survive` asked for
-- [pacer-starves-views](bugs/pacer-starves-views.md): Views that are behind are starved by pauses that they did not cause
+- [pacer-starves-views](bugs/pacer-starves-views.md): Views that were behind were starved by pauses that they did not cause
 - [page-says-false-things](bugs/page-says-false-things.md): The web page said three false things
 - [pairs-of-empty-authorization-lists-all](bugs/pairs-of-empty-authorization-lists-all.md): `pairs --authorization ""` listed every authorization's pairs
 - [parking-takes-finals-back](bugs/parking-takes-finals-back.md): An owner that parked windows called provisional what it had called final
 - [partitions-never-split](bugs/partitions-never-split.md): A cluster that has grown computes on few of its nodes
 - [passing-read-error-ruins-files](bugs/passing-read-error-ruins-files.md): A read error that passed left garbage in the place of sound files
 - [pause-loses-hold](bugs/pause-loses-hold.md): A live node lost its hold in a short pause
+- [paused-home-passes-the-hold](bugs/paused-home-passes-the-hold.md): A home that was paused for over a horizon passed a hold that was on every holder
 - [pauses-use-up-a-full-disks-reserve](bugs/pauses-use-up-a-full-disks-reserve.md): Pauses of another holder used up a full disk's reserve
 - [peer-port-lockout](bugs/peer-port-lockout.md): A stranger's TLS hellos kept nodes from connecting
+- [pipe-misjudges-open-quotes](bugs/pipe-misjudges-open-quotes.md): A pipe missed an open quote after a tab, and took a closing one for open
+- [pipe-stops-without-saying-so](bugs/pipe-stops-without-saying-so.md): A pipe stopped without saying so, or for no reason
 - [piped-files-with-other-columns](bugs/piped-files-with-other-columns.md): `send` took a second file's fees for amounts
 - [piped-long-cell-lines-become-payments](bugs/piped-long-cell-lines-become-payments.md): Lines inside a broken cell of a pipe are saved as payments
 - [piped-open-quote-swallows-rows](bugs/piped-open-quote-swallows-rows.md): One open quote in a pipe made `send` drop the good rows after it
+- [piped-sound-cell-lines-become-payments](bugs/piped-sound-cell-lines-become-payments.md): Lines of a rightly quoted cell in a pipe were saved as payments
 - [planned-restart-outlier](bugs/planned-restart-outlier.md): A planned stop just before a final made that final late
 - [position-hangs-after-close](bugs/position-hangs-after-close.md): `ResultStream.position()` never completed once the client was closed
 - [power-cut-drops-pooled-change](bugs/power-cut-drops-pooled-change.md): A power cut after an accepted loss dropped a change of members, on some nodes or on all
@@ -595,6 +619,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [recent-totals-name-an-old-window](bugs/recent-totals-name-an-old-window.md): Recent totals ended with a window that had closed seconds before
 - [recomputations-throw-work-away](bugs/recomputations-throw-work-away.md): Owners that computed the same gap threw each other's work away
 - [refusal-omits-withheld-times](bugs/refusal-omits-withheld-times.md): `--gone` did not name the earlier times that an accepted loss withholds
+- [refused-token-skips-a-replaced-views-alerts](bugs/refused-token-skips-a-replaced-views-alerts.md): A source whose token was refused for a while skipped a replaced view's alerts
 - [rehearsal-freezes-the-live-cluster](bugs/rehearsal-freezes-the-live-cluster.md): A rehearsal reached live members that only its history knew of
 - [rehearsal-overwrites-live-marks](bugs/rehearsal-overwrites-live-marks.md): A rehearsal of `restore --cold` replaced the real cluster's marks
 - [rehearsal-removes-a-live-member](bugs/rehearsal-removes-a-live-member.md): A rehearsal stopped a member of the live cluster for good
@@ -602,6 +627,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [rehearsal-takes-store-if-its-claim-fails](bugs/rehearsal-takes-store-if-its-claim-fails.md): A rehearsal took a running cluster's store if it could not write its claim
 - [relay-spins-at-contradicting-holder](bugs/relay-spins-at-contradicting-holder.md): A relay asked a holder again and again, as fast as the network allowed
 - [relay-spins-at-holders-gap](bugs/relay-spins-at-holders-gap.md): A relay asked one holder for ever for what it lacked
+- [remade-view-hides-unread-alerts](bugs/remade-view-hides-unread-alerts.md): A view that was dropped and made again hid the gap from readers that resumed
 - [removal-ends-survival-of-a-region](bugs/removal-ends-survival-of-a-region.md): A removal could end the survival of a region, without a word
 - [removal-stops-stream-watchdog](bugs/removal-stops-stream-watchdog.md): Once a row had closed, a stream on a node that had fallen behind never ended
 - [remove-blames-absent-node](bugs/remove-blames-absent-node.md): `members remove` named an absent node, and hid what it waited for
@@ -630,7 +656,9 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [restart-forgets-the-stores-loss](bugs/restart-forgets-the-stores-loss.md): Given-up folders forgot at a restart that the cold store had shown their loss
 - [restart-in-a-stall-reads-the-backlog](bugs/restart-in-a-stall-reads-the-backlog.md): An owner that restarts in a stall is not current until it has read the whole backlog
 - [restart-with-dead-member-stalls](bugs/restart-with-dead-member-stalls.md): With one node dead, a joint restart of two others stopped their lanes and all finals
+- [restarted-home-passes-its-holders-hold](bugs/restarted-home-passes-its-holders-hold.md): A restarted home moved its lane past a hold that its other holders still had
 - [restarted-source-skips-a-replaced-views-first-window](bugs/restarted-source-skips-a-replaced-views-first-window.md): A source that restarted before its first window ended skipped a replaced view
+- [restarted-task-takes-a-frozen-broker-for-stopped](bugs/restarted-task-takes-a-frozen-broker-for-stopped.md): A restarted task took a frozen broker for a stopped one
 - [restarts-forgive-a-jump](bugs/restarts-forgive-a-jump.md): A jump that all nodes had refused was believed when all but one restarted
 - [restore-cold-denies-stored-windows](bugs/restore-cold-denies-stored-windows.md): During `restore --cold`, stored windows read as 404
 - [restore-cold-gives-up-all-history](bugs/restore-cold-gives-up-all-history.md): `restore --cold` gave up all history if the first node did not see the store
@@ -639,7 +667,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [restore-fails-while-engines-restart](bugs/restore-fails-while-engines-restart.md): A repeated `restore` failed while the engines restarted
 - [restore-gives-up-current-folders](bugs/restore-gives-up-current-folders.md): `restore --dir` made a loss where every lane had a current majority
 - [restore-spoils-healthy-stopped-cluster](bugs/restore-spoils-healthy-stopped-cluster.md): `restore --accept-loss --dir` recorded a loss on a stopped, healthy cluster
-- [restore-takes-an-older-description](bugs/restore-takes-an-older-description.md): If the cold store has lost its newest description, a restore takes an older one
+- [restore-takes-an-older-description](bugs/restore-takes-an-older-description.md): If the cold store had lost its newest description, its readers took an older one
 - [restore-waits-for-a-full-store](bugs/restore-waits-for-a-full-store.md): A restore waited while the cold store was full or read-only
 - [restore-waits-for-a-later-node](bugs/restore-waits-for-a-later-node.md): `restore` waited without end if the members had changed since the backup
 - [restore-waits-for-removed-history](bugs/restore-waits-for-removed-history.md): `restore --cold` did not end if `keep` had removed anything from the store
@@ -649,12 +677,13 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [resumed-span-ends-early-at-a-longer-step](bugs/resumed-span-ends-early-at-a-longer-step.md): A resumed span of alerts got 204 long before its `to`
 - [resumed-stream-keeps-a-provisional-row](bugs/resumed-stream-keeps-a-provisional-row.md): A resumed stream did not take back a provisional row that no final replaces
 - [resumed-stream-skips-new-view](bugs/resumed-stream-skips-new-view.md): A stream of alerts that resumed after `CREATE OR REPLACE` skipped up to a day
+- [retention-deletes-an-old-records-letter](bugs/retention-deletes-an-old-records-letter.md): Kafka's retention deleted the dead letter of an old record at once
 - [retried-batch-damages-the-journal](bugs/retried-batch-damages-the-journal.md): A batch that waited for `mark_dir` was written again, and a crash then left damage
 - [revert-past-a-loss-ignores-the-store](bugs/revert-past-a-loss-ignores-the-store.md): A revert to before an accepted loss gave a final 0, though the cold store had the event
 - [reverted-snapshots-give-wrong-finals](bugs/reverted-snapshots-give-wrong-finals.md): Disks that are reverted to block snapshots can give a wrong final
 - [revoked-token-survives-a-failed-read](bugs/revoked-token-survives-a-failed-read.md): A revoked token stayed valid if the cluster file could not be read just then
 - [rollback-is-dated-by-its-last-term](bugs/rollback-is-dated-by-its-last-term.md): A lane that had gone back named too little of its past as lost, or far too much
-- [rollback-under-a-hold-is-dated-too-late](bugs/rollback-under-a-hold-is-dated-too-late.md): Under a hold, a lane that has gone back names too few windows as lost
+- [rollback-under-a-hold-is-dated-too-late](bugs/rollback-under-a-hold-is-dated-too-late.md): Under a hold, a lane that had gone back named too few windows as lost
 - [rollback-unseen-though-finals-stored](bugs/rollback-unseen-though-finals-stored.md): A rollback went unnoticed though other disks had finals that proved it
 - [rolled-back-lane-commits-before-it-stops](bugs/rolled-back-lane-commits-before-it-stops.md): A lane that was known to have gone back committed once more, and finals changed
 - [rolling-restart-drops-the-holds-of-a-paused-sink](bugs/rolling-restart-drops-the-holds-of-a-paused-sink.md): A rolling restart dropped all holds of a paused Kafka sink
@@ -766,6 +795,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [slow-path-never-ends](bugs/slow-path-never-ends.md): After one shortage of memory, short windows never got running totals again
 - [slow-query-pins-evicted-pages](bugs/slow-query-pins-evicted-pages.md): While one query ran long, no evicted page was freed
 - [slow-start-steps-bunch](bugs/slow-start-steps-bunch.md): Nodes that started together took their later steps at the same time
+- [slow-store-prolongs-a-loss](bugs/slow-store-prolongs-a-loss.md): A slow cold store keeps all nodes standing still for long while a loss is recorded
 - [sluggish-node-kept-full-ones-at-work](bugs/sluggish-node-kept-full-ones-at-work.md): One sluggish node kept six full ones at work
 - [snapshot-chunk-outgrows-the-heap](bugs/snapshot-chunk-outgrows-the-heap.md): A slow copy of a snapshot ran both of its sources out of heap
 - [snapshot-computes-lost-windows](bugs/snapshot-computes-lost-windows.md): An owner that started from a snapshot stored lost windows as final zeros
@@ -777,6 +807,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [source-hides-gap-after-early-crash](bugs/source-hides-gap-after-early-crash.md): A new Kafka source that crashed before its first flush left a silent gap
 - [source-never-starts-with-keep](bugs/source-never-starts-with-keep.md): With `keep` set and one owner dead, a new Kafka source wrote nothing
 - [source-repeats-a-cut-window](bugs/source-repeats-a-cut-window.md): An exactly-once source wrote the alerts of a cut window twice
+- [source-skips-a-dropped-view](bugs/source-skips-a-dropped-view.md): A source skipped alerts if its view was dropped and made again
 - [source-stalls-without-progress-topic](bugs/source-stalls-without-progress-topic.md): The Kafka source stalled without its progress topic, and did not say why
 - [source-stops-after-quiet-time](bugs/source-stops-after-quiet-time.md): After a quiet time longer than `keep`, a restarted Kafka source stopped
 - [sparse-pairs-never-listed](bugs/sparse-pairs-never-listed.md): A page of sparse pairs could take longer than any read is given
@@ -807,6 +838,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [status-shows-equal-clocks-apart](bugs/status-shows-equal-clocks-apart.md): `status` showed equal clocks 44 ms apart
 - [status-shows-far-clock-ahead](bugs/status-shows-far-clock-ahead.md): `status` showed a right clock in a far region 288 ms ahead
 - [steady-load-taken-for-a-surge](bugs/steady-load-taken-for-a-surge.md): A new owner took a steady load for a surge
+- [stopped-broker-delays-finals](bugs/stopped-broker-delays-finals.md): A broker that was only stopped delayed finals by 35 s
 - [stopped-nodes-stay-full](bugs/stopped-nodes-stay-full.md): Full nodes that had been stopped made all others refuse events for good
 - [stopping-all-nodes-in-turn-drops-the-sinks-holds](bugs/stopping-all-nodes-in-turn-drops-the-sinks-holds.md): Stopping all nodes one after another dropped the Kafka sink's holds
 - [stored-pairs-listed-without-lost-signal](bugs/stored-pairs-listed-without-lost-signal.md): After an accepted loss, a stored window's pairs were listed without their lost signal
@@ -839,6 +871,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [totals-never-spill](bugs/totals-never-spill.md): With short windows, one batch ran every node out of memory, at every start
 - [trysend-saves-broken-names](bugs/trysend-saves-broken-names.md): `trySend` still made one event of two
 - [twice-replaced-view-silences-its-stream](bugs/twice-replaced-view-silences-its-stream.md): A view that was replaced twice kept its readers waiting until midnight
+- [twice-restarted-home-passes-the-hold](bugs/twice-restarted-home-passes-the-hold.md): A home that restarted twice passed its holders' hold
 - [two-rolled-back-drops-new-events](bugs/two-rolled-back-drops-new-events.md): After two holders were rolled back, later events were in no final
 - [two-starts-both-exit](bugs/two-starts-both-exit.md): Two processes that started under one name could end each other
 - [undone-removal-explains-a-loss](bugs/undone-removal-explains-a-loss.md): A removal that had been undone was taken for the cause of a later loss
@@ -847,7 +880,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [unknown-hides-its-sent](bugs/unknown-hides-its-sent.md): An `unknown` receipt did not say which `sent` to use
 - [unknown-then-not-found-then-counts](bugs/unknown-then-not-found-then-counts.md): After `Unknown`, a look-up said "not saved", and the event then counted
 - [unmounted-start-deletes-the-mark](bugs/unmounted-start-deletes-the-mark.md): With `mark_dir`, one start before the volumes were mounted made all folders copies
-- [unreachable-node-keeps-the-sinks-holds](bugs/unreachable-node-keeps-the-sinks-holds.md): A running node that a Kafka task can't reach stalls finals
+- [unreachable-node-keeps-the-sinks-holds](bugs/unreachable-node-keeps-the-sinks-holds.md): A running node that a Kafka task could not reach stalled finals
 - [unreadable-chunk-blocks-start](bugs/unreadable-chunk-blocks-start.md): A closed chunk that could not be read kept its node from starting
 - [unreadable-file-stops-scrubber-and-keep](bugs/unreadable-file-stops-scrubber-and-keep.md): One unreadable chunk stopped all scrubbing, and `keep` in its lane
 - [unreadable-lane-file-blocks-start](bugs/unreadable-lane-file-blocks-start.md): One unreadable file of a lane kept its node from starting
@@ -858,6 +891,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [unstarted-joiner-gives-up-the-past](bugs/unstarted-joiner-gives-up-the-past.md): `--accept-loss` gave up the whole past for a joining node that had never run
 - [up-forgets-data-paths](bugs/up-forgets-data-paths.md): `up` threw away edited `data` paths, and started empty nodes
 - [upgrade-turns-finals-incomplete](bugs/upgrade-turns-finals-incomplete.md): The upgrade turned finals incomplete if 926ea8bf had lost a lane
+- [upgraded-sink-letters-a-counted-record](bugs/upgraded-sink-letters-a-counted-record.md): An upgraded sink wrote a dead letter for a record that counted
 - [view-in-force-skips-later-events](bugs/view-in-force-skips-later-events.md): A view was called "in force" before it began
 - [views-never-catch-up](bugs/views-never-catch-up.md): Reads of old windows kept views from catching up
 - [views-never-catch-up-with-little-memory](bugs/views-never-catch-up-with-little-memory.md): With little memory, views fell ever further behind after one stall
@@ -884,4 +918,5 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [wrong-final-while-owner-warms-up](bugs/wrong-final-while-owner-warms-up.md): A final changed while an owner fetched its last two horizons again
 - [wrong-final-while-warming-up](bugs/wrong-final-while-warming-up.md): An owner that was catching up gave wrong finals for windows that its own archive had
 - [wrong-totals-for-a-whole-window](bugs/wrong-totals-for-a-whole-window.md): A window's listing gave wrong final totals from behind a preview
+- [young-alerts-source-hides-keep-gap](bugs/young-alerts-source-hides-keep-gap.md): A source that had only stored its start skipped what `keep` had removed
 - [young-source-skips-a-replaced-view](bugs/young-source-skips-a-replaced-view.md): A young alerts source skipped a replaced view's alerts after a crash
