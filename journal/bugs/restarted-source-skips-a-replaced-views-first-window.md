@@ -4,7 +4,7 @@
 
 **Cause.** A source had no offset until its first record, and not even progress comes before a window ends. The next task took itself for new, and began with the newest view.
 
-**Fix.** A new source stores an offset as it subscribes, and writes a progress record with it.
+**Fix.** A new source stores an offset as it subscribes.
 That offset says that nothing has been read yet, so the source may still move on to the oldest window that `keep` has left.
 
 **Test.** `AlertsStartTest.aSourceHasAnOffsetBeforeItsFirstWindowEnds`.

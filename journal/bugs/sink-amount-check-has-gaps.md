@@ -16,4 +16,4 @@ A record is `malformed` only if that very number ends up as its amount or one of
 
 **Cost.** It reads and sets more of the worker's private fields. A chain without a cast is left as it is.
 
-**What it does not cover.** Another transform that computes an amount is believed, unless it changes a JSON member of that name.
+**What stays open.** Any other transform is believed, unless it changes a JSON member of that name. Nothing tells one that spoils an amount from one that computes it. `TransformsTest.aRenamedAmountThatAnotherTransformChangesIsMalformed` is expected to fail.

@@ -113,7 +113,7 @@ final class AlertReader implements AlertStream.Listener {
     }
   }
 
-  static SourceRecord record(
+  private static SourceRecord record(
       ViewOutline view, Map<String, ?> offset, String topic, String key, Struct value) {
     return new SourceRecord(
         AlertOffsets.partition(view),

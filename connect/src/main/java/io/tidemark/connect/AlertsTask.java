@@ -9,7 +9,6 @@ import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Micros;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,11 +47,6 @@ public final class AlertsTask extends SourceTask {
 
   private long marginMicros = Micros.SECOND;
 
-  /** Carries a new source's offset, until it has been handed over. */
-  private @Nullable SourceRecord opening;
-
-  private boolean hasOpened;
-
   public AlertsTask() {
     this(FirstOffset::storeBeforeAnyRecord, FirstOffset::store);
   }
@@ -75,13 +69,7 @@ public final class AlertsTask extends SourceTask {
   @Override
   public @Nullable List<SourceRecord> poll() throws InterruptedException {
     progressWatch.done();
-    SourceRecord first = opening;
-    if (first != null) {
-      opening = null;
-      hasOpened = true;
-      progressWatch.handedOver(options.progressTopic());
-      return new ArrayList<>(List.of(first));
-    } else if (alerts == null || alerts.end() != null) {
+    if (alerts == null || alerts.end() != null) {
       Thread.sleep(ConnectorOptions.CONNECT_AGAIN_MS);
       tryToSubscribe();
       return null;
@@ -173,17 +161,7 @@ public final class AlertsTask extends SourceTask {
   private void noteStart(ViewOutline view, long fromMicros) throws InterruptedException {
     Map<String, ?> offset =
         AlertOffsets.unread(view, AlertPosition.before(fromMicros), beganMicros);
-    FirstOffset.Store store = hasOpened ? firstOffset : startOffset;
-    store.store(context.offsetStorageReader(), AlertOffsets.partition(view), offset);
-    if (!options.progressTopic().isEmpty()) {
-      opening =
-          AlertReader.record(
-              view,
-              offset,
-              options.progressTopic(),
-              view.name(),
-              ResultRecords.toProgress(view.endFrom(fromMicros) - view.stepMicros()));
-    }
+    startOffset.store(context.offsetStorageReader(), AlertOffsets.partition(view), offset);
   }
 
   /** A view's id is higher than that of any before it. */

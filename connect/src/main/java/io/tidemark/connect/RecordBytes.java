@@ -1,6 +1,7 @@
 package io.tidemark.connect;
 
 import static io.tidemark.connect.EventRecords.malformed;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -39,6 +40,8 @@ final class RecordBytes {
   /** The fields whose numbers no transform may change. */
   static final List<String> UNCHANGEABLE = List.of("amount", "sent", "earliest", "latest");
 
+  private static final int DIGITS_OF_LONG = 19;
+
   private final JsonParser parser;
   private final boolean hasSchema;
   private final Set<Long> lowBits = new HashSet<>();
@@ -73,6 +76,9 @@ final class RecordBytes {
         != requireNonNullElse(record.timestamp(), ConsumerRecord.NO_TIMESTAMP)) {
       throw changed("timestamp");
     }
+    if (delivered.get("key") == null && original.key() instanceof byte[] key) {
+      requireUncutKey(key, record.key());
+    }
     byte[] value = original.value() instanceof byte[] given ? given : new byte[0];
     try (JsonParser parser = JSON.createParser(value)) {
       var bytes = new RecordBytes(parser, record.valueSchema() != null);
@@ -93,6 +99,25 @@ final class RecordBytes {
     } catch (IOException noJson) {
       // Another converter has read it.
       return Set.of();
+    }
+  }
+
+  private static void requireUncutKey(byte[] written, @Nullable Object delivered) {
+    if (written.length < DIGITS_OF_LONG || new String(written, UTF_8).equals(delivered)) {
+      return;
+    }
+    try (JsonParser parser = JSON.createParser(written)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        if (token == JsonToken.VALUE_NUMBER_INT) {
+          BigInteger number = parser.getBigIntegerValue();
+          if (number.bitLength() >= Long.SIZE
+              && Long.toString(number.longValue()).equals(delivered)) {
+            throw malformed("The record's key does not fit in 64 bits.");
+          }
+        }
+      }
+    } catch (IOException noJson) {
+      // Another converter has read it.
     }
   }
 

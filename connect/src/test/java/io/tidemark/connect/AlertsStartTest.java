@@ -33,7 +33,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTaskContext;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
@@ -183,29 +182,25 @@ class AlertsStartTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aSourceHasAnOffsetBeforeItsFirstWindowEnds(boolean isExactlyOnce, @TempDir Path dir)
-      throws Exception {
+  @Test
+  void aSourceHasAnOffsetBeforeItsFirstWindowEnds(@TempDir Path dir) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
         TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
       makeView(cluster, "first", "DAY");
       Map<Object, Object> direct = new HashMap<>();
-      Map<Object, Object> withRecords = new HashMap<>();
       AlertsTask young = alertSourceWith(cluster, direct);
       try {
-        while (withRecords.isEmpty()) {
-          Stream.ofNullable(young.poll())
-              .flatMap(List::stream)
-              .forEach(record -> withRecords.put(record.sourcePartition(), record.sourceOffset()));
+        while (direct.isEmpty()) {
+          young.poll();
         }
+        assertThat(young.poll()).as("a start that the cluster may no longer keep").isNull();
       } finally {
         young.stop();
       }
       assertThat(client.send(Event.signal("early", "m42")).get()).isInstanceOf(Receipt.Saved.class);
       makeView(cluster, "second");
 
-      AlertsTask restarted = alertSourceWith(cluster, isExactlyOnce ? withRecords : direct);
+      AlertsTask restarted = alertSourceWith(cluster, direct);
       try {
         assertThat(viewsUpTo("second", restarted, client)).containsExactly("first", "second");
       } finally {

@@ -105,6 +105,28 @@ class TransformsTest extends TaskFixture {
   }
 
   @Test
+  void aRecordsOwnKeyThatWasCutTo64BitsIsMalformed() throws Exception {
+    startCluster(1);
+    EventsTask sink = sink(0, CASTING, 0);
+    SinkRecord plain = record(0, now(), Map.of("kind", "signal"));
+    SinkRecord cut =
+        plain.newRecord(
+            "events", 0, null, "-3219617157429247360", null, plain.value(), plain.timestamp());
+
+    put(sink, withBytes("89014103211118510720", "{}", cut));
+
+    assertThat(deadLettersOnceCommitted(sink)).singleElement().asString().contains("64 bits");
+  }
+
+  /** As by {@code ReplaceField} and then {@code MaskField}. */
+  @Test
+  void aRenamedAmountThatAnotherTransformChangesIsMalformed() throws Exception {
+    List<String> letters = lettersFor("{\"amt\": 1250}", 0);
+
+    KnownBug.expectFailure("sink-amount-check-has-gaps", () -> assertThat(letters).hasSize(1));
+  }
+
+  @Test
   void aDeadLetterDoesNotCountAfterTheOffsetsAreReset() throws Exception {
     startCluster(1);
     SinkRecord record = withTill();
@@ -138,7 +160,10 @@ class TransformsTest extends TaskFixture {
   }
 
   private SinkRecord transformed(String written, Map<String, Object> value) {
-    SinkRecord given = record(0, now(), value);
+    return withBytes("", written, record(0, now(), value));
+  }
+
+  private static SinkRecord withBytes(String key, String written, SinkRecord given) {
     var original =
         new ConsumerRecord<>(
             "events",
@@ -148,7 +173,7 @@ class TransformsTest extends TaskFixture {
             given.timestampType(),
             0,
             0,
-            new byte[0],
+            key.getBytes(UTF_8),
             written.getBytes(UTF_8),
             new RecordHeaders(),
             Optional.empty());

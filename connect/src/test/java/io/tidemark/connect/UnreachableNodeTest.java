@@ -1,6 +1,7 @@
 package io.tidemark.connect;
 
 import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.result.Stage;
@@ -45,8 +46,12 @@ class UnreachableNodeTest extends TaskFixture {
 
       clients.setCut(true);
       long afterTheCut = now() + SECOND;
-      // The horizon, after which the holds would lapse, is longer than the test may take.
-      pollUntilFinal(sink, client, afterTheCut);
+      String name = new MovingHold(client, "kafka/test").nameOf(partition(0));
+      while (client.findHold(0, name).get().orElseThrow() < afterTheCut + 8 * SECOND) {
+        Thread.sleep(100);
+        put(sink);
+      }
+      assertThat(isFinal(client, afterTheCut)).isTrue();
 
       unknownToTheBroker = Set.of(partition(0));
       committed.clear();
