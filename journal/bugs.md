@@ -254,6 +254,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [alerts-from-before-from-after-a-failover](bugs/alerts-from-before-from-after-a-failover.md): `views alerts --from T` printed alerts from before T after a failover
 - [alerts-source-hides-gap](bugs/alerts-source-hides-gap.md): The Kafka source of alerts skipped alerts that `keep` had removed
 - [alerts-source-skips-replaced-views](bugs/alerts-source-skips-replaced-views.md): The Kafka source skipped the alerts of a replaced view
+- [alerts-source-writes-a-false-start](bugs/alerts-source-writes-a-false-start.md): A new source of alerts wrote a start, and then skipped windows after it
 - [archive-slices-of-all-partitions](bugs/archive-slices-of-all-partitions.md): Every partition could read 8 MB at once to store a window
 - [ask-names-wrong-partition](bugs/ask-names-wrong-partition.md): An ask for a key that named the wrong partition got final zeros
 - [audit-aborts-when-a-folder-is-deleted](bugs/audit-aborts-when-a-folder-is-deleted.md): A data folder that was deleted during an audit ended it
@@ -296,6 +297,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [ca-refuses-file-with-key](bugs/ca-refuses-file-with-key.md): `--ca` refused a file with a certificate and a private key
 - [cast-check-refuses-valid-payments](bugs/cast-check-refuses-valid-payments.md): A check for casts refused valid payments
 - [cast-hides-numbers-over-64-bits](bugs/cast-hides-numbers-over-64-bits.md): `Cast` hid that `JsonConverter` had cut a number to 64 bits
+- [cast-key-hides-numbers-over-64-bits](bugs/cast-key-hides-numbers-over-64-bits.md): A record's own key of over 64 bits counted under another key
 - [catch-up-exhausts-heap](bugs/catch-up-exhausts-heap.md): The catch-up after a stall ran a node out of memory
 - [catch-up-refuses-events](bugs/catch-up-refuses-events.md): Catching up got new events refused
 - [check-alerts-excuses-a-replaced-views-alerts](bugs/check-alerts-excuses-a-replaced-views-alerts.md): `--check-alerts` passed a file that lacked a replaced view's last window
@@ -606,6 +608,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [preview-waits-for-damaged-page](bugs/preview-waits-for-damaged-page.md): A preview waited for ever for a damaged page of a window that it had given up
 - [provisional-is-never-taken-back](bugs/provisional-is-never-taken-back.md): A provisional stream left a payment counted in two windows for good
 - [provisional-list-lacks-keys](bugs/provisional-list-lacks-keys.md): Provisional lists silently lacked keys when a window's totals did not fit
+- [provisional-result-hides-a-loss](bugs/provisional-result-hides-a-loss.md): After an accepted loss, a provisional result claims to have the lost time's events
 - [provisional-view-lacks-event-before-complete-before](bugs/provisional-view-lacks-event-before-complete-before.md): A provisional result of a view lacked events from before its `complete_before`
 - [provisional-view-outside-its-bounds](bugs/provisional-view-outside-its-bounds.md): A view's provisional value lay outside its bounds, and could be graded `certain`
 - [python-example-dies-on-problem](bugs/python-example-dies-on-problem.md): The Python example died when its node was stopped gracefully

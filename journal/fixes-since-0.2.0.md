@@ -28,7 +28,14 @@ The load was `everyday.json` on six nodes, at 2 million events a second for 40 s
 | Totals at p99, ms | 175, 146, 80 | 80, 99, 89 |
 | Pairs at p99, ms | 232, 172, 171 | 153, 156, 163 |
 
-The host was busy during the first run of each table. In the others, 263539dd took 4% more CPU, and the earlier commits nothing that three runs can tell from noise.
+| Each run, in order | 8482ce9b | b337981d |
+|---|---|---|
+| CPU seconds per million events | 4.32, 3.38, 3.53 | 3.93, 3.49, 3.67 |
+| Receipts at p99, ms | 82, 36, 37 | 39, 36, 38 |
+| Totals at p99, ms | 156, 87, 95 | 89, 114, 102 |
+| Pairs at p99, ms | 242, 176, 167 | 175, 168, 154 |
+
+The host was busy during the first run of each table. In the others, 263539dd and b337981d took 3 to 4% more CPU, and the earlier commits nothing that three runs can tell from noise.
 Views, subscribers to provisional results, the cold store and the Kafka sink were not timed.
 
 3546ed62 ran three workloads once each on such a machine, with `--nodes 48 --per-process 4 --rate 240000 --wan`. No answer was wrong, and no event was lost, doubled or shed.
@@ -75,6 +82,8 @@ The fuzzers' 26 targets had [one finding](bugs/forged-view-halts-without-a-reaso
 At 0b88003a a third tester recorded 19 runs with 301 faults, and judged 900,379 final totals and 89,751 alerts. All held, and its checker caught all 61 forgeries.
 Of the 276 promises it called 67 held, 146 partly judged and 52 unjudged. Other testers' finds broke 11. It loosened three checks that had failed, and a second reader found two of those too lax: when views' results go under `keep`, and how long a look-up may be incomplete.
 Ten of the 30 parts of `check/run` ran there, and passed: `failures`, `members`, `machines`, `fleet` and `hubs`.
+
+At 6e567325, nine of that tester's scenarios ran with a new seed. Seven held, and both restores showed [a provisional result that hides a loss](bugs/provisional-result-hides-a-loss.md). The 44 reproductions without Kafka held.
 
 4,658 new seeds at 0b88003a all passed. Of 6,522 at fbd5c21b, [one failed](bugs/former-leader-is-never-whole.md).
 

@@ -22,6 +22,7 @@ import io.tidemark.simulator.check.Inventory;
 import io.tidemark.simulator.check.ModelView;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.simulator.client.AlertSubscriber;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -354,6 +355,27 @@ class ViewStoriesTest {
         .containsExactly(Status.FINAL, Status.INCOMPLETE, Status.INCOMPLETE, Status.FINAL);
     Inventory.takeAll(nodes, SECOND);
     end(subscribers, 10);
+  }
+
+  @Test
+  void andItsProvisionalResultShouldNotClaimToHaveThatTimesEvents() {
+    ViewOutline view = create("lost", 60, DEVICE, KEY, 1);
+    send(6, 20, 10);
+    story.empty(List.of(0, 1));
+    story.acceptLoss(List.of(0, 1));
+    story.awaitWhole();
+    long lostUntilMicros = nodes.status(2).incomplete().get(0).untilMicros();
+    send(10, 20, 10);
+
+    int partition = view.partitionOf(D1, world.layout().partitions());
+    long endMicros = view.endFrom(world.nowMicros() + 10 * SECOND);
+    var answer =
+        (Answer.ViewResults) story.ask(0, new Query.KeyOfView(partition, view.id(), D1, endMicros));
+
+    assertThat(answer.status()).isEqualTo(Status.PROVISIONAL);
+    KnownBug.expectFailure(
+        "provisional-result-hides-a-loss",
+        () -> assertThat(answer.completeBeforeMicros()).isLessThanOrEqualTo(lostUntilMicros));
   }
 
   @Test
