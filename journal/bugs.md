@@ -322,6 +322,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [closing-client-halts-a-restart](bugs/closing-client-halts-a-restart.md): A client that hung up during an accepted loss halted its node
 - [closing-window-exhausts-heap](bugs/closing-window-exhausts-heap.md): A window with many long keys ran a node out of memory as it closed
 - [cold-block-reaches-into-local-windows](bugs/cold-block-reaches-into-local-windows.md): A list of events failed where cold history met local history
+- [cold-lists-exhaust-heap](bugs/cold-lists-exhaust-heap.md): Several lists of a very large cold window can end a small node
 - [cold-look-ups-exhaust-heap](bugs/cold-look-ups-exhaust-heap.md): Look-ups in a large window of the cold store can run a node out of memory
 - [cold-reads-exhaust-heap](bugs/cold-reads-exhaust-heap.md): Reads of a large window from the cold store ran a node out of memory
 - [cold-reads-wait-for-each-other](bugs/cold-reads-wait-for-each-other.md): Reads of cold windows waited up to 24 s for each other
@@ -473,6 +474,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [journal-grows-without-inodes](bugs/journal-grows-without-inodes.md): The journal's segment grew while no file could be created
 - [journal-rot-in-turn-loses-event](bugs/journal-rot-in-turn-loses-event.md): Old rot in two journals lost the newest saved event
 - [json-names-stay](bugs/json-names-stay.md): Long member names stayed on the heap
+- [json-record-key-is-still-forced](bugs/json-record-key-is-still-forced.md): A Kafka record's JSON key can count as another key
 - [keep-during-search-gives-410](bugs/keep-during-search-gives-410.md): A look-up got a 410 for an event that was still kept
 - [keep-late-by-a-week](bugs/keep-late-by-a-week.md): `keep` ended 13 months of history up to a week late
 - [keep-late-by-two-horizons](bugs/keep-late-by-two-horizons.md): `keep` is late by two horizons
@@ -844,6 +846,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [stopped-broker-delays-finals](bugs/stopped-broker-delays-finals.md): A broker that was only stopped delayed finals by 35 s
 - [stopped-nodes-stay-full](bugs/stopped-nodes-stay-full.md): Full nodes that had been stopped made all others refuse events for good
 - [stopping-all-nodes-in-turn-drops-the-sinks-holds](bugs/stopping-all-nodes-in-turn-drops-the-sinks-holds.md): Stopping all nodes one after another dropped the Kafka sink's holds
+- [store-audit-fails-after-lost-objects](bugs/store-audit-fails-after-lost-objects.md): In one run of the check, the audit of a store failed after it had lost objects
 - [stored-pairs-listed-without-lost-signal](bugs/stored-pairs-listed-without-lost-signal.md): After an accepted loss, a stored window's pairs were listed without their lost signal
 - [stranger-writes-log-lines](bugs/stranger-writes-log-lines.md): A stranger could write a line in the log with each connection
 - [stream-behind-with-long-within](bugs/stream-behind-with-long-within.md): With a long `within`, healthy nodes ended their streams with `behind`

@@ -56,6 +56,14 @@ So did 8482ce9b and 0b88003a, in turn. All six runs passed.
 
 The host was busy in the first run of `attrition.json`, and the second of `maintenance.json`.
 
+b337981d ran in the same way, and every answer was right.
+
+| 8482ce9b, then b337981d | CPU seconds per million events | Totals at p99, ms |
+|---|---|---|
+| `everyday.json` | 34.2, 35.6 | 221, 216 |
+| `failures.json` | 38.1, 39.3 | 455, 432 |
+| `everyday.json` | 32.6, 34.5 | 210, 237 |
+
 ## Promises
 
 An independent tester recorded what clients sent and got back while real nodes failed, and judged that record.
@@ -83,7 +91,8 @@ At 0b88003a a third tester recorded 19 runs with 301 faults, and judged 900,379 
 Of the 276 promises it called 67 held, 146 partly judged and 52 unjudged. Other testers' finds broke 11. It loosened three checks that had failed, and a second reader found two of those too lax: when views' results go under `keep`, and how long a look-up may be incomplete.
 Ten of the 30 parts of `check/run` ran there, and passed: `failures`, `members`, `machines`, `fleet` and `hubs`.
 
-At 6e567325, nine of that tester's scenarios ran with a new seed. Seven held, and both restores showed [a provisional result that hides a loss](bugs/provisional-result-hides-a-loss.md). The 44 reproductions without Kafka held.
+At 6e567325, nine of that tester's scenarios ran with a new seed. Seven held, and both restores showed [a provisional result that hides a loss](bugs/provisional-result-hides-a-loss.md). The 44 reproductions without Kafka held, and at b337981d the other eight.
+At 262ca6d9 all clauses of the contract held [but one](bugs/store-audit-fails-after-lost-objects.md).
 
 4,658 new seeds at 0b88003a all passed. Of 6,522 at fbd5c21b, [one failed](bugs/former-leader-is-never-whole.md).
 

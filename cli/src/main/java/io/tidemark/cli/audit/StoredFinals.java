@@ -5,7 +5,6 @@ import io.tidemark.event.Event;
 import io.tidemark.history.Ranges;
 import io.tidemark.owner.answers.KeyOrder;
 import io.tidemark.owner.archive.ArchiveReader;
-import io.tidemark.owner.state.KnownCopies;
 import io.tidemark.result.Result;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
@@ -88,7 +87,7 @@ final class StoredFinals implements Closeable {
 
   /** As {@link ArchiveReader#countsAny}, for the copies of one event. */
   Optional<Boolean> counts(long window, Event event) throws IOException {
-    return archive.countsAny(window, other -> KnownCopies.isSameEvent(event, other));
+    return archive.countsAny(window, other -> CheckedFile.isSameEvent(event, other));
   }
 
   /** Whether the node says that it has removed the window. */
