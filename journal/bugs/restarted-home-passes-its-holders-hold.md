@@ -6,7 +6,7 @@
 
 **Cause.** All lanes had passed the home's own copy, so it dropped that. And a node heeded its holders' notices only in another's lane.
 
-**Fix.** A home heeds them in its own lane too, while any hold from before its restart has been neither set nor lifted there. That ends once it has led for a horizon, and no other holder has a hold. It keeps its old copies for its first second as a leader, so that the notices have come.
+**Fix.** A home heeds them in its own lane too, [whenever it takes that back](paused-home-passes-the-hold.md). At first it did so only for the holds that it had found on its disk. It keeps its old copies for its first second as a leader, so that the notices have come.
 To heed them always would let a hold on one node count in other nodes' own lanes, which the guarantees exclude.
 
 **Test.** `HoldsThroughRestartsTest.aHomeThatMissedAMoveKeepsItsLaneBackForAsLongAsTheOtherHoldersDo`.

@@ -80,7 +80,7 @@ public final class HoldNotices {
     alarm.ringBy(sentAtMicros + Timing.BATCH_MICROS);
   }
 
-  /** The furthest that another node's lane may go. */
+  /** The furthest that a lane may go, by its home's notice and its other holders'. */
   long limitMicros(Lane lane, long passedMicros) {
     long from = fromMicros(lane.id());
     for (int holder : lane.holders()) {

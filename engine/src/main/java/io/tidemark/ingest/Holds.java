@@ -9,13 +9,10 @@ import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,9 +65,6 @@ public final class Holds {
   /** Those from before the restart that have not been set since, by name. */
   private final Map<String, SavedHolds.Entry> restored = new TreeMap<>();
 
-  /** Their names, also once they are dropped or have lapsed. The other holders may have them. */
-  private final Set<String> unheardOf = new HashSet<>();
-
   /** When this node first led a lane after a start with holds, by the loop's clock. */
   private long resumedAtMicros = Micros.NEVER;
 
@@ -93,7 +87,6 @@ public final class Holds {
           new Hold(old.fromMicros(), old.token(), old.setAtMicros(), old.renewed(), Micros.NEVER);
       holds.put(old.name(), hold);
       restored.put(old.name(), old);
-      unheardOf.add(old.name());
       count(hold, 1);
     }
   }
@@ -129,19 +122,9 @@ public final class Holds {
     }
   }
 
-  /**
-   * The furthest that this node's own lane may go for the sake of holds that it had before a
-   * restart, and that were moved on the other holders only.
-   */
-  long limitOfMissedMovesMicros(LongSupplier otherHoldersLimit) {
-    if (unheardOf.isEmpty()) {
-      return Micros.NEVER;
-    }
-    long limitMicros = otherHoldersLimit.getAsLong();
-    if (limitMicros >= Micros.NEVER && loop.nowMicros() - horizonMicros > resumedAtMicros) {
-      unheardOf.clear();
-    }
-    return limitMicros;
+  /** Whether any hold from before the restart is still here, and has not been set since. */
+  boolean hasRestored() {
+    return !restored.isEmpty();
   }
 
   /** Never if there is none, or while the restored ones may be out of date. */
@@ -166,7 +149,6 @@ public final class Holds {
           "placed the hold '" + name + "' at " + fromMicros + ", and all finals wait for it");
     }
     remove(name);
-    unheardOf.remove(name);
     Hold hold =
         new Hold(fromMicros, token, passedMicros, old != null, loop.nowMicros() + horizonMicros);
     holds.put(name, hold);
@@ -193,7 +175,6 @@ public final class Holds {
 
   public boolean lift(String name, String token) {
     dropLapsed();
-    unheardOf.remove(name);
     boolean existed = remove(name);
     if (existed) {
       log(token, "lifted the hold '" + name + "'");

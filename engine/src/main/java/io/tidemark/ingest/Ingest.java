@@ -86,6 +86,9 @@ public final class Ingest {
   private BooleanSupplier hasNoCluster = () -> false;
   private Supplier<Optional<String>> standstill = Optional::empty;
 
+  /** By the loop's clock. See {@link #limitByOtherHolders}. */
+  private long heedsNoticesUntilMicros = Micros.BEGINNING;
+
   public Ingest(
       Host host,
       Clock clock,
@@ -115,6 +118,7 @@ public final class Ingest {
           notices.changed();
         });
     entryBuilder = new EntryBuilder(host.layout().partitions());
+    home.onLead(() -> heedsNoticesUntilMicros = host.loop().nowMicros() + settings.horizonMicros());
     writer = new LaneWriter(host, clock, activity, home, entryBuilder, this::wantedFrontier);
     throttle =
         new IngestThrottle(
@@ -393,9 +397,23 @@ public final class Ingest {
         && (furthest == null || now.narrowed().earliest() > furthest.narrowed().earliest())) {
       furthest = now;
     }
-    return Math.min(
-        frontierAt(passed),
-        holds.limitOfMissedMovesMicros(() -> notices.limitMicros(home, passed)));
+    return Math.min(frontierAt(passed), limitByOtherHolders(passed));
+  }
+
+  /**
+   * A home that takes its lane back may lack holds that the other holders have. So it goes on as a
+   * stand-in would, until they have none, or for a horizon. By then each has been set anew or has
+   * lapsed. Holders that restarted with it send no notice before they lead.
+   */
+  private long limitByOtherHolders(long passedMicros) {
+    if (host.loop().nowMicros() >= heedsNoticesUntilMicros) {
+      return Micros.NEVER;
+    }
+    long limitMicros = notices.limitMicros(home, passedMicros);
+    if (limitMicros >= Micros.NEVER && !holds.hasRestored()) {
+      heedsNoticesUntilMicros = Micros.BEGINNING;
+    }
+    return limitMicros;
   }
 
   private long wantedFrontierOf(Lane otherLane) {

@@ -91,6 +91,58 @@ class HoldsThroughRestartsTest {
     assertThat(lagMicros()).isLessThan(2 * SECOND);
   }
 
+  @Test
+  void soDoesOneThatRestartsTwice() {
+    boot(3, LONG_HORIZON);
+    hold(0, 1, 2);
+    world.runFor(10 * SECOND);
+    stop(0);
+    long moved = hold(1, 2);
+    world.runFor(7 * SECOND);
+    world.machine(0).start();
+    awaitReady();
+    world.runFor(12 * SECOND);
+
+    restartTheHome();
+
+    assertThat(send(moved)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andOneWhoseOwnCopyIsGone(boolean isEmptied) {
+    boot(3);
+    long first = hold(0, 1, 2);
+    if (isEmptied) {
+      world.machine(0).crash();
+      world.machine(0).disk().wipe();
+    } else {
+      world.machine(0).pause();
+    }
+    keepHoldOnTheOthers(first, 35);
+    if (isEmptied) {
+      world.machine(0).start();
+    } else {
+      world.machine(0).resume();
+    }
+    keepHoldOnTheOthers(first, 15);
+
+    assertThat(send(world.nowMicros() - 12 * SECOND)).isInstanceOf(Receipt.Saved.class);
+
+    keepHoldOnTheOthers(first, 32);
+    assertThat(send(world.nowMicros() - 12 * SECOND))
+        .as("a horizon later, since it was never set on the home again")
+        .isInstanceOf(Receipt.Refused.class);
+  }
+
+  private void keepHoldOnTheOthers(long firstMicros, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      long from = Math.max(firstMicros, world.nowMicros() - 15 * SECOND);
+      IntStream.of(1, 2).forEach(n -> nodes.call(n, node -> node.hold("backlog", from, "token")));
+      world.runFor(SECOND);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {6, 8})
   void aHoldOnAllOfALanesHoldersOutlivesTheirRollingRestart(int size) {

@@ -87,7 +87,12 @@ final class StoredFinals implements Closeable {
 
   /** As {@link ArchiveReader#countsAny}, for the copies of one event. */
   Optional<Boolean> counts(long window, Event event) throws IOException {
-    return archive.countsAny(window, other -> CheckedFile.isSameEvent(event, other));
+    return archive.countsAny(
+        window,
+        other ->
+            other.kind() == event.kind()
+                && other.id().equals(event.id())
+                && other.key().equals(event.key()));
   }
 
   /** Whether the node says that it has removed the window. */

@@ -97,7 +97,7 @@ final class CheckedFile {
     };
   }
 
-  static boolean isSameEvent(Event a, Event b) {
+  private static boolean isSameEvent(Event a, Event b) {
     return a.id().equals(b.id()) && a.key().equals(b.key()) && a.kind() == b.kind();
   }
 
