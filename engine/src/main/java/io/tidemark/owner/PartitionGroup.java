@@ -224,10 +224,6 @@ final class PartitionGroup extends ShardGroup {
 
   void everySecond() {
     noteWhatIsOwed();
-    if (stoodStill && frontier().equals(frontierLastSecond) && feeds().isPresent()) {
-      // A stall may end with an accepted loss, and only archives can then stand for lost entries.
-      tellAll(Shard::storeAllFinals);
-    }
     stoodStill = frontier().equals(frontierLastSecond);
     frontierLastSecond = frontier();
     if (feeds().isPresent() && backlogBytes() >= Feeds.queueLimitBytes(host)) {

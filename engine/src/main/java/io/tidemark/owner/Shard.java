@@ -292,12 +292,6 @@ final class Shard {
     }
   }
 
-  void storeAllFinals() {
-    if (stage instanceof Open open) {
-      open.finalizer().storeAllFinals();
-    }
-  }
-
   /** Names the times after its archive of which it has every copy. */
   void survey(Consumer<Range> done) {
     if (stage instanceof Open open) {

@@ -31,16 +31,15 @@ public final class Markers {
 
   private Markers() {}
 
-  /**
-   * Writes all of {@link #RESERVE}, and keeps its markers. Repeat it now and then: a copy of the
-   * folder may share its blocks, and an overwrite then needs new ones.
-   */
+  /** Writes what {@link #RESERVE} lacks of its size. */
   public static synchronized void reserveRoom(Disk disk) throws IOException {
     try (Disk.File file = disk.open(RESERVE)) {
-      byte[] all = line(FREE).repeat(LINES).getBytes(ISO_8859_1);
-      file.read(0, all, 0, (int) Math.min(file.sizeBytes(), all.length));
-      file.write(0, all, 0, all.length);
-      file.sync();
+      long sizeBytes = file.sizeBytes();
+      if (sizeBytes < LINES * LINE_BYTES) {
+        byte[] all = line(FREE).repeat(LINES).getBytes(ISO_8859_1);
+        file.write(sizeBytes, all, (int) sizeBytes, all.length - (int) sizeBytes);
+        file.sync();
+      }
     }
   }
 

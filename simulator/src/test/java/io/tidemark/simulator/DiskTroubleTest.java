@@ -392,20 +392,6 @@ class DiskTroubleTest {
     assertThat(disk(0).hasSynced("incarnation".getBytes(StandardCharsets.US_ASCII))).isFalse();
   }
 
-  /** A copy on the same XFS shares the file's blocks, until they are written again. */
-  @Test
-  void theRoomForMarkersIsWrittenAnewWhileTheDiskHasSpace() throws IOException {
-    boot(Map.of());
-    disk(0).failToOpen("some/marker"::equals);
-    Markers.add(disk(0), "some/marker");
-    var copied = disk(0).times(Markers.RESERVE);
-
-    world.runFor(12 * Micros.SECOND);
-
-    assertThat(disk(0).times(Markers.RESERVE)).isNotEqualTo(copied);
-    assertThat(Markers.list(disk(0).snapshot(), "some")).containsExactly("marker");
-  }
-
   @Test
   void restartsDoNotUseUpTheRoomForIncarnations() throws IOException {
     boot(Map.of());

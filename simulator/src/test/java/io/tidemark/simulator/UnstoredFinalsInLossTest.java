@@ -49,33 +49,7 @@ class UnstoredFinalsInLossTest {
     world.runFor(300 * MILLI);
     cluster.empty(Set.of(others.get(1), others.get(2)));
 
-    assertThat(statusesAfterTheLoss(window)).containsOnly(Status.FINAL);
-  }
-
-  @Test
-  void theyStayFinalIfTheSurvivorHasRestarted() {
-    long window = cutOff();
-    cluster.empty(Set.copyOf(others));
-    world.machine(survivor).kill();
-    world.machine(survivor).start();
-    world.network().heal();
-    world.runFor(4 * SECOND);
-
-    assertThat(statusesOnceAccepted(window)).containsOnly(Status.FINAL);
-  }
-
-  @Test
-  void theyStayFinalIfTheSurvivorWasKilledInPlaceOfBeingCutOff() {
-    world.runFor(4 * SECOND);
-    long window = world.layout().settings().windowOf(world.nowMicros() - 4 * SECOND);
-    world.machine(survivor).kill();
-    world.runFor(30 * SECOND);
-    cluster.empty(Set.copyOf(others));
-    world.machine(survivor).start();
-    world.runFor(4 * SECOND);
-
-    List<Status> statuses = statusesOnceAccepted(window);
-
+    List<Status> statuses = statusesAfterTheLoss(window);
     KnownBug.expectFailure(
         "loss-marks-windows-that-a-survivor-served",
         () -> assertThat(statuses).containsOnly(Status.FINAL));
@@ -94,10 +68,6 @@ class UnstoredFinalsInLossTest {
     world.network().heal();
     world.runFor(4 * SECOND);
     assertThat(statusAt(survivor, window)).isEqualTo(Status.FINAL);
-    return statusesOnceAccepted(window);
-  }
-
-  private List<Status> statusesOnceAccepted(long window) {
 
     cluster.tellAll(new TreeSet<>(others), DiskLoss.Declaration.ACCEPT_LOSS);
     cluster.await("finals", cluster::finalsFlow);

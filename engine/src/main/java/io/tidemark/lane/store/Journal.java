@@ -69,7 +69,6 @@ public final class Journal {
 
   private static final long LOOK_AFTER_BYTES = 8 << 20;
   private static final long MAINTENANCE_PERIOD_MICROS = Timing.RETRY_MICROS;
-  private static final long MARKER_ROOM_PERIOD_MICROS = 10 * Timing.REFRESH_MICROS;
   private static final long PROBE_AFTER_IDLE_MICROS = Timing.FAILOVER_MICROS;
 
   /** Reads queue behind each other, so they get longer than a write. */
@@ -111,7 +110,7 @@ public final class Journal {
   private boolean checkpointing;
   private boolean looking;
   private boolean awaitsReads;
-  private long markerRoomAtMicros;
+  private boolean hasAskedForMarkerRoom;
   private boolean diskFull;
   private boolean isNearlyOutOfRoom;
 
@@ -218,8 +217,7 @@ public final class Journal {
     tailCheck = new TailCheck(host, logs, salvage, folder);
     scrubber.start();
     history.register(SeriesKind.LANE, rules);
-    markerRoomAtMicros = host.loop().nowMicros();
-    reserveMarkerRoom();
+    hasAskedForMarkerRoom = reserveMarkerRoom();
     noteFreeBytes(host.disk().freeBytes());
     host.loop().every(MAINTENANCE_PERIOD_MICROS, this::maintain);
     host.loop()
@@ -604,9 +602,9 @@ public final class Journal {
     }
     diskFull = full;
     isNearlyOutOfRoom = full && (isNearlyOutOfRoom || freeBytes < NEARLY_OUT_OF_ROOM_BELOW_BYTES);
-    if (!full && host.loop().nowMicros() - markerRoomAtMicros >= MARKER_ROOM_PERIOD_MICROS) {
-      markerRoomAtMicros = host.loop().nowMicros();
-      housekeeping.submit(this::reserveMarkerRoom, isDone -> {});
+    if (!full && !hasAskedForMarkerRoom) {
+      hasAskedForMarkerRoom = true;
+      housekeeping.submit(this::reserveMarkerRoom, isDone -> hasAskedForMarkerRoom = isDone);
     }
   }
 

@@ -68,7 +68,6 @@ public final class WindowFinalizer {
   private long retryAtMicros = Long.MIN_VALUE;
   private long nextSliceAtMicros = Long.MIN_VALUE;
   private long syncedBeforeMicros;
-  private long hurriedBeforeMicros = Micros.BEGINNING;
 
   /**
    * @param syncedBeforeMicros how far the archive is durable already
@@ -103,12 +102,6 @@ public final class WindowFinalizer {
     if (!storing && context.loop.nowMicros() >= retryAtMicros) {
       storeNext();
     }
-  }
-
-  /** The windows that are final now no longer wait for a store period, even if they are empty. */
-  public void storeAllFinals() {
-    hurriedBeforeMicros = marks.finalBeforeMicros();
-    advance();
   }
 
   private void countNext() {
@@ -306,8 +299,7 @@ public final class WindowFinalizer {
     } else if (marks.finalBeforeMicros() - marks.storedBeforeMicros()
             >= state.influence.storePeriodMicros()
         || isStillToStore(marks.exactFromMicros())
-        || isStillToStore(storeByMicros)
-        || isStillToStore(hurriedBeforeMicros)) {
+        || isStillToStore(storeByMicros)) {
       store(
           WindowFinals.none(state.partition, marks.finalBeforeMicros() - settings.windowMicros()),
           null);
