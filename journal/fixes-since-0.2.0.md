@@ -110,6 +110,9 @@ Attacks on the fixes found many further bugs. Three patterns came back.
 Later attacks found further regressions. Three fixes were undone: [a check of casts](bugs/cast-check-refuses-valid-payments.md), [one of changed transforms](bugs/orderly-change-of-a-transform-fails-the-sink.md), and [reading a broken row again](bugs/piped-open-quote-swallows-rows.md).
 Each guessed at what its input had been, and harmed plain use when the guess was wrong.
 
+Two more were undone since older stories failed: [storing idle finals in a stall](bugs/loss-marks-windows-that-a-survivor-served.md), and [rewriting the markers](bugs/copy-on-xfs-spoils-the-markers.md). The checks of 6e567325 and b337981d above still had both.
+We saw that late, because a failed story of the engine makes Maven skip those of the simulator.
+
 The rule for [stopping a pipe](bugs/pipe-misjudges-open-quotes.md) took five versions, since an attack broke each of the first four. Our own examples had passed every time.
 
 ## Tests that became weaker

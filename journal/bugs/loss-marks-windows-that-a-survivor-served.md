@@ -1,6 +1,6 @@
 # An accepted loss marked a few windows that a survivor still served as final
 
-**Open** for a survivor that was paused or killed.
+**Open.**
 
 **How it shows.** One of four nodes is cut off during a change of placement. The other three are emptied, and the loss is accepted. Two windows of 100 ms become incomplete before the time up to which the survivor had shown its finals, less the usual margin.
 
@@ -14,7 +14,8 @@ An owner stores windows without events only once in a store period, which is the
 
 In the seed, the survivor had all events up to 4.37 s and finals up to 4.3 s, but two of its archives ended at 3.7 s. The plan took 6.5 s as stored, gave up two lanes' entries before 1.3 s, and marked totals from 3.7 s and pairs from 3.5 s, up to 3.9 s.
 
-**Fix.** An owner stores all its finals once its frontier has stood still for 2 to 3 s.
+**What was tried.** In 42b7e2f5, an owner stored all its finals once its frontier had stood still for 2 to 3 s. That was undone, since two finals then differed in `FinalsAfterLossTest.aRevertBySecondsSpoilsNoMoreOfALongTerm`.
+Probably it also stored the false empty windows that a reverted lane gave before it was found out, so that the loss kept them as final.
 
 The first try stored them when the node froze for the loss. That passed the test and the seed, but on real processes still marked nine of ten windows.
 There the survivor had heard how far the others had come, had skipped ahead, and had so forgotten its finals before the operator's word.
@@ -22,11 +23,8 @@ The other way was to let the salvage reach back to where the remaining archives 
 
 `MEMBERS_AGREE` now lets the end of a move be lost behind a lost statement, on the same terms as alone: it lies in the record's lost time, and no survivor had it. That is looser than before, and `ChangeCheckerTest` holds the limit.
 
-**Cost.** One small write for each idle partition at the start of a stall. Finals that a survivor could not write are still marked.
+Nor did that help a survivor that was paused or killed: an independent tester saw seven of ten idle windows marked. A killed one has those finals on no disk.
+To keep them, every idle window would have to be written before it is served, which is up to ten times the idle syncs.
 
-**What stays open.** An independent tester paused or killed the survivor, on real processes, and seven of ten idle windows were still marked. Neither sees its frontier stand still.
-A killed one has those finals on no disk. To keep them, every idle window would have to be written before it is served, which is up to ten times the idle syncs.
-A paused one skips ahead as soon as it wakes, and would have to wait for its disk first. Neither was tried. `theyStayFinalIfTheSurvivorWasKilledInPlaceOfBeingCutOff` is expected to fail.
-
-**Tests.** `UnstoredFinalsInLossTest.theyStayFinalIfAnEmptiedNodeHasHeardHowFarTheOthersHadStored`. One node is emptied 300 ms before the other two, so that it hears their gossip.
-With a horizon of 10 s, totals were marked from 7 s earlier than if all three are emptied at once. `theyStayFinalIfTheSurvivorHasRestarted` has a survivor that has lost its memory.
+**Tests.** `UnstoredFinalsInLossTest.theyStayFinalIfAnEmptiedNodeHasHeardHowFarTheOthersHadStored` is expected to fail. One node is emptied 300 ms before the other two, so that it hears their gossip.
+With a horizon of 10 s, totals were marked from 7 s earlier than if all three are emptied at once.

@@ -12,3 +12,5 @@ That holds no finals back by itself, since the sender of a notice keeps its own 
 **Test.** `HoldsThroughRestartsTest.andOneWhoseOwnCopyIsGone`.
 
 **What is left.** By reading: a home without a copy relies on a notice having come before it leads. They are sent every 500 ms, and it must have kept up for that long.
+
+**Still open,** with no test. An independent tester then moved a hold only on the other holders. A horizon after its return the home passed it, which the earlier rule did not.
