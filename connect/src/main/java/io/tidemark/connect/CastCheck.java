@@ -206,7 +206,7 @@ final class CastCheck {
     }
   }
 
-  private static @Nullable Object member(@Nullable Object value, String name) {
+  static @Nullable Object member(@Nullable Object value, String name) {
     if (value instanceof Struct struct) {
       return struct.schema().field(name) == null ? null : struct.get(name);
     }

@@ -1,7 +1,6 @@
 package io.tidemark.connect;
 
 import static io.tidemark.connect.EventRecords.malformed;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -40,15 +39,13 @@ final class RecordBytes {
   /** The fields whose numbers no transform may change. */
   static final List<String> UNCHANGEABLE = List.of("amount", "sent", "earliest", "latest");
 
-  private static final int DIGITS_OF_LONG = 19;
-
   private final JsonParser parser;
-  private final boolean hasSchema;
+  private final boolean hasEnvelope;
   private final Set<Long> lowBits = new HashSet<>();
 
-  private RecordBytes(JsonParser parser, boolean hasSchema) {
+  private RecordBytes(JsonParser parser, boolean hasEnvelope) {
     this.parser = parser;
-    this.hasSchema = hasSchema;
+    this.hasEnvelope = hasEnvelope;
   }
 
   /** Throws unless that worker's records lead to their bytes. */
@@ -76,24 +73,15 @@ final class RecordBytes {
         != requireNonNullElse(record.timestamp(), ConsumerRecord.NO_TIMESTAMP)) {
       throw changed("timestamp");
     }
-    if (delivered.get("key") == null && original.key() instanceof byte[] key) {
-      requireUncutKey(key, record.key());
-    }
     byte[] value = original.value() instanceof byte[] given ? given : new byte[0];
     try (JsonParser parser = JSON.createParser(value)) {
       var bytes = new RecordBytes(parser, record.valueSchema() != null);
       if (parser.nextToken() == JsonToken.START_OBJECT) {
-        Map<String, Object> root = bytes.readObject(ignored);
-        if (bytes.goesOn()) {
-          throw malformed(
-              "Something follows the record's JSON object. Put one event in each record.");
+        String notAlone =
+            "Something follows the record's JSON object. Put one event in each record.";
+        if (bytes.readChecked(null, ignored, notAlone) instanceof Map<?, ?> written) {
+          requireUnchanged(written, delivered);
         }
-        if (bytes.hasSchema) {
-          requireFit("payload", root.get("payload"), root.get("schema"));
-        }
-        requireUnchanged(
-            bytes.hasSchema && root.get("payload") instanceof Map<?, ?> payload ? payload : root,
-            delivered);
       }
       return bytes.lowBits;
     } catch (IOException noJson) {
@@ -102,28 +90,53 @@ final class RecordBytes {
     }
   }
 
-  private static void requireUncutKey(byte[] written, @Nullable Object delivered) {
-    if (written.length < DIGITS_OF_LONG || new String(written, UTF_8).equals(delivered)) {
-      return;
-    }
-    try (JsonParser parser = JSON.createParser(written)) {
-      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-        if (token == JsonToken.VALUE_NUMBER_INT) {
-          BigInteger number = parser.getBigIntegerValue();
-          if (number.bitLength() >= Long.SIZE
-              && Long.toString(number.longValue()).equals(delivered)) {
-            throw malformed("The record's key does not fit in 64 bits.");
-          }
-        }
+  /**
+   * The same for a key which that converter has read.
+   *
+   * @param fixedSchema the converter's own, or empty if a key that has a schema brings it
+   */
+  static Set<Long> checkKey(
+      byte[] key, boolean hasSchema, String fixedSchema, Predicate<String> ignored) {
+    try (JsonParser parser = JSON.createParser(key)) {
+      Object schema = hasSchema && !fixedSchema.isEmpty() ? readSchema(fixedSchema) : null;
+      var bytes = new RecordBytes(parser, hasSchema && schema == null);
+      if (parser.nextToken() != null) {
+        bytes.readChecked(
+            schema,
+            ignored,
+            "Something follows the JSON of the record's key. Read plain text with StringConverter.");
       }
-    } catch (IOException noJson) {
-      // Another converter has read it.
+      return bytes.lowBits;
+    } catch (IOException e) {
+      throw malformed("The record's key is not JSON.");
     }
+  }
+
+  private static Object readSchema(String text) throws IOException {
+    try (JsonParser parser = JSON.createParser(text)) {
+      parser.nextToken();
+      return new RecordBytes(parser, false).read(any -> false);
+    }
+  }
+
+  /** Checks a whole key or value, from its first token on, and returns it without an envelope. */
+  private Object readChecked(
+      @Nullable Object fixedSchema, Predicate<String> ignored, String notAlone) throws IOException {
+    Object root = read(ignored);
+    if (goesOn()) {
+      throw malformed(notAlone);
+    }
+    if (hasEnvelope && root instanceof Map<?, ?> envelope) {
+      requireFit("payload", envelope.get("payload"), envelope.get("schema"));
+      return envelope.get("payload") instanceof Map<?, ?> payload ? payload : root;
+    }
+    requireFit("payload", root == JsonToken.VALUE_NULL ? null : root, fixedSchema);
+    return root;
   }
 
   /** Leaves out the members that are ignored or null. */
   private Map<String, Object> readObject(Predicate<String> ignored) throws IOException {
-    boolean isEnvelope = hasSchema && parser.getParsingContext().getParent().inRoot();
+    boolean isEnvelope = hasEnvelope && parser.getParsingContext().getParent().inRoot();
     Map<String, Object> members = new HashMap<>();
     while (parser.nextToken() == JsonToken.FIELD_NAME) {
       String name = parser.currentName();
@@ -233,7 +246,7 @@ final class RecordBytes {
   }
 
   /** Null for a record that no worker has made. */
-  private static @Nullable ConsumerRecord<?, ?> originalOf(SinkRecord record) {
+  static @Nullable ConsumerRecord<?, ?> originalOf(SinkRecord record) {
     if (record.getClass() == SinkRecord.class) {
       return null;
     }

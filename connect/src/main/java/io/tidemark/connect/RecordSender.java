@@ -58,6 +58,7 @@ final class RecordSender {
   private final List<String> ignored;
   private final FilingTime time;
   private final WorkerSettings workerSettings;
+  private final KeyCheck keys;
   private final RefusalNotes notes;
   private final LateRecords late;
   private final BiConsumer<SinkRecord, DataException> deadLetters;
@@ -70,11 +71,13 @@ final class RecordSender {
       TidemarkClient client,
       ConnectorOptions options,
       WorkerSettings workerSettings,
+      KeyCheck keys,
       RefusalNotes notes,
       LateRecords late,
       BiConsumer<SinkRecord, DataException> deadLetters) {
     this.client = client;
     this.workerSettings = workerSettings;
+    this.keys = keys;
     this.notes = notes;
     this.late = late;
     this.deadLetters = deadLetters;
@@ -103,6 +106,7 @@ final class RecordSender {
       notes.delivered(partitionOf(record), record.originalKafkaOffset());
       try {
         Event event = reader.read(record, client, ignored, time);
+        keys.requireUnchanged(record);
         parsed.add(new Parsed(record, event));
       } catch (DataException e) {
         malformed.add(new DeadLetter(record, e));

@@ -54,6 +54,12 @@ class WorkerSettings {
     return !text(connector, DEAD_LETTER_TOPIC).isEmpty();
   }
 
+  /** A converter has the settings of whoever names it: the connector, or else the worker. */
+  String fixedSchema(String converter) {
+    return text(
+        text(connector, converter).isEmpty() ? worker : connector, converter + ".schema.content");
+  }
+
   /** Names every setting that must change. A connector can't change them by itself. */
   void requireSafe() {
     List<String> faults = new ArrayList<>();
@@ -66,8 +72,7 @@ class WorkerSettings {
           "With errors.tolerance=all, the worker drops records that it can't convert. Set %s."
               .formatted(DEAD_LETTER_TOPIC));
     }
-    AbstractConfig converter = text(connector, "value.converter").isEmpty() ? worker : connector;
-    if (!text(converter, "value.converter.schema.content").isEmpty()) {
+    if (!fixedSchema("value.converter").isEmpty()) {
       faults.add(
           "With value.converter.schema.content, the converter changes amounts and drops times. Remove it, and set value.converter.schemas.enable=false.");
     }

@@ -33,14 +33,25 @@ final class FakeWorker {
     return new EventsTask(
         (context, options) ->
             new SinkWorker(
-                new WorkerSettings(new StandaloneConfig(SETTINGS), options), offsets, isStopping),
+                new WorkerSettings(new StandaloneConfig(SETTINGS), options),
+                offsets,
+                isStopping,
+                jsonKeys()),
         0);
   }
 
   /** For a cluster whose horizon is kept too short for any sink, so that a test need not wait. */
   static EventsTask sinkForAnyHorizon(KafkaOffsets offsets) {
     return new EventsTask(
-        (context, options) -> new SinkWorker(new AnyHorizon(options), offsets, () -> false), 0);
+        (context, options) ->
+            new SinkWorker(new AnyHorizon(options), offsets, () -> false, jsonKeys()),
+        0);
+  }
+
+  private static KeyCheck jsonKeys() {
+    var converter = new JsonConverter();
+    converter.configure(Map.of("schemas.enable", "false"), true);
+    return new KeyCheck(converter, "");
   }
 
   private static final class AnyHorizon extends WorkerSettings {

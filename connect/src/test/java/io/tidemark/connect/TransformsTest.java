@@ -160,7 +160,7 @@ class TransformsTest extends TaskFixture {
   }
 
   private SinkRecord transformed(String written, Map<String, Object> value) {
-    return withBytes("", written, record(0, now(), value));
+    return withBytes("\"m42\"", written, record(0, now(), value));
   }
 
   private static SinkRecord withBytes(String key, String written, SinkRecord given) {
