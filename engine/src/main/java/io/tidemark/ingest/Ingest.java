@@ -86,8 +86,8 @@ public final class Ingest {
   private BooleanSupplier hasNoCluster = () -> false;
   private Supplier<Optional<String>> standstill = Optional::empty;
 
-  /** By the loop's clock. See {@link #limitByOtherHolders}. */
-  private long heedsNoticesUntilMicros = Micros.BEGINNING;
+  /** See {@link #limitByOtherHolders}. */
+  private boolean heedsNotices;
 
   public Ingest(
       Host host,
@@ -118,7 +118,7 @@ public final class Ingest {
           notices.changed();
         });
     entryBuilder = new EntryBuilder(host.layout().partitions());
-    home.onLead(() -> heedsNoticesUntilMicros = host.loop().nowMicros() + settings.horizonMicros());
+    home.onLead(() -> heedsNotices = true);
     writer = new LaneWriter(host, clock, activity, home, entryBuilder, this::wantedFrontier);
     throttle =
         new IngestThrottle(
@@ -402,16 +402,16 @@ public final class Ingest {
 
   /**
    * A home that takes its lane back may lack holds that the other holders have. So it goes on as a
-   * stand-in would, until they have none, or for a horizon. By then each has been set anew or has
-   * lapsed. Holders that restarted with it send no notice before they lead.
+   * stand-in would, until they have none. A notice tells only of its sender's own holds, so two
+   * homes can't keep each other back. Holders that restarted with it send none before they lead.
    */
   private long limitByOtherHolders(long passedMicros) {
-    if (host.loop().nowMicros() >= heedsNoticesUntilMicros) {
+    if (!heedsNotices) {
       return Micros.NEVER;
     }
     long limitMicros = notices.limitMicros(home, passedMicros);
     if (limitMicros >= Micros.NEVER && !holds.hasRestored()) {
-      heedsNoticesUntilMicros = Micros.BEGINNING;
+      heedsNotices = false;
     }
     return limitMicros;
   }

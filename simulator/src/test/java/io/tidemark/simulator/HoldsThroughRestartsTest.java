@@ -11,6 +11,7 @@ import io.tidemark.event.Receipt;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
@@ -131,8 +132,73 @@ class HoldsThroughRestartsTest {
 
     keepHoldOnTheOthers(first, 32);
     assertThat(send(world.nowMicros() - 12 * SECOND))
-        .as("a horizon later, since it was never set on the home again")
+        .as("a horizon later, though it was never set on the home again")
+        .isInstanceOf(Receipt.Saved.class);
+
+    world.runFor(world.layout().settings().horizonMicros());
+    assertThat(send(world.nowMicros() - 12 * SECOND))
+        .as("once it has lapsed on the others")
         .isInstanceOf(Receipt.Refused.class);
+    assertThat(lagMicros()).isLessThan(2 * SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lifted", "forgotten", "killed", "silent"})
+  void homesThatHeedAHoldDoNotKeepEachOtherBackOnceItHasEnded(String end) {
+    boot(3);
+    hold(2);
+    long horizonMicros = world.layout().settings().horizonMicros();
+    Cancellable renewals =
+        world
+            .loop()
+            .every(
+                SECOND,
+                () -> nodes.call(2, node -> node.hold("backlog", node.promisedMicros(), "token")));
+    for (int home : List.of(0, 1)) {
+      stop(home);
+      world.machine(home).start();
+      awaitReady();
+    }
+    world.runFor(2 * horizonMicros);
+    for (int home : List.of(0, 1)) {
+      assertThat(world.nowMicros() - frontierOf(home))
+          .isBetween(horizonMicros - SECOND, horizonMicros + 2 * SECOND);
+    }
+
+    renewals.cancel();
+    switch (end) {
+      case "lifted" -> nodes.call(2, node -> node.liftHold("backlog", "token"));
+      case "forgotten" -> world.runFor(horizonMicros);
+      case "killed" -> world.machine(2).kill();
+      default -> {
+        world.machine(2).pause();
+        world.runFor(5 * SECOND);
+      }
+    }
+    world.runFor(2 * SECOND);
+
+    assertThat(lagMicros()).isLessThan(2 * SECOND);
+  }
+
+  @Test
+  void aHomeThatHasSeenAllHoldsEndDoesNotHeedLaterOnes() {
+    boot(3);
+    hold(1);
+    restartTheHome();
+    nodes.call(1, node -> node.liftHold("backlog", "token"));
+    world.runFor(SECOND);
+
+    long from = hold(1, 2);
+    world.runFor(2 * SECOND);
+
+    assertThat(send(from)).isInstanceOf(Receipt.Refused.class);
+  }
+
+  private long frontierOf(int home) {
+    List<Long> promised = new ArrayList<>();
+    nodes.call(home, node -> promised.add(node.promisedMicros()));
+    assertThat(world.runUntil(() -> !promised.isEmpty(), SECOND)).isTrue();
+    return promised.get(0);
   }
 
   private void keepHoldOnTheOthers(long firstMicros, int seconds) {
