@@ -36,6 +36,9 @@ public final class CountFromPages {
   /** Even a billion keys then leave only a few hundred thousand in most ranges. */
   private static final int MOST_BORDERS = 1 << 14;
 
+  /** However little the memory, a sample of so many keys is not thinned out. */
+  private static final int FEW_BORDERS = 32;
+
   /**
    * One key's result.
    *
@@ -119,11 +122,19 @@ public final class CountFromPages {
     return last;
   }
 
-  /** All keys, for {@link #nextRound}. The borders are a sample of them, chosen by their hashes. */
-  public KeyRanges allKeys() throws DamagedException {
+  /** All keys, for {@link #nextRound}, with borders that take about {@code borderBytes} at most. */
+  public KeyRanges allKeys(long borderBytes) throws DamagedException {
+    List<byte[]> borders = sample(views, (keys, i, hash) -> true, borderBytes);
+    return new KeyRanges(borders, 0, borders.size() + 1, List.of());
+  }
+
+  /** Some of those keys, chosen by their hashes, in order. */
+  private List<byte[]> sample(List<PageView> pages, KeyChoice among, long mostBytes)
+      throws DamagedException {
     TreeMap<byte[], Long> sample = new TreeMap<>(Arrays::compareUnsigned);
     long below = ALL_HASHES;
-    for (PageView view : views) {
+    long bytes = 0;
+    for (PageView view : pages) {
       if (!view.overlaps(startMicros, endMicros - 1)) {
         continue;
       }
@@ -131,25 +142,34 @@ public final class CountFromPages {
       for (int i = 0; i < view.count(); i++) {
         ByteColumn keys = page.events.keys();
         long hash = archive.hash().of(keys, i) & ALL_HASHES - 1;
-        if (hash < below && touches(page, i) && view.marks().counts(i)) {
-          sample.put(Arrays.copyOfRange(keys.bytes(), keys.start(i), keys.start(i + 1)), hash);
+        if (hash < below
+            && touches(page, i)
+            && view.marks().counts(i)
+            && among.takes(keys, i, (int) hash)) {
+          byte[] key = Arrays.copyOfRange(keys.bytes(), keys.start(i), keys.start(i + 1));
+          bytes += sample.put(key, hash) == null ? KeyRanges.heapBytes(key) : 0;
+        }
+        while (sample.size() > (bytes > mostBytes ? FEW_BORDERS : MOST_BORDERS)) {
+          long half = below / 2;
+          sample.values().removeIf(other -> other >= half);
+          below = half;
+          bytes = sample.keySet().stream().mapToLong(KeyRanges::heapBytes).sum();
         }
       }
-      while (sample.size() > MOST_BORDERS) {
-        long half = below / 2;
-        sample.values().removeIf(hash -> hash >= half);
-        below = half;
-      }
     }
-    return new KeyRanges(List.copyOf(sample.keySet()), 0, sample.size() + 1, List.of());
+    return List.copyOf(sample.keySet());
   }
 
-  /** Counts the finals of as many of the next ranges as fit, and of at least one. */
+  /**
+   * Counts the finals of as many of the next ranges as fit. If not even one does, it counts
+   * nothing, and halves that range.
+   */
   public Round nextRound(KeyRanges ranges, long limitBytes, int partBytes) throws DamagedException {
     List<byte[]> borders = ranges.borders();
     KeyRanges.Pile pile = ranges.first(views);
     byte[] after = ranges.next() == 0 ? null : borders.get(ranges.next() - 1);
-    for (int width = ranges.width(); ; width = width * 2 / 3) {
+    long totalsBytes = Math.max(MIN_TOTALS_BYTES, limitBytes / 2);
+    for (int width = ranges.width(); ; width = Math.max(1, width * 2 / 3)) {
       int until = Math.min(pile.until(), ranges.next() + width);
       byte[] last = until > borders.size() ? null : borders.get(until - 1);
       WindowTotals totals = new WindowTotals(startMicros, endMicros, archive.hash());
@@ -157,11 +177,17 @@ public final class CountFromPages {
           (keys, i, hash) ->
               (after == null || compareKey(keys, i, after) > 0)
                   && (last == null || compareKey(keys, i, last) <= 0);
-      long totalsBytes = width == 1 ? Long.MAX_VALUE : Math.max(MIN_TOTALS_BYTES, limitBytes / 2);
       if (tally(pile.pages(), totals, inRange, false, totalsBytes)) {
         WindowTotals.PairWriter pairs =
             join.countApart(totals, pile.pages(), archive, limitBytes / 2);
         return new Round(totals.encodeInParts(pairs, partBytes), ranges.from(until, width));
+      } else if (width == 1) {
+        List<byte[]> inside = sample(pile.pages(), inRange, 0);
+        if (inside.size() > 1) {
+          // It is not the last key, so both halves have some.
+          return new Round(List.of(), ranges.splitAt(inside.get((inside.size() - 1) / 2)));
+        }
+        totalsBytes = Long.MAX_VALUE;
       }
     }
   }

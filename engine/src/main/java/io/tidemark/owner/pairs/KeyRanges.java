@@ -30,6 +30,9 @@ public record KeyRanges(List<byte[]> borders, int next, int width, List<Pile> pi
   /** About what the page takes that is being filled for a pile. */
   private static final long PAGE_BYTES = 128 << 10;
 
+  /** An array's header, and the reference to it. */
+  private static final long BORDER_OVERHEAD_BYTES = 24;
+
   /** The counted events of the ranges from the last pile's {@code until} up to this one's. */
   public record Pile(int until, List<PageView> pages) {}
 
@@ -46,6 +49,27 @@ public record KeyRanges(List<byte[]> borders, int next, int width, List<Pile> pi
   KeyRanges from(int range, int newWidth) {
     return new KeyRanges(
         borders, range, newWidth, piles.stream().filter(pile -> pile.until > range).toList());
+  }
+
+  /** Divides the next range after one of its keys, and forgets the borders that are behind it. */
+  KeyRanges splitAt(byte[] key) {
+    int behind = Math.max(0, next - 1);
+    List<byte[]> left = new ArrayList<>(borders.subList(behind, borders.size()));
+    left.add(next - behind, key);
+    return new KeyRanges(
+        List.copyOf(left),
+        next - behind,
+        1,
+        piles.stream().map(pile -> new Pile(pile.until - behind + 1, pile.pages)).toList());
+  }
+
+  /** What the borders take. */
+  public long borderBytes() {
+    return borders.stream().mapToLong(KeyRanges::heapBytes).sum();
+  }
+
+  static long heapBytes(byte[] border) {
+    return BORDER_OVERHEAD_BYTES + border.length;
   }
 
   public KeyRanges withoutPiles() {

@@ -50,6 +50,10 @@ final class WindowCounter {
     Counted(WindowFinals finals, @Nullable KeyRanges rest) {
       this(finals, rest, Micros.BEGINNING);
     }
+
+    long heapBytes() {
+      return finals.heapBytes() + (rest == null ? 0 : rest.borderBytes());
+    }
   }
 
   private final ShardContext context;
@@ -110,7 +114,7 @@ final class WindowCounter {
               new CountFromPages.Wanted(KeyFilter.ALL, true, false), limitBytes, mostBytes);
       return all.isPresent()
           ? new Counted(WindowFinals.of(block(window, all.get())), null)
-          : new Counted(none(window), count.allKeys());
+          : new Counted(none(window), count.allKeys(borderBytes()));
     } finally {
       work.close();
     }
@@ -143,6 +147,11 @@ final class WindowCounter {
     List<WindowFinals.Part> parts = new ArrayList<>(finals.parts());
     more.forEach(bytes -> parts.add(WindowFinals.Part.of(block(finals.window(), bytes))));
     return finals.withParts(parts);
+  }
+
+  /** Borders are held between jobs, by all shards at once when a window closes. */
+  private long borderBytes() {
+    return context.memory.evenShareOf(context.memory.workBytes() / 16);
   }
 
   private int partBytes() {

@@ -246,8 +246,7 @@ public final class WindowFinalizer {
 
   private void setPartly(@Nullable Counted counted) {
     state.finalsBytes +=
-        (counted == null ? 0 : counted.finals().heapBytes())
-            - (partly == null ? 0 : partly.finals().heapBytes());
+        (counted == null ? 0 : counted.heapBytes()) - (partly == null ? 0 : partly.heapBytes());
     partly = counted;
     if (counted == null || counted.rest() == null || counted.rest().piles().isEmpty()) {
       state.unused.addAll(piles);

@@ -10,7 +10,6 @@ import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.ScratchFile;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.WireWriter;
@@ -24,6 +23,8 @@ import org.junit.jupiter.api.Test;
 class KeyRangesTest {
   private final Archive archive = Archive.none(new TableHash(1));
   private long eventsRead;
+  private int largestPartBytes;
+  private int mostBorders;
 
   @Test
   @Tag("slow")
@@ -32,9 +33,9 @@ class KeyRangesTest {
     long[] read = new long[2];
     for (int i = 0; i < 2; i++) {
       List<PageView> pages = pages(20_000 << (2 * i));
-      byte[] atOnce = count(pages, Long.MAX_VALUE);
+      byte[] atOnce = count(pages, Long.MAX_VALUE, Long.MAX_VALUE);
       eventsRead = 0;
-      assertThat(count(pages, 256 << 10)).isEqualTo(atOnce);
+      assertThat(count(pages, 256 << 10, 64 << 10)).isEqualTo(atOnce);
       read[i] = eventsRead;
     }
     assertThat(read[1]).isLessThan(6 * read[0]);
@@ -46,21 +47,33 @@ class KeyRangesTest {
     long arrayHeaderBytes = 16;
     CountFromPages count = new CountFromPages(Settings.DEFAULTS, archive, 0, pages(15_000));
 
-    List<byte[]> held = count.nextRound(count.allKeys(), limitBytes, 1 << 20).rest().borders();
+    List<byte[]> held =
+        count.nextRound(count.allKeys(limitBytes), limitBytes, 1 << 20).rest().borders();
 
     long heldBytes = held.stream().mapToLong(key -> arrayHeaderBytes + key.length).sum();
-    KnownBug.expectFailure(
-        "borders-of-a-closing-window-exhaust-heap",
-        () -> assertThat(heldBytes).isLessThan(limitBytes));
+    assertThat(heldBytes).isLessThan(limitBytes);
   }
 
-  private byte[] count(List<PageView> pages, long limitBytes) throws IOException {
+  @Test
+  @Tag("slow")
+  void rangesThatAreTooLargeAreHalvedUntilTheyFit() throws IOException {
+    List<PageView> pages = pages(100_000);
+    byte[] atOnce = count(pages, Long.MAX_VALUE, Long.MAX_VALUE);
+    largestPartBytes = 0;
+    mostBorders = 0;
+
+    assertThat(count(pages, 128 << 10, 0)).isEqualTo(atOnce);
+    assertThat(largestPartBytes).isLessThan(32 << 10);
+    assertThat(mostBorders).isLessThan(64);
+  }
+
+  private byte[] count(List<PageView> pages, long limitBytes, long borderBytes) throws IOException {
     World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
     world.boot(host -> (from, message) -> {});
     ScratchFile scratch = new ScratchFile(world.machine(0).host().disk(), 1);
     CountFromPages count = new CountFromPages(Settings.DEFAULTS, archive, 0, pages);
     WireWriter finals = new WireWriter();
-    for (KeyRanges rest = count.allKeys(); !rest.isEmpty(); ) {
+    for (KeyRanges rest = count.allKeys(borderBytes); !rest.isEmpty(); ) {
       KeyRanges left = rest;
       if (left.isWorthDealing()) {
         rest =
@@ -69,8 +82,12 @@ class KeyRangesTest {
                 .orElseThrow();
       } else {
         CountFromPages.Round round = count.nextRound(left, limitBytes, 1 << 20);
-        round.parts().forEach(finals::raw);
+        for (byte[] part : round.parts()) {
+          finals.raw(part);
+          largestPartBytes = Math.max(largestPartBytes, part.length);
+        }
         rest = round.rest();
+        mostBorders = Math.max(mostBorders, rest.borders().size());
       }
     }
     return finals.toBytes();
