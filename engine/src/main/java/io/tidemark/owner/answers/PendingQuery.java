@@ -84,7 +84,11 @@ public final class PendingQuery {
   Runnable onEnd = () -> {};
   Consumer<Answer> afterAnswer = answer -> {};
 
-  private final Consumer<Answer> reply;
+  /**
+   * Dropped at the end. It leads to whatever else its reader has been given, and a job or a claim
+   * may hold this query for long after that has left the budget.
+   */
+  private Consumer<Answer> reply;
 
   /** Its job reads this, and stops. */
   private volatile boolean ended;
@@ -120,8 +124,9 @@ public final class PendingQuery {
 
   public void answer(Answer answer) {
     if (!ended) {
+      Consumer<Answer> reader = reply;
       end();
-      reply.accept(
+      reader.accept(
           query instanceof Query.Finals ? answer : CompleteBefore.set(answer, frontierMicros));
       afterAnswer.accept(answer);
     }
@@ -129,6 +134,7 @@ public final class PendingQuery {
 
   public void end() {
     ended = true;
+    reply = answer -> {};
     timer.cancel();
     onEnd.run();
   }
