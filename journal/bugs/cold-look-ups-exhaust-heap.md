@@ -1,13 +1,24 @@
-# Look-ups in a large window of the cold store can run a node out of memory
-
-**Open.** No fix was tried.
+# Look-ups in a large window of the cold store ran a node out of memory
 
 **Found by.** An independent tester, on a real process, who attacked [the fix for other reads](cold-reads-exhaust-heap.md).
 
-**How it shows.** A node with 384 MB of heap and 24 partitions has a window with 600,000 keys of 207 bytes in its store alone. 128 callers look up events by id, and the node dies in 2 to 25 s. So does 0.2.0. From the disk it lives.
+**How it showed.** A node with 384 MB of heap and 24 partitions had a window with 600,000 keys of 207 bytes in its store alone. 128 callers looked up events by id, and the node died in 2 to 25 s. So does 0.2.0.
 
-**Cause, by reading.** `QueryJobs.compute` and `prepare` claim no room for the records that they read. A partition makes one search of its disk at a time, but four of the store.
+**Cause.** `QueryJobs.compute` and `prepare` claimed no room for the records that they read, and each partition makes four searches of the store at once. A heap dump had 49 arrays of 5 MB, the size of a partition's finals.
 
-**Not tried yet.** Stopping a search to claim, as other reads do. A shared search would then start again for all of its look-ups, and hold the claim through two horizons of requests.
+**Fix.** A search of the store stops before large finals, and starts again with a claim, as other reads do. That holds for a lone search, a shared one, and a walk back from a repeat.
+A shared search makes one claim for all of its look-ups, and goes on while any of their readers stays.
+Searches of the disk still claim nothing. A partition makes one at a time, and a node with 192 MB lived through the same load from its disk.
 
-**Test.** `JobsOfManyPartitionsTest.lookUpsInSuchAWindowClaimMemoryToo` is expected to fail.
+| Heap, time under load | Before | After |
+|---|---|---|
+| 192 MB, 10 s | not run | 455 found, 30 got 503 |
+| 384 MB, 15 s | the node died | 768 found, 2 got 503 |
+| 2 GB, 8 s | 94 found, 181 got 503 | 369 found, 23 got 503 |
+
+Each figure is one run, on three busy cores, with a `file:` store.
+
+**Cost.** A search that comes to large finals reads the windows before them again, and once more whenever one is over a quarter larger than any before.
+It keeps its claim to its end, so with a slow store, other reads of large cold windows wait longer and may get 503. That was not measured.
+
+**Tests.** `JobsOfManyPartitionsTest.lookUpsInSuchAWindowClaimMemoryToo`, `aSharedSearchKeepsItsClaimForTheLastReaderThatStays` and `aWalkBackFromARepeatClaimsForTheLargeWindowOfTheFirstCopy`.

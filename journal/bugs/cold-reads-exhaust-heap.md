@@ -9,7 +9,7 @@
 **Fix.** It learns the size from the piece's index, and claims in the same way. These claims have a pool of their own, so a store that hangs holds up no read of the disk.
 
 They first shared the small pool of long cold reads. An independent tester found that one caller's list of a million keys then timed out behind its own partitions, which ran one by one. The pool is now eight times as large, and may pass the ceiling of `work`.
-That list is given again with 1 GB and with 512 MB, and so is this case's. A slower store or a larger window may still get 503. [Look-ups claim nothing yet.](cold-look-ups-exhaust-heap.md)
+That list is given again with 1 GB and with 512 MB, and so is this case's. A slower store or a larger window may still get 503. [Look-ups came later.](cold-look-ups-exhaust-heap.md)
 
 **Test.** `JobsOfManyPartitionsTest.readsOfLargeFinalsFromTheColdStoreTakeTurnsInTheBudget`, and `severalOfThemWaitForTheStoreAtOnceIfThereIsRoom`.
 

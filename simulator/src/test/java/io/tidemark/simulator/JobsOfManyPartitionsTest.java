@@ -18,7 +18,7 @@ import io.tidemark.lane.store.Journal;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
-import io.tidemark.testkit.KnownBug;
+import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,6 +37,7 @@ class JobsOfManyPartitionsTest extends LossStories {
   private static final int PARTITIONS = 64;
   private static final int RETURNING = 2;
   private static final int BUDGET_BYTES = 64 << 20;
+  private static final String PADDING = "m".repeat(200);
 
   /** The place of {@code SNAPSHOT_CHUNK} among the messages of {@link MessageTopic#ARCHIVE}. */
   private static final int CHUNK = 3;
@@ -134,13 +135,47 @@ class JobsOfManyPartitionsTest extends LossStories {
 
   @Test
   void lookUpsInSuchAWindowClaimMemoryToo() throws IOException {
-    long claimedBytes = mostClaimedByColdReads(BUDGET_BYTES, true);
-
-    KnownBug.expectFailure(
-        "cold-look-ups-exhaust-heap", () -> assertThat(claimedBytes).isPositive());
+    assertThat(mostClaimedByColdReads(BUDGET_BYTES, true)).isBetween(6L << 20, 15L << 20);
   }
 
-  private long mostClaimedByColdReads(int budgetBytes, boolean looksUp) throws IOException {
+  @Test
+  void aSharedSearchKeepsItsClaimForTheLastReaderThatStays() throws IOException {
+    long window = storeLargeWindow(BUDGET_BYTES, 0);
+    List<Answer> answers = new ArrayList<>();
+    List<Cancellable> calls = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      Query absent = new Query.FindEvent(0, KEY, Kind.SIGNAL, "absent" + i, window);
+      calls.add(nodes[0].querySender().ask(0, absent, 0, answers::add));
+    }
+    assertThat(world.runUntil(() -> claimedBytes() > 6 << 20, SECOND)).isTrue();
+    calls.subList(0, 7).forEach(Cancellable::cancel);
+    world.runFor(5 * SECOND);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.NotFound.class);
+    assertThat(claimedBytes()).isZero();
+  }
+
+  @Test
+  void aWalkBackFromARepeatClaimsForTheLargeWindowOfTheFirstCopy() throws IOException {
+    long window = storeLargeWindow(BUDGET_BYTES, 3);
+    List<Answer> answers = new ArrayList<>();
+    Query repeat = new Query.FindEvent(0, 0 + PADDING, Kind.SIGNAL, "s", window + 3 * SECOND);
+    nodes[0].querySender().ask(0, repeat, 0, answers::add);
+
+    assertThat(world.runUntil(() -> claimedBytes() > 6 << 20, 5 * SECOND)).isTrue();
+    world.runFor(5 * SECOND);
+
+    Event counted = ((Answer.Found) answers.get(0)).event();
+    assertThat(counted.savedStamp().window(SECOND)).isEqualTo(window);
+    assertThat(claimedBytes()).isZero();
+  }
+
+  private long claimedBytes() {
+    return memory(0).heldBytes(MemoryBudget.Use.WORK);
+  }
+
+  /** Only the store has it. Its first event is repeated so many times, a second apart. */
+  private long storeLargeWindow(int budgetBytes, int repeats) throws IOException {
     boot(
         1,
         Journal.SEGMENT_BYTES,
@@ -148,24 +183,33 @@ class JobsOfManyPartitionsTest extends LossStories {
         Map.of("horizon", "1s", "partitions", "1", "cold", "file:/simulated", "keep_local", "0"));
     world.machine(0).setMemory(budgetBytes, Long.MAX_VALUE);
     var events = new EventWriter(1 << 10);
-    String padding = "m".repeat(200);
     for (int i = 0; i < 10_000; i++) {
-      events.add(Event.signal("s", i + padding).withSent(world.nowMicros()));
+      events.add(Event.signal("s", i + PADDING).withSent(world.nowMicros()));
     }
     List<Receipts> receipts = new ArrayList<>();
     nodes[0].submit(events.batch(), receipts::add);
+    for (int i = 0; i < repeats; i++) {
+      world.runFor(SECOND);
+      var repeat = new EventWriter(1 << 10);
+      repeat.add(Event.signal("s", 0 + PADDING).withSent(world.nowMicros()));
+      nodes[0].submit(repeat.batch(), receipts::add);
+    }
     world.runFor(100 * SECOND);
     var saved = (Receipt.Saved) receipts.get(0).get(0);
     long window = world.layout().settings().windowOf(saved.stamp().midpoint());
     Catalog archive = Catalog.open(world.machine(0).disk().snapshot(), SeriesId.archive(0));
     assertThat(archive.coverage().cold().contains(window)).isTrue();
+    return window;
+  }
 
+  private long mostClaimedByColdReads(int budgetBytes, boolean looksUp) throws IOException {
+    long window = storeLargeWindow(budgetBytes, 0);
     List<Answer> answers = new ArrayList<>();
     for (int i = 0; i < 8; i++) {
       Query query =
           looksUp
-              ? new Query.FindEvent(0, i + padding, Kind.SIGNAL, "s", window)
-              : new Query.KeyResult(0, i + padding, window);
+              ? new Query.FindEvent(0, i + PADDING, Kind.SIGNAL, "s", window)
+              : new Query.KeyResult(0, i + PADDING, window);
       nodes[0].querySender().ask(0, query, 0, answers::add);
     }
     var claimedBytes = new LongSummaryStatistics();

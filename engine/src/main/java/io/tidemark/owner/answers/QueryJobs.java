@@ -232,10 +232,8 @@ final class QueryJobs {
             context.host, List.of(pending), isLong ? StepLimit.NONE : SHORT_JOB_EVENTS, roomBytes);
     Runnable ifStopped =
         () -> {
-          long neededBytes = steps.neededBytes();
-          // The next window may be a little larger.
-          pending.finalsBytes = Math.max(pending.finalsBytes, neededBytes + neededBytes / 4);
-          if (isLong || neededBytes == 0) {
+          noteNeed(pending, steps);
+          if (isLong || steps.neededBytes() == 0) {
             putOffAsLong(pending, ifLong);
           } else {
             againWithClaim(pending, ifLong.again());
@@ -260,11 +258,28 @@ final class QueryJobs {
     }
   }
 
+  private static void noteNeed(PendingQuery pending, StepLimit steps) {
+    // The next window may be a little larger.
+    long bytes = steps.neededBytes() + steps.neededBytes() / 4;
+    pending.finalsBytes = Math.max(pending.finalsBytes, bytes);
+  }
+
   /**
    * It begins anew once it has the room. A job that only waited would not count as running, so its
    * pages could be used again meanwhile.
    */
   private void againWithClaim(PendingQuery pending, Runnable again) {
+    withClaim(
+        pending,
+        () -> {
+          if (!pending.hasEnded()) {
+            again.run();
+          }
+        });
+  }
+
+  /** The claim ends with {@code task}, unless that starts a job which takes it. */
+  private void withClaim(PendingQuery pending, Runnable task) {
     JobQueue queue = turns.queueOf(pending, ShardJobs.Line.QUERY);
     queue.running++;
     jobs.whenGranted(
@@ -274,9 +289,7 @@ final class QueryJobs {
             free -> {
               // Each large array may cost a collection. The node's loop must run between them.
               pending.claim = () -> context.host.loop().execute(free);
-              if (!pending.hasEnded()) {
-                again.run();
-              }
+              task.run();
               pending.takeClaim().cancel();
             }));
   }
@@ -292,34 +305,73 @@ final class QueryJobs {
 
   /** One search for several look-ups of one queue. They are queued again even if it fails. */
   <T> void prepare(List<PendingQuery> sharing, ShardJobs.Reading<T> reading, Consumer<T> done) {
-    JobQueue queue = sharing.get(0).queue();
+    PendingQuery first = sharing.get(0);
+    JobQueue queue = first.queue();
     queue.running++;
+    queue.gathering = true;
     sharing.forEach(queue.waiting::remove);
     Runnable again =
         () -> sharing.stream().filter(each -> !each.hasEnded()).forEach(turns::enqueue);
+    StepLimit steps = stepsOfSearch(sharing);
+    Cancellable claim = first.takeClaim();
     jobs.tryToRead(
-        sharing.get(0).readsCold ? ShardJobs.Line.COLD : ShardJobs.Line.SEARCH,
-        new StepLimit(context.host, sharing, StepLimit.NONE, StepLimit.NONE)
-            .around(reading, done, () -> {}),
+        first.readsCold ? ShardJobs.Line.COLD : ShardJobs.Line.SEARCH,
+        steps.around(reading, done, () -> {}),
         turns.ending(
             queue,
+            claim::cancel,
             outcome -> {
               outcome.run();
-              again.run();
+              if (steps.neededBytes() == 0) {
+                again.run();
+              } else {
+                noteNeed(first, steps);
+                withClaim(first, () -> prepare(sharing, reading, done));
+              }
             }),
-        turns.ending(queue, damage -> again.run()),
-        turns.ending(queue, error -> again.run()));
+        turns.ending(queue, claim::cancel, damage -> again.run()),
+        turns.ending(queue, claim::cancel, error -> again.run()));
   }
 
-  /** For a job that holds little, and is either a search or sure to be short. */
+  /** For a job that holds little beside finals, and is either a search or sure to be short. */
   <T> void compute(
       PendingQuery pending, ShardJobs.Line line, ShardJobs.Reading<T> reading, Consumer<T> done) {
-    start(
-        pending,
-        line,
-        new StepLimit(context.host, List.of(pending), StepLimit.NONE, StepLimit.NONE)
-            .around(reading, done, () -> {}),
-        () -> {});
+    compute(pending, line, () -> attempt.accept(pending), reading, done);
+  }
+
+  private <T> void compute(
+      PendingQuery pending,
+      ShardJobs.Line line,
+      Runnable again,
+      ShardJobs.Reading<T> reading,
+      Consumer<T> done) {
+    StepLimit steps = stepsOfSearch(List.of(pending));
+    Runnable ifStopped =
+        () -> {
+          if (steps.neededBytes() > 0) {
+            noteNeed(pending, steps);
+            againWithClaim(pending, again);
+          }
+        };
+    Cancellable claim = pending.takeClaim();
+    start(pending, line, steps.around(reading, done, ifStopped), claim::cancel);
+  }
+
+  /**
+   * For a search that has no pages from the partition state, so that it can be repeated as it is.
+   */
+  <T> void searchArchive(PendingQuery pending, ShardJobs.Reading<T> reading, Consumer<T> done) {
+    Runnable again = () -> searchArchive(pending, reading, done);
+    compute(pending, ShardJobs.Line.SEARCH, again, reading, done);
+  }
+
+  /** The first reader claims for all. A partition makes only one search of its disk at a time. */
+  private StepLimit stepsOfSearch(List<PendingQuery> readers) {
+    PendingQuery first = readers.get(0);
+    long claimedBytes = first.claim == null ? 0 : first.finalsBytes;
+    long roomBytes =
+        first.readsCold ? Math.max(claimedBytes, limits.shortJobsRoomBytes()) : StepLimit.NONE;
+    return new StepLimit(context.host, readers, StepLimit.NONE, roomBytes);
   }
 
   /** {@code over} is called last, however the job has ended. */
