@@ -655,10 +655,10 @@ paths:
       operationId: uploadNow
       x-right: administer
       summary: Have this node upload what the cold store lacks now, and not within minutes.
-      description: It answers at once. Repeat it on every node until `stored_before` has passed the time that you need.
+      description: It answers at once. The node also looks for the objects of all its files, and `stored_before` is earlier or null meanwhile. Repeat it on every node until `stored_before` has passed the time that you need.
       responses:
         "200":
-          description: How far this node's history was in the store before the call.
+          description: How far this node's history is known to be in the store.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/ColdStatus"}

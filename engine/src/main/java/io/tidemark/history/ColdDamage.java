@@ -30,6 +30,10 @@ final class ColdDamage {
     return suspects;
   }
 
+  synchronized Ranges lostOrSuspect() {
+    return lost.with(suspects);
+  }
+
   synchronized void suspect(Ranges ranges) {
     suspects = suspects.with(ranges);
   }

@@ -22,6 +22,7 @@ final class ColdInspection {
    *
    * @param isFirst whether no manifest is known, so that one may be missing unnoticed
    * @param patrols whether the {@link ColdPatrol} takes its next step
+   * @param toList as {@link ColdPatrol#list}
    * @param signers the groups of which most must share the store. None if this node may not sign
    * @param mayHandOver whether the node's other series allow it to give up files
    * @param toProve for a former node, as {@link ColdHandover#prove}. It leaves nothing to the store
@@ -30,6 +31,7 @@ final class ColdInspection {
       ColdReview review,
       boolean isFirst,
       boolean patrols,
+      Ranges toList,
       List<int[]> signers,
       boolean mayHandOver,
       Optional<Ranges> toProve,
@@ -39,6 +41,7 @@ final class ColdInspection {
    * @param mendable what the store has lost, and this disk can replace
    * @param lostPages as {@link ColdIndex#without}
    * @param proven the part of {@code toProve} that has been read back
+   * @param unlisted the part of {@code toList} that is left for the next job
    * @param hasMore whether another job should follow soon
    */
   record Outcome(
@@ -46,6 +49,7 @@ final class ColdInspection {
       Ranges mendable,
       List<Range> lostPages,
       Ranges proven,
+      Ranges unlisted,
       boolean hasMore,
       Optional<String> whyFilesStay) {}
 
@@ -69,6 +73,7 @@ final class ColdInspection {
     Manifest manifest = head.usable();
     ColdDamage damage = series.damage();
     ColdProof proof = new ColdProof(series.store(), manifest);
+    Ranges unlisted = patrol.list(manifest, proof, order.toList);
     patrol.run(manifest, proof, order.patrols);
     review.takeBack(manifest, damage.lost());
     boolean isShared =
@@ -94,6 +99,6 @@ final class ColdInspection {
         Optional.of(
                 "Most nodes have not reached this node's cold store lately, so it deletes no files. Give all the same setting cold, and check that a file: store is mounted.")
             .filter(unused -> !isShared && users.hasWaited(order.nowMicros));
-    return new Outcome(head, mendable, lostPages, proven, hasMore || !proven.isEmpty(), why);
+    return new Outcome(head, mendable, lostPages, proven, unlisted, hasMore || !proven.isEmpty(), why);
   }
 }

@@ -12,6 +12,9 @@ final class ColdPatrol {
   /** With a round every three minutes, 13 months take 12 days. */
   private static final int PIECES_A_ROUND = 32;
 
+  /** Other series wait while these are listed. */
+  private static final int PIECES_ON_REQUEST = 256;
+
   private final Catalog catalog;
   private final ColdSeries series;
   private final long maxBytes;
@@ -21,6 +24,13 @@ final class ColdPatrol {
     this.catalog = catalog;
     this.series = series;
     this.maxBytes = maxBytes;
+  }
+
+  /** Lists some of those positions out of turn, before a {@link #run}. Returns the rest. */
+  Ranges list(Manifest manifest, ColdProof proof, Ranges wanted) {
+    Finding found = proof.list(wanted, PIECES_ON_REQUEST);
+    series.damage().suspect(found.lost().without(series.damage().lost()));
+    return wanted.within(manifest.ranges()).without(found.examined());
   }
 
   /** What is lost is read again at each step, since it may have been put back or replaced. */

@@ -89,6 +89,14 @@ final class ColdSync {
   /** Rounds follow each other at once while there is a backlog, and must not each wait for one. */
   private long patrolAtMicros = Micros.BEGINNING;
 
+  /** What is left of the listing that {@link #confirm} has begun, and the time that it was given. */
+  private Ranges unlisted = Ranges.NONE;
+
+  private long listingForMicros = Micros.BEGINNING;
+
+  /** The time of the listing before that, which has ended. */
+  private long listedForMicros = Micros.BEGINNING;
+
   private long sequenceAtLastRound = -1;
   private long roundAtMicros;
   private long restUntilMicros = Micros.BEGINNING;
@@ -208,6 +216,18 @@ final class ColdSync {
     rules.onWanted(catalog.id().number());
   }
 
+  /**
+   * Looks for the objects of all that this disk has, unless that is under way. Meanwhile the status
+   * goes no further than the time of the last such listing, so repeated calls still move it on.
+   */
+  void confirm(long presentMicros) {
+    if (unlisted.isEmpty()) {
+      unlisted = catalog.coverage().local();
+      listedForMicros = listingForMicros;
+      listingForMicros = presentMicros;
+    }
+  }
+
   ColdStatus status() {
     if (isFormer()) {
       return toProve.isEmpty()
@@ -215,13 +235,15 @@ final class ColdSync {
           : new ColdStatus(Micros.NEVER, 0, problems());
     }
     Ranges unstored = unstored();
+    Ranges unsafe =
+        unstored.with(catalog.coverage().local().within(series.damage().lostOrSuspect()));
     Boundary edge =
-        unstored.isEmpty()
-            ? catalog.coverage().end()
-            : edgeAt(unstored.firstFrom(Micros.BEGINNING));
-    boolean hasNothingToDo = unstored.isEmpty() && policy.duty() == SeriesPolicy.Duty.STAND_IN;
+        unsafe.isEmpty() ? catalog.coverage().end() : edgeAt(unsafe.firstFrom(Micros.BEGINNING));
+    boolean hasNothingToDo = unsafe.isEmpty() && policy.duty() == SeriesPolicy.Duty.STAND_IN;
     return new ColdStatus(
-        hasNothingToDo ? Micros.NEVER : edge.frontierMicros(),
+        Math.min(
+            hasNothingToDo ? Micros.NEVER : edge.frontierMicros(),
+            unlisted.isEmpty() ? Micros.NEVER : listedForMicros),
         unstored.isEmpty() ? 0 : context.nowMicros() - unstoredSinceMicros,
         problems());
   }
@@ -267,6 +289,7 @@ final class ColdSync {
     } else if (isDue
         || isHurried
         || hasMoreToReview
+        || !unlisted.isEmpty()
         || !series.damage().suspects().isEmpty()
         || hasNewGaps(unoffered)) {
       review(unoffered, isDue);
@@ -324,6 +347,7 @@ final class ColdSync {
             review,
             manifest.filter(known -> known.sequence() > 0).isEmpty(),
             patrols,
+            unlisted,
             cold.isWritable()
                 ? List.of(rules.properNodes(catalog.id().number()), context.laneHolders().get())
                 : List.of(),
@@ -336,6 +360,7 @@ final class ColdSync {
         outcome -> {
           Head head = outcome.head();
           note(outcome);
+          unlisted = unlisted.without(order.toList()).with(outcome.unlisted());
           noteFit(true);
           take(head.usable());
           onChange.run();
@@ -592,7 +617,7 @@ final class ColdSync {
     return isFormer() ? local.within(mendable) : local.without(stored().without(mendable));
   }
 
-  /** For a position at which a stretch of {@link #unstored} begins. */
+  /** The boundary at a position if that is known without a read, or else the series' start. */
   private Boundary edgeAt(long position) {
     return manifest.stream()
         .flatMap(

@@ -327,14 +327,25 @@ public final class History {
     coldSyncs().forEach(ColdSync::hurry);
   }
 
+  /**
+   * For an operator who may be about to discard this disk: a manifest is only a claim, so {@link
+   * #coldStatus} reaches the present only once the objects of the disk's files have been listed.
+   */
+  public void confirmUploads() {
+    long presentMicros = latestMicros();
+    coldSyncs().forEach(sync -> sync.confirm(presentMicros));
+  }
+
+  private long latestMicros() {
+    return catalogs.values().stream()
+        .mapToLong(one -> one.coverage().end().latestMicros())
+        .max()
+        .orElse(Micros.BEGINNING);
+  }
+
   /** Empty without a cold store. */
   public Optional<ColdStatus> coldStatus() {
-    long latestMicros =
-        catalogs.values().stream()
-            .mapToLong(one -> one.coverage().end().latestMicros())
-            .max()
-            .orElse(Micros.BEGINNING);
-    var own = new ColdStatus(latestMicros, 0, whyColdIsOnlyRead.get().stream().toList());
+    var own = new ColdStatus(latestMicros(), 0, whyColdIsOnlyRead.get().stream().toList());
     return context
         .cold()
         .map(cold -> coldSyncs().map(ColdSync::status).reduce(own, ColdStatus::and));

@@ -15,6 +15,14 @@ import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedStore;
 import java.io.IOException;
 import java.util.Map;
+import io.tidemark.node.ClusterDescription;
+import io.tidemark.history.ColdCopy;
+import io.tidemark.history.Range;
+import java.util.Arrays;
+import java.util.List;
+import io.tidemark.node.Node;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -89,6 +97,46 @@ class HarmedColdStoreTest extends LossStories {
     KnownBug.expectFailure(
         "cold-store-only-copy", () -> assertThat(answer).isInstanceOf(Answer.OneResult.class));
     assertThat(nodes).noneMatch(node -> node.status().whole());
+  }
+
+  /** No file is due for a day, so nothing but the request makes a node look for the objects. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRequestedUploadEndsOnlyOnceLostObjectsAreReplaced(boolean onNewDisks) {
+    var settings = Map.of("horizon", "1s", "cold", "file:/simulated", "partitions", "1");
+    boot(3, Journal.SEGMENT_BYTES, SizeLimit::usual, settings);
+    long window = save(0, "kept", 7);
+    world.runFor(30 * SECOND);
+    assertThat(storedBeforeMicros()).isGreaterThan(window + SECOND);
+    assertThat(world.store().objects().keySet().removeIf(name -> name.contains(".part"))).isTrue();
+    for (int node = 0; onNewDisks && node < nodes.length; node++) {
+      empty(node);
+      awaitWhole();
+    }
+
+    int requests = 0;
+    do {
+      assertThat(requests++).isLessThan(300);
+      world.runFor(SECOND / 10);
+      Arrays.stream(nodes).forEach(Node::hurryUploads);
+    } while (storedBeforeMicros() <= window + SECOND);
+
+    for (SeriesId series : List.of(SeriesId.lane(0), archive())) {
+      assertThat(lostByStore(series)).isEqualTo(Ranges.NONE);
+    }
+  }
+
+  private Ranges lostByStore(SeriesId series) {
+    var store = ClusterDescription.storeOf(world.store(), nodes[0].identity());
+    var cluster = new ClusterDescription("", world.layout(), records());
+    return ColdCopy.of(store, cluster, series).without(Ranges.of(Range.ALL)).coverage().gaps();
+  }
+
+  private long storedBeforeMicros() {
+    return Arrays.stream(nodes)
+        .mapToLong(node -> node.status().cold().orElseThrow().storedBeforeMicros())
+        .min()
+        .orElseThrow();
   }
 
   @Test

@@ -87,6 +87,7 @@ public final class StatusCalls {
   public CompletableFuture<HttpReply> upload(HttpCall call) {
     return engine.call(
         service -> {
+          service.hurryUploads();
           ColdStatus cold =
               service
                   .status()
@@ -94,7 +95,6 @@ public final class StatusCalls {
                   .orElseThrow(
                       () ->
                           new Problem(409, "refused", "The setting cold is not set on this node."));
-          service.hurryUploads();
           return HttpReply.json(toJson(cold));
         });
   }
