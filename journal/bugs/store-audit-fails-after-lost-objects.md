@@ -20,4 +20,4 @@ A lane's file closes at each multiple of 180 s, so it was luck whether that came
 
 **Cost.** After a request, `stored_before` is null or earlier for a moment. A listing takes about one call for ten pieces, or 50 for a day of one series (computed).
 
-**Test.** `HarmedColdStoreTest.aRequestedUploadEndsOnlyOnceLostObjectsAreReplaced`, with and without new disks.
+**Test.** `HarmedColdStoreTest.aRequestedUploadEndsOnlyOnceLostObjectsAreReplaced`, with and without new disks. Clause 150 holds in three of three runs at the same point of the 180 s.

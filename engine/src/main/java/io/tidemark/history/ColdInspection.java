@@ -99,6 +99,7 @@ final class ColdInspection {
         Optional.of(
                 "Most nodes have not reached this node's cold store lately, so it deletes no files. Give all the same setting cold, and check that a file: store is mounted.")
             .filter(unused -> !isShared && users.hasWaited(order.nowMicros));
-    return new Outcome(head, mendable, lostPages, proven, unlisted, hasMore || !proven.isEmpty(), why);
+    return new Outcome(
+        head, mendable, lostPages, proven, unlisted, hasMore || !proven.isEmpty(), why);
   }
 }

@@ -89,13 +89,21 @@ final class ColdSync {
   /** Rounds follow each other at once while there is a backlog, and must not each wait for one. */
   private long patrolAtMicros = Micros.BEGINNING;
 
-  /** What is left of the listing that {@link #confirm} has begun, and the time that it was given. */
+  /**
+   * What is left of the listing that {@link #confirm} has begun, and the time that it was given.
+   */
   private Ranges unlisted = Ranges.NONE;
 
   private long listingForMicros = Micros.BEGINNING;
 
   /** The time of the listing before that, which has ended. */
   private long listedForMicros = Micros.BEGINNING;
+
+  /** What is left of a {@link #search}. */
+  private Ranges unsearched = Ranges.NONE;
+
+  /** What was lost at the last {@link #takeNewLoss}. */
+  private Ranges toldLost = Ranges.NONE;
 
   private long sequenceAtLastRound = -1;
   private long roundAtMicros;
@@ -228,6 +236,32 @@ final class ColdSync {
     }
   }
 
+  /** Looks for the objects of all that was left to the store, unless that is under way. */
+  void search() {
+    if (unsearched.isEmpty()) {
+      unsearched = catalog.coverage().cold();
+    }
+  }
+
+  /** Whether the store has been found to have lost more since the last call. */
+  boolean takeNewLoss() {
+    Ranges before = toldLost;
+    toldLost = lost();
+    Ranges news = toldLost.without(before);
+    return !news.isEmpty() && !news.without(accepted()).isEmpty();
+  }
+
+  /** As {@link History#lostByColdStore}. */
+  Ranges lostForGood() {
+    return catalog.id().kind() == SeriesKind.LANE
+        ? lost().without(accepted())
+        : lost().within(rules.lost(catalog.id().number()));
+  }
+
+  private Ranges accepted() {
+    return catalog.id().kind() == SeriesKind.LANE ? rules.lost(catalog.id().number()) : Ranges.NONE;
+  }
+
   ColdStatus status() {
     if (isFormer()) {
       return toProve.isEmpty()
@@ -249,10 +283,8 @@ final class ColdSync {
   }
 
   private List<String> problems() {
-    Ranges accepted =
-        catalog.id().kind() == SeriesKind.LANE ? rules.lost(catalog.id().number()) : Ranges.NONE;
     Optional<String> loss =
-        lost().without(accepted).list().stream()
+        lost().without(accepted()).list().stream()
             .findFirst()
             .map(
                 range ->
@@ -290,6 +322,7 @@ final class ColdSync {
         || isHurried
         || hasMoreToReview
         || !unlisted.isEmpty()
+        || !unsearched.isEmpty()
         || !series.damage().suspects().isEmpty()
         || hasNewGaps(unoffered)) {
       review(unoffered, isDue);
@@ -347,7 +380,7 @@ final class ColdSync {
             review,
             manifest.filter(known -> known.sequence() > 0).isEmpty(),
             patrols,
-            unlisted,
+            unlisted.with(unsearched),
             cold.isWritable()
                 ? List.of(rules.properNodes(catalog.id().number()), context.laneHolders().get())
                 : List.of(),
@@ -360,7 +393,9 @@ final class ColdSync {
         outcome -> {
           Head head = outcome.head();
           note(outcome);
-          unlisted = unlisted.without(order.toList()).with(outcome.unlisted());
+          Ranges listed = order.toList().without(outcome.unlisted());
+          unlisted = unlisted.without(listed);
+          unsearched = unsearched.without(listed);
           noteFit(true);
           take(head.usable());
           onChange.run();

@@ -351,6 +351,14 @@ public final class History {
         .map(cold -> coldSyncs().map(ColdSync::status).reduce(own, ColdStatus::and));
   }
 
+  /**
+   * What this node has found the cold store to have lost: of a lane, entries whose loss has not
+   * been accepted, and of an archive, windows that can't be computed again.
+   */
+  public Ranges lostByColdStore(SeriesId id) {
+    return series(id).flatMap(Series::cold).map(ColdSync::lostForGood).orElse(Ranges.NONE);
+  }
+
   private Stream<ColdSync> coldSyncs() {
     return List.copyOf(catalogs.keySet()).stream()
         .flatMap(id -> series(id).flatMap(Series::cold).stream());
@@ -548,6 +556,10 @@ public final class History {
   private void tick() {
     for (SeriesId id : List.copyOf(catalogs.keySet())) {
       series(id).ifPresent(Series::tick);
+      if (series(id).flatMap(Series::cold).filter(ColdSync::takeNewLoss).isPresent()) {
+        // Harm seldom ends with one object, and an operator should have to accept a loss only once.
+        coldSyncs().forEach(ColdSync::search);
+      }
     }
   }
 

@@ -19,7 +19,7 @@ import java.util.Set;
  * @param history older entries that no node which answered has, unless their loss was accepted
  * @param unfinished whether some node waits for the record of a loss
  * @param blocker what keeps this word from making a record, in words for an operator
- * @param refusal why this run of the command will never make one, likewise
+ * @param refusal why this run of the command will never make the one that is needed, likewise
  * @param accepted the losses that have been accepted so far
  */
 public record DiskLoss(

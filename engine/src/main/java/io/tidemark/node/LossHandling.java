@@ -2,6 +2,9 @@ package io.tidemark.node;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.gossip.Gossip;
+import io.tidemark.history.History;
+import io.tidemark.history.SeriesId;
+import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.fenced.FencedLanes;
@@ -34,21 +37,30 @@ import java.util.stream.IntStream;
 final class LossHandling {
   private static final String NEEDS_CLOCKS =
       "A loss is recorded only while all clocks agree, since the record says until when events may be lost. ";
+  private static final String STORE_LOST_MORE =
+      "A loss has been recorded, but the cold store has lost more than was known then. Put its objects back, or run this again to accept that loss too.";
 
   private final Host host;
   private final ChangeLog changes;
   private final Gossip gossip;
   private final FencedLanes lanes;
+  private final History history;
   private final LossAgreement agreement;
   private Set<Integer> lastNamed = Set.of();
   private long lastRun;
 
   LossHandling(
-      Host host, ChangeLog changes, Gossip gossip, FencedLanes lanes, LossAgreement agreement) {
+      Host host,
+      ChangeLog changes,
+      Gossip gossip,
+      FencedLanes lanes,
+      History history,
+      LossAgreement agreement) {
     this.host = host;
     this.changes = changes;
     this.gossip = gossip;
     this.lanes = lanes;
+    this.history = history;
     this.agreement = agreement;
   }
 
@@ -100,7 +112,12 @@ final class LossHandling {
                 .or(() -> listConflict(heard.keySet()))
                 .or(() -> clockConflict(seen))
                 .or(agreement::coldProblem),
-            agreement.refusalOf(telling.run()),
+            agreement
+                .refusalOf(telling.run())
+                .or(
+                    () ->
+                        furtherLoss(telling.run(), lostHistory)
+                            .filter(unused -> !isUnfinished && silent.isEmpty())),
             agreement.records());
     if (loss.allows(word)) {
       if (isNewWord) {
@@ -121,6 +138,30 @@ final class LossHandling {
       }
     }
     return loss;
+  }
+
+  /**
+   * A run makes one record, so it would wait in vain for what that has left out. But entries that
+   * no node has may yet turn up in the cold store, unless they have been looked for there.
+   */
+  private Optional<String> furtherLoss(long run, List<LostEntries> lostHistory) {
+    return agreement
+        .records()
+        .madeBy(run)
+        .filter(record -> lostHistory.stream().anyMatch(this::isLostByColdStore))
+        .map(record -> STORE_LOST_MORE);
+  }
+
+  /** Entries whose loss was accepted count again only for the finals that stood in for them. */
+  private boolean isLostByColdStore(LostEntries lost) {
+    if (agreement.records().lostEntries().contains(lost)) {
+      return history.numbers(SeriesKind.ARCHIVE).stream()
+          .anyMatch(partition -> !history.lostByColdStore(SeriesId.archive(partition)).isEmpty());
+    }
+    return !history
+        .lostByColdStore(SeriesId.lane(lost.lane()))
+        .within(lost.entries().after(), lost.entries().upTo())
+        .isEmpty();
   }
 
   /**

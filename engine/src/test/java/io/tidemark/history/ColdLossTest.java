@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -198,6 +199,27 @@ class ColdLossTest extends ColdFixture {
     cluster.runSeconds(15);
     assertThat(holders()).allMatch(node -> status(node).problems().isEmpty());
     assertAllIsReadableEverywhere();
+  }
+
+  /** The patrol would need many rounds for so many pieces. */
+  @Tag("slow")
+  @Test
+  void oneMissingObjectHasAllOthersLookedFor() throws IOException {
+    for (long until = 20; until <= 6_000; until += 20) {
+      appendEverywhere(until);
+      keepLocalFrom(until - 100);
+      cluster.node(0).history.hurryUploads();
+      cluster.runSeconds(2);
+    }
+    for (int upload = 10; upload <= 250; upload += 40) {
+      assertThat(under(DATA + "0/" + upload + "-").keySet().removeIf(n -> n.contains(ColdRef.PART)))
+          .isTrue();
+    }
+    History history = cluster.node(1).history;
+    cluster.world.runUntil(() -> !history.lacking(LANE).isEmpty(), 60 * SECOND);
+    cluster.runSeconds(5);
+
+    assertThat(history.lacking(LANE).list()).hasSize(7);
   }
 
   @Test

@@ -5,27 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.diagnosis.Incident;
 import io.tidemark.history.Catalog;
+import io.tidemark.history.ColdCopy;
+import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.store.Journal;
+import io.tidemark.node.ClusterDescription;
+import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedStore;
 import java.io.IOException;
-import java.util.Map;
-import io.tidemark.node.ClusterDescription;
-import io.tidemark.history.ColdCopy;
-import io.tidemark.history.Range;
 import java.util.Arrays;
 import java.util.List;
-import io.tidemark.node.Node;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes that leave their history to the cold store as soon as they may. */
 @Tag("slow")
@@ -97,6 +98,48 @@ class HarmedColdStoreTest extends LossStories {
     KnownBug.expectFailure(
         "cold-store-only-copy", () -> assertThat(answer).isInstanceOf(Answer.OneResult.class));
     assertThat(nodes).noneMatch(node -> node.status().whole());
+  }
+
+  /** The first record gives up entries of one lane. More of them, or their finals, go later. */
+  @ParameterizedTest
+  @ValueSource(strings = {"lane-1", "archive-0"})
+  void aRunThatHasMadeItsRecordEndsWhenTheStoreHasLostMore(String series) {
+    var settings =
+        Map.of("horizon", "1s", "cold", "file:/simulated", "keep_local", "0", "partitions", "1");
+    boot(3, 4 << 10, SizeLimit::usual, settings);
+    Set<String> early = Set.of();
+    for (int second = 0; second < 90; second++) {
+      save(second % nodes.length, "event-" + second, 1);
+      world.runFor(SECOND);
+      early = second == 20 ? Set.copyOf(world.store().objects().keySet()) : early;
+    }
+    losePieces(early, "lane-0");
+    runTheCommand(Set.of(), 7);
+    awaitWhole();
+    assertThat(refusalOfRun(7)).isEmpty();
+
+    losePieces(early, series);
+    assertThat(refusalOfRun(7)).get().asString().contains("has lost more", "again");
+    assertThat(records().list()).hasSize(1);
+
+    runTheCommand(Set.of(), 8);
+    awaitWhole();
+    assertThat(refusalOfRun(8)).isEmpty();
+    assertThat(told.needsRecord()).isFalse();
+    assertThat(records().list()).hasSize(2);
+  }
+
+  private void losePieces(Set<String> among, String series) {
+    among.stream()
+        .filter(name -> name.contains(series + "/data/") && name.contains(".part"))
+        .forEach(world.store().objects()::remove);
+    world.runFor(30 * SECOND);
+  }
+
+  private Optional<String> refusalOfRun(int run) {
+    acceptTheLossOf(Set.of(), run, Set.of());
+    world.runFor(2 * SECOND);
+    return told.refusal();
   }
 
   /** No file is due for a day, so nothing but the request makes a node look for the objects. */
