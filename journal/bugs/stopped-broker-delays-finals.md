@@ -16,3 +16,6 @@ A single try to connect would be simpler. But a load balancer may refuse new con
 
 **What it does not cover.** A registered broker whose address is silent, or has no name any more, looks like one that has just lost power, and Kafka does not say since when it is fenced. It delays finals after each task's start until it is unregistered.
 So does one that had stopped before that worker first ran the sink, since [a refusal alone proves nothing](restarted-task-takes-a-frozen-broker-for-stopped.md).
+
+That part is open. Going by the refusal was tried, and made dead letters of 245 of 1,536 punctual records. A new worker sees the same of both brokers, a fenced one that refuses connections, so it waits.
+`BrokerLinkTest.aNewWorkerKnowsThatABrokerHasStoppedBeforeItsStart` and `StreamProgressTest.aBrokerThatWasNotSeenToStopDelaysNothing` are expected to fail. The second also requires that the delay ends after 335 s.

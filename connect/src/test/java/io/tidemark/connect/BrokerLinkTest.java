@@ -3,6 +3,7 @@ package io.tidemark.connect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.server.local.Ports;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -76,6 +77,22 @@ class BrokerLinkTest {
     Thread.sleep(1_500);
 
     assertThat(link.isStopped()).isFalse();
+  }
+
+  /** The new link sees just what that of {@link #aRefusalAloneIsNoStop} does. */
+  @Test
+  void aNewWorkerKnowsThatABrokerHasStoppedBeforeItsStart() throws Exception {
+    accepted.close();
+    while (!link.isStopped()) {
+      Thread.sleep(20);
+    }
+    link.close(Runnable::run);
+
+    link = BrokerLink.open(InetAddress.getLoopbackAddress().getHostAddress(), port);
+    Thread.sleep(1_500);
+
+    KnownBug.expectFailure(
+        "stopped-broker-delays-finals", () -> assertThat(link.isStopped()).isTrue());
   }
 
   /** A machine that has lost power resets each connection only when that is next used. */

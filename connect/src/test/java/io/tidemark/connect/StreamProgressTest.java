@@ -320,6 +320,20 @@ class StreamProgressTest {
     assertThat(lowWater()).isEqualTo(now - 2 * SECOND - POLL);
   }
 
+  /** Its machine is gone, or it had stopped before the worker started. */
+  @Test
+  void aBrokerThatWasNotSeenToStopDelaysNothing() {
+    rollCall = answerOf(Set.of(0), Set.of(1));
+
+    pollUntil(220, this::passOnBoth);
+    KnownBug.expectFailure(
+        "stopped-broker-delays-finals",
+        () -> assertThat(lowWater()).isEqualTo(now - 2 * SECOND - POLL));
+
+    pollUntil(90 + 336, this::passOnBoth);
+    assertThat(lowWater()).isEqualTo(now - 2 * SECOND - POLL);
+  }
+
   @Test
   void aStoppedBrokerDoesNotExcuseASilentOne() {
     rollCall = answerOf(Set.of(0), Set.of(1, 2));
