@@ -22,7 +22,9 @@ final class Answers {
     }
     if (answer instanceof Answer.Removed removed) {
       throw new TidemarkException(
-          "The cluster keeps only the windows from " + removed.oldestWindow() + " on.");
+          "That time has been removed. After it, the cluster keeps only the windows from "
+              + removed.oldestWindow()
+              + " on.");
     }
     return type.cast(answer);
   }

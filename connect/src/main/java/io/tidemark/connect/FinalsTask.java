@@ -188,7 +188,7 @@ public final class FinalsTask extends SourceTask {
     if (end instanceof Answer.Removed removed) {
       if (lastWindow != 0) {
         throw new ConnectException(
-            "The finals from window %d on are wanted, but the cluster keeps only those from %d. To skip the gap, reset this connector's offsets and leave out %s."
+            "The finals from window %d on are wanted, but of these the cluster keeps only those from %d. To skip the gap, reset this connector's offsets and leave out %s."
                 .formatted(lastWindow, removed.oldestWindow(), ConnectorOptions.FROM));
       }
       long from = client.layout().settings().windowOf(removed.oldestWindow() + nextMarginMicros());

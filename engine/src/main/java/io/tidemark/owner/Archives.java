@@ -198,8 +198,7 @@ final class Archives implements SeriesRules {
 
   @Override
   public long recomputableBefore(long lanesRemovedFromMicros) {
-    return Math.max(
-        Micros.BEGINNING, settings.windowOf(lanesRemovedFromMicros) - influence.marginMicros());
+    return influence.recomputableBefore(lanesRemovedFromMicros);
   }
 
   @Override

@@ -209,7 +209,10 @@ public sealed interface Answer {
    */
   record Owners(List<Integer> nodes) implements Answer {}
 
-  /** The {@code keep} setting has removed all windows before {@code oldestWindow}. */
+  /**
+   * The {@code keep} setting has removed what was asked for. Reads can go on at {@code
+   * oldestWindow}. Earlier history may still be there, as from a backup.
+   */
   record Removed(long oldestWindow) implements Answer {}
 
   /**

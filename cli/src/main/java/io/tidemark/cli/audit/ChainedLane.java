@@ -122,6 +122,11 @@ final class ChainedLane extends LaneEntries {
   }
 
   @Override
+  List<Coverage> coverages() {
+    return copies.stream().map(Copy::coverage).toList();
+  }
+
+  @Override
   Ranges present() {
     return copies.stream().map(copy -> copy.readable).reduce(Ranges.NONE, Ranges::with);
   }
@@ -191,7 +196,7 @@ final class ChainedLane extends LaneEntries {
     passWhatKeepRemoved();
     if (number == position) {
       number = Math.min(end.position(), present().firstFrom(position));
-      source.reportAbsent(lane, Ranges.of(position, number).without(reported), findings);
+      reportAbsent(source, lane, Ranges.of(position, number).without(reported));
     }
     return true;
   }

@@ -1,6 +1,8 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -31,6 +33,9 @@ final class MissingFinals {
 
   /** Nodes give up earlier windows that none of them has, whatever their {@code keep} is now. */
   private long recomputableFromMicros;
+
+  /** They give up these too, since some of their events were in a removed gap. */
+  private Ranges nearRemovedGaps = Ranges.NONE;
 
   private long frontier;
 
@@ -68,11 +73,18 @@ final class MissingFinals {
   void goBy(LaneExtent logs) {
     frontier = logs.frontier();
     decidedBeforeMicros = logs.committedFrontier();
+    var influence = new InfluenceBounds(source.layout().settings());
+    for (Range times : logs.timesOfRemovedGaps().list()) {
+      nearRemovedGaps =
+          nearRemovedGaps.with(
+              influence.recomputableBefore(times.from()),
+              influence.recomputableFrom(times.until() - 1));
+    }
     long removedReachMicros = logs.removedReachMicros();
     recomputableFromMicros =
         removedReachMicros == Micros.BEGINNING
             ? Micros.BEGINNING
-            : new InfluenceBounds(source.layout().settings()).recomputableFrom(removedReachMicros);
+            : influence.recomputableFrom(removedReachMicros);
   }
 
   /**
@@ -127,8 +139,9 @@ final class MissingFinals {
     // In a stall the clock is ahead of the logs, and on another machine it may be behind them.
     long nowMicros = Math.max(frontier, clockMicros.getAsLong());
     for (StoredFinals owner : archives) {
-      if (owner.hasRemoved(window)
-          && (window < recomputableFromMicros || owner.hasKeepPassed(window, nowMicros))) {
+      if (nearRemovedGaps.contains(window)
+          || (owner.hasRemoved(window)
+              && (window < recomputableFromMicros || owner.hasKeepPassed(window, nowMicros)))) {
         findings.note("Some results were not compared: keep has removed their finals.");
         return true;
       }

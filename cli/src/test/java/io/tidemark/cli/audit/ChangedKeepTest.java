@@ -4,11 +4,12 @@ import static io.tidemark.testkit.world.World.EPOCH_MICROS;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.history.Ranges;
 import io.tidemark.lane.store.Journal;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -42,11 +43,12 @@ class ChangedKeepTest {
   }
 
   @Test
-  void whatKeepRemovedAfterTheEndOfABackupIsNoDamage() throws IOException {
+  void whatKeepRemovedAfterTheEndOfABackupIsNoDamage(@TempDir Path out) throws IOException {
     BusyCluster cluster = new BusyCluster(3, NO_KEEP);
     cluster.world.runFor(25 * SECOND);
     var backup = cluster.world.machine(2).disk().snapshot();
     cluster.world.runFor(65 * SECOND);
+    Checkpoint beforeRemoval = cluster.checkpoint(folder);
     cluster.removeBefore(EPOCH_MICROS + 65 * SECOND, EPOCH_MICROS + 75 * SECOND);
     cluster.world.machine(2).kill();
     cluster.world.machine(2).disk().rollBackTo(backup);
@@ -60,9 +62,50 @@ class ChangedKeepTest {
     cluster.world.runFor(15 * SECOND);
 
     assertThat(cluster.allAreWhole()).isTrue();
-    AuditReport report = cluster.audit(folder);
-    KnownBug.expectFailure(
-        "audit-takes-a-removed-gap-for-damage", () -> assertThat(report.findings()).isEmpty());
+    Path records = out.resolve("records");
+    AuditReport report = cluster.prepareAudit(folder).records(records).run();
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.notes()).anyMatch(note -> note.contains("keep has removed entries"));
+    AuditReport inRounds = cluster.prepareAudit(folder).inShortRounds().run();
+    assertThat(inRounds.findings()).isEmpty();
+    assertThat(inRounds.finalsCompared()).isEqualTo(report.finalsCompared());
+
+    Ranges lacking =
+        RecordsCoverage.beside(records).orElseThrow().lackingIn(records, report.copies());
+    assertThat(Ranges.of(at(26), at(50)).without(lacking)).isEqualTo(Ranges.NONE);
+    assertThat(lacking.within(Ranges.of(at(0), at(10)).with(at(70), at(100))))
+        .isEqualTo(Ranges.NONE);
+    for (WindowSpan side : List.of(span(0, 10), span(80, 100))) {
+      AuditReport ofSide = cluster.prepareAudit(folder).span(side).run();
+      assertThat(ofSide.findings()).isEmpty();
+      assertThat(ofSide.finalsCompared()).isPositive().isEqualTo(3 * ofSide.results());
+    }
+    assertThat(cluster.prepareAudit(folder).span(span(40, 45)).records(records).run().findings())
+        .isEmpty();
+    assertThat(RecordsCoverage.beside(records).orElseThrow().lacking())
+        .containsExactly(WindowSpan.ALL);
+
+    Checkpoint later = cluster.checkpoint(folder);
+    assertThat(cluster.prepareAudit(folder).checkpoint(later).run().findings()).isEmpty();
+    assertThat(cluster.prepareAudit(folder).checkpoint(beforeRemoval).run().findings())
+        .as("a checkpoint of what is gone can't be confirmed")
+        .anyMatch(finding -> finding.detail().contains("lacks entries"));
+    assertThat(
+            cluster
+                .prepareAudit(folder)
+                .checkpoint(beforeRemoval)
+                .span(span(75, 200))
+                .run()
+                .findings())
+        .isEmpty();
+  }
+
+  private static long at(int seconds) {
+    return EPOCH_MICROS + seconds * SECOND;
+  }
+
+  private static WindowSpan span(int fromSeconds, int toSeconds) {
+    return new WindowSpan(at(fromSeconds), at(toSeconds));
   }
 
   @Test

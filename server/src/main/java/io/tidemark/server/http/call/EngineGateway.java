@@ -307,7 +307,9 @@ public final class EngineGateway {
       return new Problem(
           410,
           "removed",
-          "The 'keep' setting has removed all windows before " + removed.oldestWindow() + ".");
+          "The 'keep' setting has removed that time. Reads can go on at window "
+              + removed.oldestWindow()
+              + ".");
 
     } else if (answer.equals(ViewOwner.DROPPED)) {
       return Problem.notFound(ViewOwner.DROPPED.detail());
