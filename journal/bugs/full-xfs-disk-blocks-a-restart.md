@@ -12,7 +12,7 @@
 | Rename an empty file that was made beforehand | Works until the folder needs another block: 2 of 8 in a small folder, and 38 of 100 in a larger one |
 | Overwrite and sync a file that was written beforehand | Works |
 
-**Fix.** `Markers` makes the empty file if it can, and otherwise overwrites a line of `lanes/markers`. A node writes that file at its first start, or once it has room.
+**Fix.** `Markers` makes the empty file if it can, and otherwise overwrites a line of `lanes/markers`. A node writes that file at its first start, and [every 10 s](copy-on-xfs-spoils-the-markers.md) while it has room.
 The empty file stays the first choice, since a file system that copies on write needs room to overwrite. Only a node's newest incarnation in a lane is kept, so restarts don't use up the 512 lines.
 
 **The same mistake elsewhere.** [A loss that the cold store has shown](restart-forgets-the-stores-loss.md) and [damage that a read has found](whole-despite-damage.md) were empty files too. Both are now markers.
@@ -22,4 +22,4 @@ On three real processes, with a program that kept one XFS full, finals stood sti
 
 **Cost.** A file of 32 KB in each folder, which earlier releases ignore.
 
-**What is left.** A disk that can neither make a file nor overwrite one. That includes an XFS on which a copy of the folder shares that file's blocks, and one that was full before this release first started on it.
+**What is left.** A disk that can neither make a file nor overwrite one. That includes an XFS on which the folder was copied just before it filled, and one that was full before this release first started on it.

@@ -43,6 +43,20 @@ public final class Markers {
     }
   }
 
+  /**
+   * Writes all of {@link #RESERVE}, and changes no byte that it has. A copy of the folder may share
+   * its blocks, and the next write over each then needs a free one.
+   */
+  public static synchronized void renewRoom(Disk disk) throws IOException {
+    reserveRoom(disk);
+    try (Disk.File file = disk.open(RESERVE)) {
+      byte[] all = new byte[LINES * LINE_BYTES];
+      file.read(0, all, 0, all.length);
+      file.write(0, all, 0, all.length);
+      file.sync();
+    }
+  }
+
   /** The marker is durable when this returns. */
   public static void add(Disk disk, String path) throws IOException {
     if (path.length() > MAX_PATH_BYTES) {

@@ -361,6 +361,31 @@ class DiskTroubleTest {
     assertThat(lagAfterRestartBesideFullDisk()).isLessThan(2 * Micros.SECOND);
   }
 
+  @Test
+  void alsoIfACopyOfTheFolderHasSharedItsBlocks() {
+    boot(Map.of());
+    disk(0).makeNamesNeedRoom();
+    disk(0).shareBlocks(Markers.RESERVE);
+    world.runFor(11 * Micros.SECOND);
+
+    assertThat(lagAfterRestartBesideFullDisk()).isLessThan(2 * Micros.SECOND);
+  }
+
+  @Test
+  void markersHaveRoomThoughTheCopyWasMadeWhenTheDiskAlreadyCountedAsFull() throws IOException {
+    boot(Map.of());
+    disk(0).makeNamesNeedRoom();
+    disk(0).fill(100 << 20);
+    world.runFor(2 * Micros.SECOND);
+    disk(0).shareBlocks(Markers.RESERVE);
+    world.runFor(11 * Micros.SECOND);
+
+    disk(0).fill(0);
+    Markers.add(disk(0), "some/marker");
+
+    assertThat(Markers.list(disk(0).snapshot(), "some")).containsExactly("marker");
+  }
+
   private long lagAfterRestartBesideFullDisk() {
     disk(0).fill(0);
     send(1, 100, 10 * Micros.SECOND);

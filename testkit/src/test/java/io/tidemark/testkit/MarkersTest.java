@@ -39,6 +39,19 @@ class MarkersTest {
   }
 
   @Test
+  void aRenewalKeepsEveryMarkerEvenIfThePowerFailsInIt() throws IOException {
+    Markers.add(disk, "some/line");
+    for (int cut = 0; cut < 20; cut++) {
+      disk.cutPowerAtChange(2);
+      assertThatThrownBy(() -> Markers.renewRoom(disk)).isInstanceOf(SimulatedDisk.PowerCut.class);
+      disk.losePower();
+    }
+    Markers.renewRoom(disk);
+
+    assertThat(Markers.list(disk.snapshot(), "some")).containsExactly("file", "line");
+  }
+
+  @Test
   void aLineHasItsChecksumFirst() throws IOException {
     Markers.add(disk, "123456789");
 

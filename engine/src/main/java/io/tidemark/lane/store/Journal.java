@@ -67,6 +67,10 @@ public final class Journal {
   /** A segment of the usual size would take all that the archives leave. */
   private static final long OUT_OF_ROOM_SEGMENT_BYTES = NEARLY_OUT_OF_ROOM_BELOW_BYTES / 32;
 
+  /** Some file systems tell of a lack of room only in the sync, which would halt the node. */
+  private static final long RENEW_MARKER_ROOM_ABOVE_FREE_BYTES = NEARLY_OUT_OF_ROOM_BELOW_BYTES / 4;
+
+  private static final long MARKER_ROOM_PERIOD_MICROS = 10 * Timing.REFRESH_MICROS;
   private static final long LOOK_AFTER_BYTES = 8 << 20;
   private static final long MAINTENANCE_PERIOD_MICROS = Timing.RETRY_MICROS;
   private static final long PROBE_AFTER_IDLE_MICROS = Timing.FAILOVER_MICROS;
@@ -110,9 +114,9 @@ public final class Journal {
   private boolean checkpointing;
   private boolean looking;
   private boolean awaitsReads;
-  private boolean hasAskedForMarkerRoom;
   private boolean diskFull;
   private boolean isNearlyOutOfRoom;
+  private long renewsMarkerRoomAtMicros = Long.MIN_VALUE;
 
   /**
    * Blocks while it reads the folder.
@@ -217,7 +221,7 @@ public final class Journal {
     tailCheck = new TailCheck(host, logs, salvage, folder);
     scrubber.start();
     history.register(SeriesKind.LANE, rules);
-    hasAskedForMarkerRoom = reserveMarkerRoom();
+    reserveMarkerRoom();
     noteFreeBytes(host.disk().freeBytes());
     host.loop().every(MAINTENANCE_PERIOD_MICROS, this::maintain);
     host.loop()
@@ -587,7 +591,12 @@ public final class Journal {
     if (!looking) {
       looking = true;
       bytesAtLastLook = appender.syncedBytes();
-      housekeeping.submit(host.disk()::freeBytes, this::noteFreeBytes);
+      if (host.loop().nowMicros() < renewsMarkerRoomAtMicros) {
+        housekeeping.submit(host.disk()::freeBytes, this::noteFreeBytes);
+      } else {
+        renewsMarkerRoomAtMicros = host.loop().nowMicros() + MARKER_ROOM_PERIOD_MICROS;
+        housekeeping.submit(this::lookAndRenewMarkerRoom, this::noteFreeBytes);
+      }
     }
   }
 
@@ -602,20 +611,28 @@ public final class Journal {
     }
     diskFull = full;
     isNearlyOutOfRoom = full && (isNearlyOutOfRoom || freeBytes < NEARLY_OUT_OF_ROOM_BELOW_BYTES);
-    if (!full && !hasAskedForMarkerRoom) {
-      hasAskedForMarkerRoom = true;
-      housekeeping.submit(this::reserveMarkerRoom, isDone -> hasAskedForMarkerRoom = isDone);
-    }
   }
 
-  /** Blocks. Returns whether the disk has taken it. */
-  private boolean reserveMarkerRoom() throws IOException {
+  /** Blocks. */
+  private void reserveMarkerRoom() throws IOException {
     try {
       clusterFile.requireFolder();
       Markers.reserveRoom(host.disk());
-      return true;
     } catch (DiskUnavailableException e) {
-      return false;
+      // The next renewal tries again.
     }
+  }
+
+  /** Blocks. Returns the free bytes. */
+  private long lookAndRenewMarkerRoom() throws IOException {
+    long freeBytes = host.disk().freeBytes();
+    try {
+      if (freeBytes > RENEW_MARKER_ROOM_ABOVE_FREE_BYTES && !clusterFile.isDisplaced()) {
+        Markers.renewRoom(host.disk());
+      }
+    } catch (DiskUnavailableException e) {
+      // The next renewal tries again.
+    }
+    return freeBytes;
   }
 }

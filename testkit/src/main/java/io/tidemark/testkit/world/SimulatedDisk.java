@@ -286,6 +286,11 @@ public final class SimulatedDisk implements Disk {
     namesNeedRoom = true;
   }
 
+  /** As after a copy on the same XFS, the next write over each of a file's blocks needs room. */
+  public void shareBlocks(String path) {
+    requireNonNull(files.get(path), path).shareBlocks();
+  }
+
   /** Makes this share of all opens, listings and reads fail, as when descriptors run out. */
   public void failReads(double rate) {
     readErrorRate = rate;

@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class SimulatedFile implements Disk.File {
   private final FileImage durable;
   private final List<Change> unsynced = new ArrayList<>();
   private final List<BadBytes> bad = new ArrayList<>();
+  private final BitSet sharedBlocks = new BitSet(0);
   private FileImage cache;
   private Disk.FileTimes times;
 
@@ -65,10 +67,28 @@ final class SimulatedFile implements Disk.File {
       throw new IOException("A write at " + position + " lies far beyond the file's end.");
     }
     disk.beforeWrite(position + length - sizeBytes(), KeyHash.hash(from, offset, length));
+    if (!sharedBlocks.isEmpty()) {
+      unshare((int) (position / BLOCK), blocksOf(position + length));
+    }
     disk.bill(MachineUsage.DISK_BYTES_WRITTEN, from, offset, length);
     times = disk.timesOfWrite();
     cache.write(Math.toIntExact(position), from, offset, length);
     unsynced.add(new Change((int) position, Arrays.copyOfRange(from, offset, offset + length)));
+  }
+
+  private void unshare(int fromBlock, int untilBlock) {
+    if ((long) sharedBlocks.get(fromBlock, untilBlock).cardinality() * BLOCK > disk.freeBytes()) {
+      throw new DiskUnavailableException(new SimulatedDisk.NoSpace());
+    }
+    sharedBlocks.clear(fromBlock, untilBlock);
+  }
+
+  void shareBlocks() {
+    sharedBlocks.set(0, blocksOf(sizeBytes()));
+  }
+
+  private static int blocksOf(long bytes) {
+    return (int) ((bytes + BLOCK - 1) / BLOCK);
   }
 
   /** As on a real disk, zeros take the place of whatever else is in the last block. */
