@@ -46,6 +46,7 @@ final class ViewPlans {
     Map<Long, ViewPlan> before = new LinkedHashMap<>(computed);
     computed.clear();
     decoded.clear();
+    Map<Long, Long> readBefore = Map.copyOf(replacedReadAtMicros);
     replacedReadAtMicros.clear();
     decoder
         .of(schema)
@@ -54,6 +55,8 @@ final class ViewPlans {
                 computed.put(
                     view.id(), new ViewPlan(view, schema.fields(), host.layout().settings())));
     before.keySet().stream().map(this::find).filter(Objects::nonNull).forEach(this::noteReader);
+    // A statement is no reader of the views that earlier ones have replaced.
+    replacedReadAtMicros.replaceAll(readBefore::getOrDefault);
     return true;
   }
 

@@ -86,6 +86,27 @@ class ViewEdgesTest {
   }
 
   @Test
+  void laterStatementsDoNotKeepAReplacedViewComputed() {
+    start(Map.of());
+    define("total", 1, 100);
+    for (int limit = 100; limit < 104; limit++) {
+      define("spent", 1, limit);
+      world.runFor(20 * SECOND);
+    }
+
+    long whileStatementsCome = readsOfAPayment("a");
+    world.runFor(40 * SECOND);
+    assertThat(whileStatementsCome).isPositive().isEqualTo(readsOfAPayment("b"));
+  }
+
+  private long readsOfAPayment(String id) {
+    long before = eventsRead();
+    pay(Event.authorization(id, "shop", 1));
+    world.runFor(5 * SECOND);
+    return eventsRead() - before;
+  }
+
+  @Test
   void keepLeavesAReplacedViewTheEventsOfItsLastWindows() {
     start(Map.of("horizon", "2s", "keep", "60s"));
     cluster.agree(compile(SQL.formatted("total", 1, 100).replace("'60'", "'200'")));
