@@ -11,6 +11,7 @@ import io.tidemark.node.Redundancy;
 import io.tidemark.node.Symptom;
 import io.tidemark.node.Symptom.Kind;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -75,6 +76,16 @@ final class Evidence {
   /** What that node says, after its name. */
   String quote(int node, Kind kind) {
     return name(node) + ": " + symptom(node, kind).text();
+  }
+
+  /** The same, from the first node that speaks of each node or lane. */
+  String quoteAboutEach(Kind kind) {
+    Map<List<Integer>, String> quotes = new LinkedHashMap<>();
+    for (int node : with(kind)) {
+      symptoms(node, kind)
+          .forEach(one -> quotes.putIfAbsent(one.nodes(), name(node) + ": " + one.text()));
+    }
+    return String.join(" ", quotes.values());
   }
 
   /** The nodes or lanes that any symptom of that kind names. */

@@ -63,12 +63,15 @@ record MissingData(Evidence evidence, Commands commands) {
     }
     if (!evidence.with(Kind.ENTRIES_UNAVAILABLE).isEmpty()) {
       incidents.add(
-          reported(
+          new Incident(
               "entries-unavailable",
-              Kind.ENTRIES_UNAVAILABLE,
+              evidence.with(Kind.ENTRIES_UNAVAILABLE),
               "some finals need entries that no running node has",
-              new Step("Start the nodes that have them, or put a backup in a holder's place."),
-              new Step("If no disk has them:", Commands.REMOVE_HELP)));
+              evidence.quoteAboutEach(Kind.ENTRIES_UNAVAILABLE),
+              Risk.AT_RISK,
+              List.of(
+                  new Step("Start the nodes that have them, or put a backup in a holder's place."),
+                  new Step("If no disk has them:", Commands.REMOVE_HELP))));
     }
     return incidents;
   }

@@ -11,6 +11,7 @@ import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.node.Node;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.query.Interest;
 import io.tidemark.simulator.check.SimulatedCluster;
@@ -24,6 +25,7 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -106,6 +108,34 @@ class ReplayStallsTest {
     IntStream.of(crashed).forEach(node -> world.machine(node).start());
     assertFinalsPass(lostAt, 30 * SECOND);
     checkResultsWith();
+  }
+
+  @Test
+  void statusNamesEveryLaneWhoseEntriesTheFinalsWaitFor() {
+    boot(nineInThreeRegions(Map.of()), SLOW_COPIES);
+    int[] lanes = world.layout().holders(LANE);
+    for (int round = 0; round < 2_000; round++) {
+      IntStream.of(lanes).forEach(lane -> nodes.submit(lane, signals(5), receipts -> {}));
+      world.runFor(20 * MILLI);
+    }
+    crashTheLanesHolders(7 * SECOND);
+    loseAllArchives();
+    world.runFor(40 * SECOND);
+
+    String[] awaited =
+        statuses().stream()
+            .flatMap(status -> status.unavailableEntries().stream())
+            .map(entries -> world.layout().cluster().name(entries.lane()) + "'s lane")
+            .distinct()
+            .toArray(String[]::new);
+    assertThat(awaited).hasSizeGreaterThan(1);
+    Node[] asked = new Node[1];
+    nodes.call(0, node -> asked[0] = node);
+    world.runFor(SECOND);
+    assertThat(BareCluster.diagnose(world, 0, asked[0], Set.of()).incidents())
+        .filteredOn(incident -> incident.code().equals("entries-unavailable"))
+        .singleElement()
+        .satisfies(incident -> assertThat(incident.cause()).contains(awaited));
   }
 
   /** Each entry then takes a read from the disk, as a large one does with the usual sizes. */
