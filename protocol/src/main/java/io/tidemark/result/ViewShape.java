@@ -1,6 +1,7 @@
 package io.tidemark.result;
 
 import io.tidemark.event.Field;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
@@ -27,7 +28,11 @@ public record ViewShape(
   }
 
   public ViewOutline outline(String name, long id, long sinceMicros, List<Field> added) {
-    List<Field> key = keyColumns.stream().map(Field.columnsWith(added)::get).toList();
+    List<Field> columns = Field.columnsWith(added);
+    if (keyColumns.stream().anyMatch(column -> column >= columns.size())) {
+      throw new MalformedException("A saved view has a key column that the events lack.");
+    }
+    List<Field> key = keyColumns.stream().map(columns::get).toList();
     return new ViewOutline(name, id, sinceMicros, stepMicros, sizeMicros, key, valueNames);
   }
 }
