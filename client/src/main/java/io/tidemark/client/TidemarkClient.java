@@ -329,6 +329,7 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** The same, but a frontier that has already passed {@code from} is stopped where it is. */
   public CompletableFuture<Held> holdAsFarAs(int node, String name, long from) {
+    requireMicros("from", from);
     return hold(node, name, from, true);
   }
 

@@ -337,6 +337,8 @@ class JavaClientTest {
       long past = now() - 10 * Micros.SECOND;
       Held refused = client.hold(client.homeNode(), "late", past).get();
       assertThat(((Held.Not) refused).why().refusal()).isEqualTo(Refusal.FRONTIER_PASSED);
+      assertThatThrownBy(() -> client.holdAsFarAs(client.homeNode(), "late", past / Micros.MILLI))
+          .isInstanceOf(IllegalArgumentException.class);
       long stopped = ((Held.At) client.holdAsFarAs(client.homeNode(), "late", past).get()).from();
       assertThat(stopped).isGreaterThan(past);
       long time = stopped + Micros.MILLI;

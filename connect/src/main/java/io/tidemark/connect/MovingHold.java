@@ -261,9 +261,7 @@ final class MovingHold {
         client.layout(),
         node,
         names.size(),
-        spare ->
-            forAll(name -> client.holdAsFarAs(spare, name, wantedMicros))
-                .thenApply(MovingHold::reachedByAll));
+        spare -> holdAll(spare, wantedMicros).thenApply(MovingHold::reachedByAll));
   }
 
   private static long reachedByAll(List<Held> answers) {
@@ -366,7 +364,7 @@ final class MovingHold {
     try {
       var clock = client.readClock(node).orTimeout(1, TimeUnit.SECONDS);
       long earliest = Micros.NEVER;
-      for (Held held : forAll(name -> client.holdAsFarAs(node, name, wantedMicros)).join()) {
+      for (Held held : holdAll(node, wantedMicros).join()) {
         if (held instanceof Held.Not not) {
           noteTrouble(node, not.why().detail());
           return;
@@ -398,5 +396,11 @@ final class MovingHold {
 
   private void noteTrouble(int at, String why) {
     trouble = client.layout().cluster().name(at) + ": " + why;
+  }
+
+  private CompletableFuture<List<Held>> holdAll(int at, long wantedMicros) {
+    // A record may be dated 1970, which the client takes for another unit. Any frontier is later.
+    long fromMicros = Micros.mistakenUnit(wantedMicros).isPresent() ? 0 : wantedMicros;
+    return forAll(name -> client.holdAsFarAs(at, name, fromMicros));
   }
 }
