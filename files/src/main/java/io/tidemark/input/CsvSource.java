@@ -42,7 +42,7 @@ final class CsvSource implements RawRow.Source {
     this.cellByColumn = cellByColumn;
     cellsRead = (int) IntStream.of(cellByColumn).filter(cell -> cell >= 0).count();
     quotes = new QuoteWatch(header.separator());
-    in.watch(quotes::take);
+    in.watch(quotes);
     rows = parse(live ? in : in.rest());
   }
 
@@ -89,7 +89,7 @@ final class CsvSource implements RawRow.Source {
     private @Nullable String fault;
     private boolean blank;
 
-    /** Where only one cell is read: how many of the others have their own column's name. */
+    /** How many of the cells that are not read have their own column's name. */
     private int namedUnread;
 
     long line() {
@@ -125,8 +125,7 @@ final class CsvSource implements RawRow.Source {
         fault = "Cell %s has a space before its quote. Take the space out.".formatted(column + 1);
       } else if (cell >= 0) {
         cells[cell] = new String(text, from, to - from);
-      } else if (cellsRead == 1
-          && header.columnNamed(new String(text, from, to - from)) == column) {
+      } else if (header.isNamed(column, new String(text, from, to - from))) {
         namedUnread++;
       }
     }
@@ -156,18 +155,22 @@ final class CsvSource implements RawRow.Source {
       return new RawRow(line(), cells, fault);
     }
 
-    /** Whether most cells that are read have a column's name, as in files that were joined. */
+    /**
+     * Whether most cells have a column's name, as in files that were joined. One that is not read
+     * counts only if it has its own.
+     */
     private boolean isHeader() {
       int named = 0;
       int others = 0;
-      for (int column = 0; column < cellByColumn.length && 2 * others < cellsRead; column++) {
+      int counted = cellsRead + namedUnread;
+      for (int column = 0; column < cellByColumn.length && 2 * others < counted; column++) {
         if (cellByColumn[column] >= 0 && header.columnNamed(cells[cellByColumn[column]]) >= 0) {
           named++;
         } else if (cellByColumn[column] >= 0) {
           others++;
         }
       }
-      return named + namedUnread > 1 && 2 * named > cellsRead;
+      return named > 0 && named + namedUnread > 1 && 2 * others < counted;
     }
 
     private boolean repeatsHeader() {

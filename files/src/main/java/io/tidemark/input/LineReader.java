@@ -6,7 +6,6 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,7 @@ final class LineReader extends Reader {
   private static final int BYTE_ORDER_MARK = 0xFEFF;
 
   private final BufferedReader in;
-  private IntConsumer watcher = character -> {};
+  private @Nullable QuoteWatch quotes;
   private long linesRead;
   private int last;
 
@@ -64,7 +63,7 @@ final class LineReader extends Reader {
   @Override
   public int read(char[] into, int offset, int length) throws IOException {
     int count = 0;
-    for (int next = 0; count < length && next != '\n' && (next = take()) >= 0; ) {
+    for (int next = 0; count < length && next != '\n' && next != '\r' && (next = take()) >= 0; ) {
       into[offset + count++] = (char) next;
     }
     return count == 0 && hasEnded() ? -1 : count;
@@ -83,8 +82,8 @@ final class LineReader extends Reader {
   }
 
   /** Shows it each character that is read or skipped from now on. */
-  void watch(IntConsumer watcher) {
-    this.watcher = watcher;
+  void watch(QuoteWatch quotes) {
+    this.quotes = quotes;
   }
 
   boolean hasEnded() {
@@ -109,14 +108,25 @@ final class LineReader extends Reader {
     return next;
   }
 
-  /** Every kind of line end comes out as one line feed, with no wait for what follows it. */
+  /**
+   * Outside quotes, every kind of line end comes out as one line feed, with no wait for what
+   * follows it.
+   */
   private int take() throws IOException {
     int next = in.read();
-    last = last == '\r' && next == '\n' ? in.read() : next;
-    watcher.accept(last == '\r' ? '\n' : last);
+    boolean isQuoted = quotes != null && quotes.isOpen();
+    boolean endsSameLine = last == '\r' && next == '\n';
+    if (isQuoted && endsSameLine) {
+      last = next;
+      return last;
+    }
+    last = endsSameLine ? in.read() : next;
+    if (quotes != null) {
+      quotes.take(last == '\r' ? '\n' : last);
+    }
     if (last == '\r' || last == '\n') {
       linesRead++;
-      return '\n';
+      return isQuoted ? last : '\n';
     }
     return last;
   }

@@ -310,6 +310,29 @@ class EventReaderTest {
   }
 
   @Test
+  void ignoredColumnsHelpToTellALaterHeader() throws IOException {
+    modes.add(Mode.LIVE);
+    Map<String, String> read = Map.of("key", "Shop", "amount", "Total");
+    mapping =
+        new InputMapping(
+            null, 0, read, Map.of("kind", "authorization"), "p", null, Set.of("Cashier"));
+
+    read("Shop;Total;Cashier\nShop;9;Ann\nbar;8;Cashier\nShop;Fee;Cashier\nbar;3;Bo\n");
+
+    assertLines("2: p1", "3: p2", "4: .*other columns");
+  }
+
+  @Test
+  void aPipeKeepsTheLineEndsWithinACell() throws IOException {
+    modes.add(Mode.LIVE);
+
+    read("id,key,kind,device\r\na,m,signal,\"1\r\n2\r3\n\r\"\r\nb,m,signal,x\r\n");
+
+    assertLines("2: a", "7: b");
+    assertThat(events().get(0).device()).isEqualTo("1\r\n2\r3\n\r");
+  }
+
+  @Test
   void twoPrefixesNeverGiveTheSameId() {
     assertThatThrownBy(() -> new InputMapping(null, 0, Map.of(), Map.of(), "part1", null, Set.of()))
         .hasMessageContaining("part1-");
