@@ -34,7 +34,10 @@ A loop device has no id, so one was put in its place in sysfs.
 | the same id, and there is no store | final 0 | All wait as old copies, unless the machine was booted. After `restore`, the window is `incomplete` |
 
 The twin is named after the path and the ctime of an empty file among the notes. So only the very same folder finds it, and no drill beside a cluster condemns that. Deleting the notes still ends the check, as the way back to 0.2.0 needs.
-An independent tester of losses showed the price on real processes: a snapshot from before that file was made, as before an upgrade, passes for deleted notes, and a final 1,200 became 0. Not tried yet: telling a note folder with a seal and no such file from a deleted one.
+An independent tester of losses showed the price on real processes: a snapshot from before that file was made, as before an upgrade, passed for deleted notes, and a final 1,200 became 0.
+So a note folder that has a note and no such file now takes the newest twin of the same path and inode. A first upgrade has no twin, and after the way back to 0.2.0 the folder's serial passes the old twin's, since serials follow the time.
+Three real processes on an ext4 image were upgraded from 0.2.0, and reverted to before that. They gave a final 0 without this. Now they wait, and after `restore` the window is `incomplete`. An upgrade, a restart, the way back and a second upgrade waited for nothing.
+A snapshot with no note at all, as one of 926ea8bf, still can't be told from deleted notes.
 Any user can write to `/dev/shm`, so a folder there is used only if it is the node's user's alone.
 
 **Why no fix is possible for the rest.** Take two runs that are the same up to a moment t, after which the members W are silent. W is one node, or none.

@@ -18,8 +18,9 @@ import java.util.stream.Stream;
  * with both the data and the note is reverted, unless the machine is booted for that.
  *
  * <p>The twin is named after the path and the ctime of an empty file in the note folder, which only
- * a block snapshot brings back. So a note that is deleted or copied loses its twin. Its calls
- * block.
+ * a block snapshot brings back. So a note that is deleted or copied loses its twin. Release 0.2.0
+ * makes no such file, so a note without one has the newest twin of the same path and inode. Its
+ * calls block.
  */
 final class MemoryNotes {
   static final MemoryNotes OF_MACHINE = new MemoryNotes(Path.of("/dev/shm"), 1_000);
@@ -42,7 +43,8 @@ final class MemoryNotes {
     try {
       Object user = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
       Path twins = memory.resolve("tidemark-notes-" + user);
-      Path anchor = noteFolder.toRealPath().resolve(ANCHOR);
+      Path folder = noteFolder.toRealPath();
+      Path anchor = folder.resolve(ANCHOR);
       if (mayCreate && Files.notExists(anchor)) {
         new FolderDisk(noteFolder).open(ANCHOR).close();
       }
@@ -54,10 +56,13 @@ final class MemoryNotes {
       if (!found.equals(Map.of("uid", user, "mode", PRIVATE_FOLDER_MODE))) {
         return Optional.empty();
       }
-      byte[] key =
-          (anchor + " " + Files.getAttribute(anchor, "unix:ctime"))
-              .getBytes(StandardCharsets.UTF_8);
-      Path twin = twins.resolve(Hash.of(key, 0, key.length).toString());
+      String prefix = nameOf(folder, "unix:ino") + "-";
+      if (Files.notExists(anchor) && !list(folder).isEmpty()) {
+        return list(twins).stream()
+            .filter(twin -> twin.toFile().getName().startsWith(prefix))
+            .max(Comparator.comparingLong(twin -> twin.toFile().lastModified()));
+      }
+      Path twin = twins.resolve(prefix + nameOf(anchor, "unix:ctime"));
       if (mayCreate && Files.notExists(twin)) {
         makeRoomIn(twins);
         FolderDisk.createFolder(twin);
@@ -66,6 +71,12 @@ final class MemoryNotes {
     } catch (IOException | UncheckedIOException e) {
       return Optional.empty();
     }
+  }
+
+  private static String nameOf(Path path, String attribute) throws IOException {
+    byte[] key =
+        (path + " " + Files.getAttribute(path, attribute)).getBytes(StandardCharsets.UTF_8);
+    return Hash.of(key, 0, key.length).toString();
   }
 
   /** Other processes may be doing the same. */

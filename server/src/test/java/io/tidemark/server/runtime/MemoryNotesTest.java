@@ -31,6 +31,21 @@ class MemoryNotesTest {
   }
 
   @Test
+  void aNoteThatIsRevertedToBeforeItsAnchorFindsItsTwin() throws IOException {
+    Path twin = twinOf("a", true).orElseThrow();
+    Files.delete(volume.resolve("a/anchor"));
+    assertThat(twinOf("a", false)).as("deleted").isEmpty();
+
+    Files.createFile(volume.resolve("a/seal-7"));
+    assertThat(twinOf("a", false)).as("reverted").contains(twin);
+
+    Files.move(volume.resolve("a"), volume.resolve("moved"));
+    Files.createFile(Files.createDirectory(volume.resolve("a")).resolve("seal-7"));
+    assertThat(twinOf("a", false)).as("another in its place").isEmpty();
+    assertThat(twinOf("moved", false)).isEmpty();
+  }
+
+  @Test
   void aFolderThatOthersMayWriteIsNotUsed() throws IOException {
     Path twins = twinOf("a", true).orElseThrow().resolve("..");
     Files.setPosixFilePermissions(twins, PosixFilePermissions.fromString("rwxrwxrwx"));
