@@ -1,5 +1,7 @@
 # Under a hold, a lane that had gone back named too few windows as lost
 
+**Open** if the clocks of the reverted holders went back too.
+
 **How it showed.** A lane's three holders were reverted with their whole machines, without `mark_dir` or a cold store, while a producer kept a hold. They ran without the fourth node, and restarted once more.
 When it returned, the lane stopped, and the loss was accepted. But that began 10 s before the hold, and not at the snapshot. Five saved payments of 1,200 were final as 0. Without the hold, all were incomplete.
 
@@ -22,6 +24,16 @@ This also covers two elections within 10 s of a revert. A loss's coordinator has
 **Cost.** About 20 reads of single entries for each term, before such a lane stops, and one more kind of request between peers. Under a hold, terms that began up to a horizon before the snapshot may be given up too.
 So may a longer term, if the copy can read none of its older entries.
 
-**What is left,** by reading. If the witness knows only the entry that closed a leaving node's lane, its frontier gives no time, and only the terms' numbers decide. A leader's clock that is behind by more than the revert took can make a later term look sound.
+**A closed lane.** The entry that closes a leaving node's lane has a frontier that is no time, so every term looked older. In simulation, holders that were shown only that entry dated the loss 39 s after their snapshots.
+The search now takes the time of the node's removal, which the lane had passed before it closed, and dates the loss 10 s before the snapshots.
+If the searching node has not heard of the removal, or its copy is closed again, no time is known. The loss then begins with the lane, so all windows since are incomplete. This was not run on real processes.
 
-**Tests.** `RollbackDateTest` has the three places, and a hold that is older than the snapshot.
+**One slow clock** does no harm. In simulation, each holder in turn ran on with the snapshot's time, and the loss began before the snapshots. An entry has the time that most clocks agree on.
+
+**What is left.** If all holders' clocks go back with their disks, and the lane runs through two terms without the witness, the first looks sound. In simulation the loss began 10 s after the snapshots.
+That log has the same terms and times as one whose snapshot was taken after that term, and the witness knows just one later entry. So no search of it can tell them apart.
+The only cut that needs no clock is the lane's first entry, which would make every rollback cost all history. A witness that kept a hash from each term could tell, but that changes gossip and a stored file, and was not built.
+
+**Not traced.** In two simulated runs the witness had become a holder of the leaving node's lane. A minute after the loss was accepted, it still looked for one entry of that lane, and was not whole.
+
+**Tests.** `RollbackDateTest` has the three places, a hold that is older than the snapshot, the closed lane and one slow clock. Its `butIfAllClocksDidALaterTermShouldNotLookSound` is expected to fail.

@@ -316,7 +316,8 @@ final class Participant {
   }
 
   private void searchLog(Caller caller, Promise promise, WireReader in) {
-    LaneLog log = node.journal().log(in.below(host.layout().cluster().size()));
+    int lane = in.below(host.layout().cluster().size());
+    LaneLog log = node.journal().log(lane);
     long atMost = in.varint();
     long reachedMicros = Micros.read(in);
     Consumer<SoundEntry> reply =
@@ -325,7 +326,7 @@ final class Participant {
           answer(caller, found::writeTo);
         };
     if (promise.atStore.add(caller)) {
-      new RollbackSearch(log, host.layout().settings(), reachedMicros, reply).startAt(atMost);
+      new RollbackSearch(lane, log, host.layout(), reachedMicros, reply).startAt(atMost);
     }
   }
 

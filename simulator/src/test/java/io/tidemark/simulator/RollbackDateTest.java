@@ -3,15 +3,21 @@ package io.tidemark.simulator;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Settings;
+import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.node.DiskLoss;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -81,6 +87,90 @@ class RollbackDateTest {
         .satisfies(ending -> assertThat(ending.kept()).isBetween(committed - 10, committed + 10));
   }
 
+  @Test
+  void aLeadersClockThatWentBackTooIsOutvoted() {
+    runOnWithClocksOfTheSnapshots(List.of(0));
+
+    assertThatTheLaneHasStoppedBeforeTheSnapshots();
+  }
+
+  @Test
+  void butIfAllClocksDidALaterTermShouldNotLookSound() {
+    runOnWithClocksOfTheSnapshots(reverted);
+    long fromMicros = lostFromMicros();
+
+    KnownBug.expectFailure(
+        "rollback-under-a-hold-is-dated-too-late",
+        () -> assertThat(fromMicros).isLessThanOrEqualTo(snapshotMicros));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theEntryThatClosedALaneHasNoTimeButThatOfTheRemoval(boolean isRemovalKnown) {
+    CommitPoint closing = closeLaneAfterSnapshots();
+    Layout removed = world.layout();
+    revert();
+    runWithoutWitness(15 * SECOND);
+    runWithoutWitness(60 * SECOND);
+
+    // The witness has become a holder here. In a larger cluster, it has only this to tell.
+    for (int holder : reverted) {
+      cluster.on(
+          holder,
+          node -> node.learn(isRemovalKnown ? removed : world.machine(holder).host().layout()));
+      cluster.on(holder, node -> node.lanes().check(0, closing));
+    }
+    world.runFor(5 * SECOND);
+
+    assertThat(lostFromMicros()).isBetween(isRemovalKnown ? soundMicros : 0, snapshotMicros);
+  }
+
+  @Test
+  void aRemovalThatIsRevertedAndFoundOutAtOnceCostsNoEarlierWindows() {
+    closeLaneAfterSnapshots();
+    revert();
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(15 * SECOND);
+    assertThatTheLaneHasStoppedBeforeTheSnapshots();
+  }
+
+  private CommitPoint closeLaneAfterSnapshots() {
+    runLongTerm();
+    takeSnapshots();
+    IntStream.range(0, 4).forEach(turn -> changeLeaders());
+    cluster.agreeAt(witness, new MemberChange.Leave(List.of(0)));
+    cluster.await("a closed lane", () -> closingEntry().isPresent());
+    return closingEntry().orElseThrow();
+  }
+
+  private Optional<CommitPoint> closingEntry() {
+    return cluster.node(witness).lanes().evidence(0).stream()
+        .filter(entry -> entry.frontierMicros() == Micros.NEVER)
+        .findFirst();
+  }
+
+  private void runOnWithClocksOfTheSnapshots(List<Integer> slow) {
+    runLongTerm();
+    takeSnapshots();
+    IntStream.range(0, 4).forEach(turn -> changeLeaders());
+    revert();
+    long offsetMicros = snapshotMicros - world.nowMicros();
+    slow.forEach(node -> world.machine(node).setClock(offsetMicros, Micros.MILLI, 0));
+    runWithoutWitness(20 * SECOND);
+    runWithoutWitness(90 * SECOND);
+    slow.forEach(node -> world.machine(node).setClock(0, Micros.MILLI, 0));
+    world.machine(witness).start();
+    world.runFor(15 * SECOND);
+  }
+
+  private long lostFromMicros() {
+    return stoppedLanes().stream()
+        .filter(tail -> tail.lane() == 0)
+        .findFirst()
+        .orElseThrow()
+        .fromMicros();
+  }
+
   /** Neither the lane's term, nor its length, nor its frontier reaches what the witness saw. */
   private void runOnShortOfTheWitness() {
     runLongTerm();
@@ -113,9 +203,18 @@ class RollbackDateTest {
     reverted.forEach(node -> world.machine(node).disk().rollBackTo(snapshots.get(node)));
   }
 
-  private void runWithoutWitness(long heldMicros, long forMicros) {
+  private void restartWithoutWitness() {
     cluster.running().forEach(node -> world.machine(node).crash());
     reverted.forEach(node -> world.machine(node).start());
+  }
+
+  private void runWithoutWitness(long forMicros) {
+    restartWithoutWitness();
+    world.runFor(forMicros);
+  }
+
+  private void runWithoutWitness(long heldMicros, long forMicros) {
+    restartWithoutWitness();
     for (long endMicros = world.nowMicros() + forMicros; world.nowMicros() < endMicros; ) {
       hold(heldMicros);
       world.runFor(SECOND / 10);

@@ -322,8 +322,9 @@ final class RollbackCheck {
     int generation = lane.holders.configuration().generation();
     searches++;
     new RollbackSearch(
+            lane.id(),
             log,
-            lane.shared.host().layout().settings(),
+            lane.shared.host().layout(),
             reachedMicros,
             sound -> {
               searches--;

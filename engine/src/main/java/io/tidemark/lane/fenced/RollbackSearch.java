@@ -1,6 +1,8 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.cluster.Settings;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
@@ -23,14 +25,31 @@ public final class RollbackSearch {
   private final long writtenBeforeMicros;
   private final Consumer<SoundEntry> done;
 
-  /** {@code reachedMicros} is a frontier that the lane had reached before it went back. */
+  /** {@code frontierMicros} is a frontier that the lane had reached before it went back. */
   public RollbackSearch(
-      LaneLog log, Settings settings, long reachedMicros, Consumer<SoundEntry> done) {
+      int lane, LaneLog log, Layout layout, long frontierMicros, Consumer<SoundEntry> done) {
     this.log = log;
-    this.reachedMicros = reachedMicros;
     this.done = done;
+    reachedMicros =
+        frontierMicros < Micros.NEVER ? frontierMicros : closedAfterMicros(lane, log, layout);
     writtenBeforeMicros =
-        reachedMicros - 2 * settings.maxUncertaintyMicros() - Timing.REFRESH_MICROS;
+        reachedMicros - 2 * layout.settings().maxUncertaintyMicros() - Timing.REFRESH_MICROS;
+  }
+
+  /**
+   * The frontier that closes a lane is no time, but the lane had passed that of its node's removal.
+   * If this copy is closed too, the removal that is known here may be a second one.
+   */
+  private static long closedAfterMicros(int lane, LaneLog log, Layout layout) {
+    if (log.frontierAt(log.last()) == Micros.NEVER) {
+      return Micros.BEGINNING;
+    }
+    return layout.history().stream()
+        .filter(
+            one -> one.change() instanceof MemberChange.Leave leave && leave.nodes().contains(lane))
+        .mapToLong(Proposal::timeMicros)
+        .min()
+        .orElse(Micros.BEGINNING);
   }
 
   /** Calls back with that committed entry, or an earlier one. */
@@ -51,7 +70,7 @@ public final class RollbackSearch {
   private void judge(SoundEntry last) {
     if (last.number() == 1) {
       done.accept(last);
-    } else if (!log.knowsTermAt(last.number())) {
+    } else if (!log.knowsTermAt(last.number()) || reachedMicros == Micros.BEGINNING) {
       startAt(1);
     } else {
       long term = log.termAt(last.number());
