@@ -936,7 +936,8 @@ components:
       format: int64
       description: >-
         Present exactly if a part of the answer is provisional. It is the frontier of the node that computed it, or 0 if
-        that has none. Every event with a lower `earliest` is included. If it is old, that node is cut off or behind, or finals are stalled.
+        that has none. Every event with a lower `earliest` is included. If it is old, that node is cut off or behind, finals are stalled,
+        or the answer may lack events of an accepted loss.
 
     PairCounts:
       type: object

@@ -31,6 +31,7 @@ record GuardedListener(
 
   @Override
   public void onIncompleteWindows(int partition, IncompleteSpan windows) {
+    shown.markIncomplete(windows);
     ClientLoop.runSafely(() -> listener.onIncompleteWindows(partition, windows));
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.query.Answer;
 import io.tidemark.query.Subscription;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.ProvisionalKeys;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.ResultWriter;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class GuardedListenerTest implements Subscription.Listener {
   private final List<String> seen = new ArrayList<>();
+  private final List<Long> claims = new ArrayList<>();
   private final ProvisionalKeys<Integer> shown = new ProvisionalKeys<>(SECOND);
   private final GuardedListener guarded = new GuardedListener(this, shown, () -> {});
 
@@ -36,6 +38,20 @@ class GuardedListenerTest implements Subscription.Listener {
     assertThat(shown.memoryBytes()).isZero();
   }
 
+  @Test
+  void zerosInAnIncompleteWindowClaimNoEvent() {
+    guarded.onProvisional(block(0, Stage.PROVISIONAL, "moved"), 0);
+    guarded.onProvisional(block(SECOND, Stage.PROVISIONAL, "lost"), 0);
+    claims.clear();
+
+    guarded.onIncompleteWindows(0, new IncompleteSpan(SECOND, 2 * SECOND, true));
+    guarded.onCompleteBefore(2 * SECOND);
+    ResultBlock vanished = block(2 * SECOND, Stage.FINAL).finalUpTo(Stage.PROVISIONAL);
+    guarded.onVanished(ProvisionalKeys.asProvisional(vanished, SECOND), 0);
+
+    assertThat(claims).containsExactly(SECOND - 1, 0L, 0L);
+  }
+
   private static ResultBlock block(long window, Stage stage, String... keys) {
     ResultWriter out = new ResultWriter(64);
     for (String key : keys) {
@@ -53,6 +69,7 @@ class GuardedListenerTest implements Subscription.Listener {
 
   @Override
   public void onProvisional(ResultBlock block, int owner) {
+    claims.add(block.completeBeforeMicros());
     onFinal(block, owner);
   }
 

@@ -55,11 +55,23 @@ final class ViewAnswers {
     return pending;
   }
 
+  private Ranges incompleteTotals(ViewOutline view, int partition) {
+    return (view.followsEvents() ? incomplete.of(partition) : incomplete.anywhere()).totals();
+  }
+
+  /** No lost event of the window with that end has a lower {@code earliest}. */
+  private long lostFromMicros(ViewOutline view, int partition, long endMicros) {
+    long startMicros = Math.max(view.sinceMicros(), endMicros - view.sizeMicros());
+    long first = incompleteTotals(view, partition).firstFrom(startMicros);
+    return first < endMicros
+        ? first - (context.host.layout().settings().maxUncertaintyMicros() + 1) / 2
+        : Micros.NEVER;
+  }
+
   /** The ends of the windows that a lost event could touch, or a lost HAVING have graded. */
   private Ranges incompleteEnds(ViewPlan plan, int partition) {
     ViewOutline view = plan.outline;
-    Ranges windows =
-        (view.followsEvents() ? incomplete.of(partition) : incomplete.anywhere()).totals();
+    Ranges windows = incompleteTotals(view, partition);
     Ranges graded =
         new Ranges(
             lostStatements.times().within(Micros.BEGINNING, plan.lastEndMicros + 1).list().stream()
@@ -142,6 +154,8 @@ final class ViewAnswers {
       }
       Status status = end > shard.lastEndMicros() ? Status.PROVISIONAL : statusAt(plan, end);
       long storedBefore = shard.storedBeforeMicros();
+      long reached = plan.completeBeforeMicros(storedBefore);
+      long claim = Math.min(reached, lostFromMicros(plan.outline, query.partition(), end));
       read(
           ViewJobs.Line.READ_KEYS,
           shard,
@@ -152,8 +166,11 @@ final class ViewAnswers {
                           new Answer.ViewResults(
                               status,
                               List.of(result),
-                              AlertPosition.behind(result),
-                              plan.completeBeforeMicros(storedBefore))));
+                              // After a loss all owners claim the same, so readers compare this.
+                              status == Status.PROVISIONAL
+                                  ? AlertPosition.before(reached)
+                                  : AlertPosition.behind(result),
+                              claim)));
     }
 
     private Optional<ViewResult> count(

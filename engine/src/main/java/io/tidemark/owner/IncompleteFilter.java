@@ -2,6 +2,7 @@ package io.tidemark.owner;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Kind;
+import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.membership.IncompleteWindows.Windows;
 import io.tidemark.owner.archive.InfluenceBounds;
@@ -16,8 +17,9 @@ import java.util.List;
 
 /**
  * Says {@code incomplete} wherever an answer about one partition's incomplete windows would say
- * {@code final}. Every answer passes through here as it leaves the {@link Owner}, so the code that
- * computes answers treats those windows like any others.
+ * {@code final}, and keeps {@code complete_before} from covering lost events until then. Every
+ * answer passes through here as it leaves the {@link Owner}, so the code that computes answers
+ * treats those windows like any others.
  */
 record IncompleteFilter(Windows windows, Settings settings) {
   private static final Answer COUNTED_COPY_UNKNOWN =
@@ -51,20 +53,26 @@ record IncompleteFilter(Windows windows, Settings settings) {
       return new Answer.Page(page.owner(), label(page.block()), page.next());
     } else if (answer instanceof Answer.Changes changes) {
       List<ResultBlock> blocks = changes.blocks().stream().map(this::label).toList();
-      return changes.withBlocks(blocks);
+      long claim = Math.min(changes.completeBeforeMicros(), claimFrom(changes.fromMicros()));
+      return new Answer.Changes(
+          changes.owner(), blocks, changes.token(), changes.fromMicros(), claim);
     } else if (answer instanceof Answer.OneResult one) {
+      long window = one.result().window();
+      long claim = claim(window, one.result().completeBeforeMicros());
       return new Answer.OneResult(
-          one.owner(), one.result().finalUpTo(lastStage(one.result().window())));
+          one.owner(), one.result().finalUpTo(lastStage(window)).completeBefore(claim));
     } else if (answer instanceof Answer.PairPage page && query instanceof Query.Pairs pairs) {
       Status status = label(page.status(), windows.pairs(), pairs.window());
-      return page.with(status, page.completeBeforeMicros());
+      return page.with(status, claim(pairs.window(), page.completeBeforeMicros()));
     } else if (answer instanceof Answer.Events list && query instanceof Query.Events events) {
       return list.with(
-          label(list.status(), windows.totals(), events.window()), list.completeBeforeMicros());
+          label(list.status(), windows.totals(), events.window()),
+          claim(events.window(), list.completeBeforeMicros()));
     } else if (answer instanceof Answer.Found found) {
       Ranges incomplete = found.event().kind() == Kind.SIGNAL ? windows.totals() : windows.pairs();
       long window = found.event().savedStamp().window(settings.windowMicros());
-      return found.with(label(found.status(), incomplete, window), found.completeBeforeMicros());
+      return found.with(
+          label(found.status(), incomplete, window), claim(window, found.completeBeforeMicros()));
     } else if (answer instanceof Answer.NotFound absent && query instanceof Query.FindEvent find) {
       return labelAbsence(find, absent);
     } else if (answer instanceof Answer.Digest && query instanceof Query.Digest digest) {
@@ -74,7 +82,34 @@ record IncompleteFilter(Windows windows, Settings settings) {
   }
 
   private ResultBlock label(ResultBlock block) {
-    return block.finalUpTo(lastStage(block.window()));
+    return block
+        .finalUpTo(lastStage(block.window()))
+        .completeBefore(claim(block.window(), block.completeBeforeMicros()));
+  }
+
+  /** A window that may lack events is complete only before all that can bear on it. */
+  private long claim(long window, long frontier) {
+    return firstLackingFrom(window) == window ? Math.min(frontier, claimFrom(window)) : frontier;
+  }
+
+  /** The latest {@code complete_before} that holds for that window and all later ones. */
+  private long claimFrom(long window) {
+    long first = firstLackingFrom(window);
+    return first == Micros.NEVER
+        ? Micros.NEVER
+        : Math.max(0, first - new InfluenceBounds(settings).neighboursMicros());
+  }
+
+  /** The last two horizons of a loss's windows lack nothing. They may only count a resend. */
+  private long firstLackingFrom(long window) {
+    long repeatsMicros = new InfluenceBounds(settings).repeatsMicros();
+    for (Range range : windows.pairs().list()) {
+      long first = Math.max(window, range.from());
+      if (first < range.until() - repeatsMicros) {
+        return first;
+      }
+    }
+    return Micros.NEVER;
   }
 
   private static Status label(Status status, Ranges incomplete, long window) {

@@ -13,6 +13,7 @@ import io.tidemark.event.Kind;
 import io.tidemark.history.Ranges;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.query.Answer;
+import io.tidemark.query.CompleteBefore;
 import io.tidemark.query.Query;
 import io.tidemark.result.Grade;
 import io.tidemark.result.IncompleteSpan;
@@ -22,6 +23,7 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Status;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +129,36 @@ class IncompleteAnswersTest {
       assertThat(absent.mayBeLost()).isTrue();
       assertThat(absent.rulesOut(signal("absent", 119_000, 119_000))).isFalse();
     }
+  }
+
+  /** The last two horizons of a loss's windows may count a resend, but lack no event. */
+  @ParameterizedTest
+  @CsvSource({"121, 182, true", "100, 190, true", "100, 180, false", "130, 200, false"})
+  void aProvisionalAnswerClaimsNoEventThatMayBeLost(int from, int until, boolean mayLack) {
+    var owner = new OwnerFixture(steady(125, 1));
+    Ranges totals = Ranges.of(second(from), second(until));
+    owner.accept(
+        new AcceptedLosses(IncompleteWindows.inAllPartitions(totals, totals), Ranges.NONE));
+    long window = second(121);
+    long frontier = ms(121_900);
+    owner.settle(frontier, second(125));
+    Query changes = new Query.Changes(partition, 0, KeyFilter.ALL, false);
+
+    List<Long> claims = new ArrayList<>();
+    // A mirror gives this one for the keys that have not changed.
+    claims.add(owner.ask(changes, Answer.Changes.class).completeBeforeMicros());
+    for (Query query :
+        List.of(
+            changes,
+            new Query.KeyResult(partition, "idle", window),
+            new Query.Window(partition, window),
+            new Query.RecentTotals(partition, List.of(KEY), window, 3),
+            new Query.Events(partition, KEY, window, 9),
+            new Query.Pairs(partition, KEY, window, Grade.POSSIBLE, null, null, 9))) {
+      claims.add(CompleteBefore.of(owner.ask(query, 0)));
+    }
+
+    assertThat(claims).allMatch(claim -> mayLack ? claim < window : claim == frontier);
   }
 
   @Test

@@ -40,6 +40,7 @@ public final class AnswerRanking {
                 answer -> query instanceof Query.RecentTotals ? Stage.PROVISIONAL : settled(answer))
             .thenComparing(answer -> !(answer instanceof Answer.NotFound))
             .thenComparingLong(answer -> reachMicros(query, answer))
+            .thenComparingLong(answer -> viewReachMicros(query, answer))
             .thenComparingLong(answer -> isOfSameOwner ? 0 : counted(query, answer));
     return order.compare(older, newer) > 0 ? older : newer;
   }
@@ -52,6 +53,13 @@ public final class AnswerRanking {
     return answer instanceof Answer.ViewResults results
         ? results.next().endMicros()
         : ((Answer.Blocks) answer).nextMicros();
+  }
+
+  /** A view's provisional result has its owner's progress as {@code next}, even beyond a loss. */
+  private static long viewReachMicros(Query query, Answer answer) {
+    return query instanceof Query.KeyOfView && answer instanceof Answer.ViewResults results
+        ? results.next().endMicros()
+        : 0;
   }
 
   /** Whether it is right for its window, but another owner may have a later window. */

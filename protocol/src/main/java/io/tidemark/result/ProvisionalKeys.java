@@ -27,6 +27,7 @@ public final class ProvisionalKeys<T> {
     WireWriter names = new WireWriter();
     int distinctBytes;
     boolean hasPairs;
+    boolean isIncomplete;
     T owner;
 
     Keys(T owner) {
@@ -87,6 +88,15 @@ public final class ProvisionalKeys<T> {
     }
   }
 
+  /** The keys shown in those windows may have lost their events, so their zeros claim nothing. */
+  public void markIncomplete(IncompleteSpan windows) {
+    if (windows.totalsToo()) {
+      open.subMap(new Place(windows.fromMicros(), 0), new Place(windows.untilMicros(), 0))
+          .values()
+          .forEach(keys -> keys.isIncomplete = true);
+    }
+  }
+
   /** For when all finals of the windows before that one have been {@linkplain #remove removed}. */
   public void takeBackBefore(long window, BiConsumer<ResultBlock, T> zeros) {
     takeBack(open.headMap(new Place(window, 0)), zeros);
@@ -120,14 +130,15 @@ public final class ProvisionalKeys<T> {
     }
     return new ResultBlock(
             place.partition(), place.window(), Stage.PROVISIONAL, keys.hasPairs, out.toBytes())
-        .completeBefore(place.window() + windowMicros - 1);
+        .completeBefore(keys.isIncomplete ? 0 : place.window() + windowMicros - 1);
   }
 
   /** An owner's final zeros, as a stream gives them. */
   public static ResultBlock asProvisional(ResultBlock zeros, long windowMicros) {
     return new ResultBlock(
             zeros.partition(), zeros.window(), Stage.PROVISIONAL, zeros.hasPairs(), zeros.bytes())
-        .completeBefore(zeros.window() + windowMicros - 1);
+        .completeBefore(
+            zeros.totalsStatus() == Status.INCOMPLETE ? 0 : zeros.window() + windowMicros - 1);
   }
 
   /** Its buffers may be half empty. */

@@ -22,7 +22,6 @@ import io.tidemark.simulator.check.Inventory;
 import io.tidemark.simulator.check.ModelView;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.simulator.client.AlertSubscriber;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -358,7 +357,7 @@ class ViewStoriesTest {
   }
 
   @Test
-  void andItsProvisionalResultShouldNotClaimToHaveThatTimesEvents() {
+  void andItsProvisionalResultDoesNotClaimToHaveThatTimesEvents() {
     ViewOutline view = create("lost", 60, DEVICE, KEY, 1);
     send(6, 20, 10);
     story.empty(List.of(0, 1));
@@ -373,9 +372,7 @@ class ViewStoriesTest {
         (Answer.ViewResults) story.ask(0, new Query.KeyOfView(partition, view.id(), D1, endMicros));
 
     assertThat(answer.status()).isEqualTo(Status.PROVISIONAL);
-    KnownBug.expectFailure(
-        "provisional-result-hides-a-loss",
-        () -> assertThat(answer.completeBeforeMicros()).isLessThanOrEqualTo(lostUntilMicros));
+    assertThat(answer.completeBeforeMicros()).isLessThanOrEqualTo(lostUntilMicros);
   }
 
   @Test

@@ -66,6 +66,7 @@ final class ResultQueue implements Cancellable {
           shown.add(computed.block(), computed.by());
         }
       }
+      incomplete.forEach(shown::markIncomplete);
       shown.takeBackBefore(
           completeBeforeMicros,
           (zeros, by) -> all.add(placeOfFinals(all, zeros.window()), new ComputedBlock(zeros, by)));
