@@ -243,7 +243,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [accept-loss-hides-the-remedy-for-damage](bugs/accept-loss-hides-the-remedy-for-damage.md): `--accept-loss` waited for damaged journals, and did not say what to do
 - [accept-loss-never-returns](bugs/accept-loss-never-returns.md): `--gone --accept-loss` never returned if all three holders came back empty
 - [accept-loss-splits-members](bugs/accept-loss-splits-members.md): After an accepted loss, nodes kept different lists of members
-- [accept-loss-waits-for-a-later-gap](bugs/accept-loss-waits-for-a-later-gap.md): `restore --accept-loss` keeps waiting after the cold store has lost several objects
+- [accept-loss-waits-for-a-later-gap](bugs/accept-loss-waits-for-a-later-gap.md): `restore --accept-loss` kept waiting after the cold store had lost several objects
 - [accept-loss-waits-for-removed-node](bugs/accept-loss-waits-for-removed-node.md): `--gone --accept-loss` waited for a node that had been removed long before
 - [accepted-loss-overlooks-the-cold-store](bugs/accepted-loss-overlooks-the-cold-store.md): After an accepted loss, owners computed windows again that the cold store had whole
 - [accepted-loss-skips-store-of-other-nodes](bugs/accepted-loss-skips-store-of-other-nodes.md): An accepted loss dropped stored events if the first node did not see the store
@@ -277,7 +277,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-passes-after-lane-is-lost](bugs/audit-passes-after-lane-is-lost.md): The audit called the logs whole after a lane had lost all of its entries
 - [audit-passes-an-emptied-store](bugs/audit-passes-an-emptied-store.md): `audit --cold` passed a store that had lost all its history
 - [audit-skips-finals-found-later](bugs/audit-skips-finals-found-later.md): The audit did not compare finals that it found at its second look
-- [audit-takes-a-removed-gap-for-damage](bugs/audit-takes-a-removed-gap-for-damage.md): An audit takes what keep has removed for damage, if older history has come back
+- [audit-takes-a-removed-gap-for-damage](bugs/audit-takes-a-removed-gap-for-damage.md): An audit took what keep had removed for damage, if older history had come back
 - [audit-walks-idle-time](bugs/audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
 - [backup-across-a-loss-spoils-all-history](bugs/backup-across-a-loss-spoils-all-history.md): A backup that spanned an accepted loss restored wrongly
 - [backup-across-failovers-gives-up-stored-history](bugs/backup-across-failovers-gives-up-stored-history.md): Failovers during a backup passed for a forgotten loss
@@ -288,7 +288,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [bad-clock-backdates-sql](bugs/bad-clock-backdates-sql.md): A new `HAVING` graded windows that had ended before it was sent
 - [binary-ask-withdrawn-too-soon](bugs/binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
 - [blank-learner-hides-a-loss](bugs/blank-learner-hides-a-loss.md): A blank learner made the named loss too short
-- [borders-of-a-closing-window-exhaust-heap](bugs/borders-of-a-closing-window-exhaust-heap.md): A window with millions of long keys in many partitions ends a small node as it closes
+- [borders-of-a-closing-window-exhaust-heap](bugs/borders-of-a-closing-window-exhaust-heap.md): A window with millions of long keys in many partitions ended a small node as it closed
 - [broker-down-in-a-rebalance-fails-the-sink](bugs/broker-down-in-a-rebalance-fails-the-sink.md): A broker that was down in a rebalance failed the sink for good
 - [busiest-empty-without-a-window](bugs/busiest-empty-without-a-window.md): The busiest keys were an empty list while a partition had no final window
 - [busiest-mixes-windows](bugs/busiest-mixes-windows.md): One list of the busiest keys had results of two windows
@@ -322,8 +322,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [closing-client-halts-a-restart](bugs/closing-client-halts-a-restart.md): A client that hung up during an accepted loss halted its node
 - [closing-window-exhausts-heap](bugs/closing-window-exhausts-heap.md): A window with many long keys ran a node out of memory as it closed
 - [cold-block-reaches-into-local-windows](bugs/cold-block-reaches-into-local-windows.md): A list of events failed where cold history met local history
-- [cold-lists-exhaust-heap](bugs/cold-lists-exhaust-heap.md): Several lists of a very large cold window can end a small node
-- [cold-look-ups-exhaust-heap](bugs/cold-look-ups-exhaust-heap.md): Look-ups in a large window of the cold store can run a node out of memory
+- [cold-lists-exhaust-heap](bugs/cold-lists-exhaust-heap.md): Several lists of a very large cold window could end a small node
+- [cold-look-ups-exhaust-heap](bugs/cold-look-ups-exhaust-heap.md): Look-ups in a large window of the cold store ran a node out of memory
 - [cold-reads-exhaust-heap](bugs/cold-reads-exhaust-heap.md): Reads of a large window from the cold store ran a node out of memory
 - [cold-reads-wait-for-each-other](bugs/cold-reads-wait-for-each-other.md): Reads of cold windows waited up to 24 s for each other
 - [cold-store-only-copy](bugs/cold-store-only-copy.md): Pieces were not read back before their files went, and nothing mended the store
@@ -395,6 +395,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [forced-closed-lane-looks-rolled-back](bugs/forced-closed-lane-looks-rolled-back.md): A removed node's lane was stopped as having gone back, just after it had been forced
 - [forced-lane-stops-at-restart](bugs/forced-lane-stops-at-restart.md): After an accepted loss, an old `*.damaged` file stopped every lane at the next restart
 - [forged-header-stops-lane](bugs/forged-header-stops-lane.md): An event's bytes could pass for a record of a damaged journal
+- [forged-key-column-halts-without-a-reason](bugs/forged-key-column-halts-without-a-reason.md): A forged view with an unknown key column halted a node without saying why
 - [forged-partial-halts-without-a-reason](bugs/forged-partial-halts-without-a-reason.md): A forged partial halted a view's owner without saying why
 - [forged-view-halts-without-a-reason](bugs/forged-view-halts-without-a-reason.md): A forged view halted a node without saying why
 - [forgotten-address-comes-back](bugs/forgotten-address-comes-back.md): A forgotten address came back, and the cluster never started
@@ -462,6 +463,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [java-client-drops-signals-amount](bugs/java-client-drops-signals-amount.md): The Java client dropped a signal's amount without a word
 - [java-client-leaves-its-hold](bugs/java-client-leaves-its-hold.md): The Java client took another node's `frontier-passed` for the answer of the node with the hold
 - [java-client-saves-broken-names](bugs/java-client-saves-broken-names.md): The Java client made one event of two
+- [java-hold-in-milliseconds-stops-finals](bugs/java-hold-in-milliseconds-stops-finals.md): A Java hold in milliseconds stopped finals
 - [java-lookup-denies-old-event](bugs/java-lookup-denies-old-event.md): Java's `findEvent` without `sent` seemed to say that an event was never saved
 - [java-position-skips-new-views-first-alerts](bugs/java-position-skips-new-views-first-alerts.md): A Java reader's position skipped the first window of the new view
 - [java-start-by-time-skips-a-replaced-window](bugs/java-start-by-time-skips-a-replaced-window.md): Java's start at a time skipped a replaced view's last window
@@ -474,7 +476,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [journal-grows-without-inodes](bugs/journal-grows-without-inodes.md): The journal's segment grew while no file could be created
 - [journal-rot-in-turn-loses-event](bugs/journal-rot-in-turn-loses-event.md): Old rot in two journals lost the newest saved event
 - [json-names-stay](bugs/json-names-stay.md): Long member names stayed on the heap
-- [json-record-key-is-still-forced](bugs/json-record-key-is-still-forced.md): A Kafka record's JSON key can count as another key
+- [json-record-key-is-still-forced](bugs/json-record-key-is-still-forced.md): A Kafka record's JSON key counted as another key
 - [keep-during-search-gives-410](bugs/keep-during-search-gives-410.md): A look-up got a 410 for an event that was still kept
 - [keep-late-by-a-week](bugs/keep-late-by-a-week.md): `keep` ended 13 months of history up to a week late
 - [keep-late-by-two-horizons](bugs/keep-late-by-two-horizons.md): `keep` is late by two horizons
@@ -484,6 +486,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [keys-garbled-without-a-locale](bugs/keys-garbled-without-a-locale.md): `get Café` failed without a locale
 - [keys-of-one-window-overflow](bugs/keys-of-one-window-overflow.md): With a large heap, 2 GB of keys in one window would end all its owners
 - [lane-begun-again-at-a-late-founding](bugs/lane-begun-again-at-a-late-founding.md): A lane began a second time when its cluster got its identity late
+- [lanes-move-more-than-planned](bugs/lanes-move-more-than-planned.md): On some seeds, lanes move more than two stories allow
 - [lanes-used-up-each-others-reserves](bugs/lanes-used-up-each-others-reserves.md): Lanes used up the room that another lane's majority needed
 - [large-finals-end-subscriptions](bugs/large-finals-end-subscriptions.md): A window with very many keys ended every stream that came to it
 - [large-finals-never-copied](bugs/large-finals-never-copied.md): A window with over 64 MB of finals could not be copied
@@ -595,11 +598,13 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [paused-home-passes-the-hold](bugs/paused-home-passes-the-hold.md): A home that was paused for over a horizon passed a hold that was on every holder
 - [pauses-use-up-a-full-disks-reserve](bugs/pauses-use-up-a-full-disks-reserve.md): Pauses of another holder used up a full disk's reserve
 - [peer-port-lockout](bugs/peer-port-lockout.md): A stranger's TLS hellos kept nodes from connecting
+- [pipe-changes-line-ends-in-cells](bugs/pipe-changes-line-ends-in-cells.md): A pipe changed the line ends within a quoted cell
 - [pipe-misjudges-open-quotes](bugs/pipe-misjudges-open-quotes.md): A pipe missed an open quote after a tab, and took a closing one for open
 - [pipe-stops-without-saying-so](bugs/pipe-stops-without-saying-so.md): A pipe stopped without saying so, or for no reason
 - [piped-files-with-other-columns](bugs/piped-files-with-other-columns.md): `send` took a second file's fees for amounts
 - [piped-long-cell-lines-become-payments](bugs/piped-long-cell-lines-become-payments.md): Lines inside a broken cell of a pipe are saved as payments
 - [piped-open-quote-swallows-rows](bugs/piped-open-quote-swallows-rows.md): One open quote in a pipe made `send` drop the good rows after it
+- [piped-second-header-with-two-read-columns](bugs/piped-second-header-with-two-read-columns.md): With two columns to read, a pipe saved a second file's fees as amounts
 - [piped-sound-cell-lines-become-payments](bugs/piped-sound-cell-lines-become-payments.md): Lines of a rightly quoted cell in a pipe were saved as payments
 - [planned-restart-outlier](bugs/planned-restart-outlier.md): A planned stop just before a final made that final late
 - [position-hangs-after-close](bugs/position-hangs-after-close.md): `ResultStream.position()` never completed once the client was closed
@@ -610,7 +615,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [preview-waits-for-damaged-page](bugs/preview-waits-for-damaged-page.md): A preview waited for ever for a damaged page of a window that it had given up
 - [provisional-is-never-taken-back](bugs/provisional-is-never-taken-back.md): A provisional stream left a payment counted in two windows for good
 - [provisional-list-lacks-keys](bugs/provisional-list-lacks-keys.md): Provisional lists silently lacked keys when a window's totals did not fit
-- [provisional-result-hides-a-loss](bugs/provisional-result-hides-a-loss.md): After an accepted loss, a provisional result claims to have the lost time's events
+- [provisional-result-hides-a-loss](bugs/provisional-result-hides-a-loss.md): After an accepted loss, a provisional result claimed to have the lost time's events
 - [provisional-view-lacks-event-before-complete-before](bugs/provisional-view-lacks-event-before-complete-before.md): A provisional result of a view lacked events from before its `complete_before`
 - [provisional-view-outside-its-bounds](bugs/provisional-view-outside-its-bounds.md): A view's provisional value lay outside its bounds, and could be graded `certain`
 - [python-example-dies-on-problem](bugs/python-example-dies-on-problem.md): The Python example died when its node was stopped gracefully
@@ -647,6 +652,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [repeated-event-stalls-finals](bugs/repeated-event-stalls-finals.md): A million repeats of one event stopped a partition's finals for minutes
 - [repeated-header-saved-as-an-event](bugs/repeated-header-saved-as-an-event.md): A repeated CSV header was saved as an event, if only one column was read
 - [replaced-view-never-grades-its-last-windows](bugs/replaced-view-never-grades-its-last-windows.md): Replacing a view dropped the alerts of payments from before the statement
+- [replaced-views-never-stop](bugs/replaced-views-never-stop.md): Frequent statements kept every replaced view computing
 - [replacement-window-repeats-on-resume](bugs/replacement-window-repeats-on-resume.md): A reader that resumed within a replaced view's last window got it again
 - [replay-after-lost-older-history-withholds-two-horizons](bugs/replay-after-lost-older-history-withholds-two-horizons.md): After lost older history, a replay gives up two horizons of new finals (a cost that was kept)
 - [replay-begins-before-whole-lane-loss-is-heard](bugs/replay-begins-before-whole-lane-loss-is-heard.md): With wide stamps, a loss of several lanes withheld two horizons of new finals
@@ -838,6 +844,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [statement-in-force-too-soon](bugs/statement-in-force-too-soon.md): A statement was answered while a node beyond a cut would still call its field `malformed`
 - [status-blames-absent-region](bugs/status-blames-absent-region.md): In a rolling restart, status said that a region was away
 - [status-calls-lost-entries-harmless](bugs/status-calls-lost-entries-harmless.md): Status said that no saved event was at risk when both copies of one were gone
+- [status-names-only-one-awaited-lane](bugs/status-names-only-one-awaited-lane.md): `status` named only one of the lanes whose entries finals waited for
 - [status-overlooks-the-only-history](bugs/status-overlooks-the-only-history.md): Status said "Nothing is lost" of the only disk with a lane's history
 - [status-promises-survival-in-a-stall](bugs/status-promises-survival-in-a-stall.md): Status said `survives: two-nodes` while a lane had no majority
 - [status-shows-equal-clocks-apart](bugs/status-shows-equal-clocks-apart.md): `status` showed equal clocks 44 ms apart
@@ -846,7 +853,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [stopped-broker-delays-finals](bugs/stopped-broker-delays-finals.md): A broker that was only stopped delayed finals by 35 s
 - [stopped-nodes-stay-full](bugs/stopped-nodes-stay-full.md): Full nodes that had been stopped made all others refuse events for good
 - [stopping-all-nodes-in-turn-drops-the-sinks-holds](bugs/stopping-all-nodes-in-turn-drops-the-sinks-holds.md): Stopping all nodes one after another dropped the Kafka sink's holds
-- [store-audit-fails-after-lost-objects](bugs/store-audit-fails-after-lost-objects.md): In one run of the check, the audit of a store failed after it had lost objects
+- [store-audit-fails-after-lost-objects](bugs/store-audit-fails-after-lost-objects.md): `stored_before` passed history that the cold store had lost
 - [stored-pairs-listed-without-lost-signal](bugs/stored-pairs-listed-without-lost-signal.md): After an accepted loss, a stored window's pairs were listed without their lost signal
 - [stranger-writes-log-lines](bugs/stranger-writes-log-lines.md): A stranger could write a line in the log with each connection
 - [stream-behind-with-long-within](bugs/stream-behind-with-long-within.md): With a long `within`, healthy nodes ended their streams with `behind`

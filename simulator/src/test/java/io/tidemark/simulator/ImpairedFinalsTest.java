@@ -9,6 +9,8 @@ import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,7 +65,25 @@ class ImpairedFinalsTest {
     }
   }
 
+  @Test
+  void norDoesStarvingAllNodesWithAnyOtherSeed() {
+    OptionalLong moving =
+        LongStream.rangeClosed(2, 30).filter(ImpairedFinalsTest::starvingAllMovesALane).findFirst();
+
+    KnownBug.expectFailure("lanes-move-more-than-planned", () -> assertThat(moving).isEmpty());
+  }
+
+  private static boolean starvingAllMovesALane(long seed) {
+    return run(seed, 6, Settings.DEFAULTS, MeasuredFault.ALL_STARVED).entrySet().stream()
+        .anyMatch(figure -> figure.getKey().endsWith(".holder_changes") && figure.getValue() > 0);
+  }
+
   private static Map<String, Double> run(int nodes, Settings settings, MeasuredFault fault) {
+    return run(1, nodes, settings, fault);
+  }
+
+  private static Map<String, Double> run(
+      long seed, int nodes, Settings settings, MeasuredFault fault) {
     var plan =
         new MeasuredRun.Plan(
             Cluster.standard(nodes, settings),
@@ -74,7 +94,7 @@ class ImpairedFinalsTest {
             false,
             Absence.NOTHING,
             Micros.NEVER);
-    SeedResult outcome = MeasuredRun.run(1, plan, System.out::println);
+    SeedResult outcome = MeasuredRun.run(seed, plan, System.out::println);
     assertThat(outcome.violation()).isNull();
     return outcome.figures();
   }
