@@ -34,6 +34,9 @@ If the searching node has not heard of the removal, or its copy is closed again,
 That log has the same terms and times as one whose snapshot was taken after that term, and the witness knows just one later entry. So no search of it can tell them apart.
 The only cut that needs no clock is the lane's first entry, which would make every rollback cost all history. A witness that kept a hash from each term could tell, but that changes gossip and a stored file, and was not built.
 
-**Not traced.** In two simulated runs the witness had become a holder of the leaving node's lane. A minute after the loss was accepted, it still looked for one entry of that lane, and was not whole.
+**A revert after the lane has moved** stopped no lane, if all nodes started together. That is right: 3 s after the closing, the node was removed and the new holder had every entry, so the reverted holders caught up.
+In simulation, four payments from after the snapshots were final with their amounts on all owners, 3 s and 12 s after the closing. `RevertedRemovalTest` has both. A revert right after the closing stops the lane.
+
+**A holder that never became whole** after the accepted loss is [another bug](rollback-keeps-entries-in-which-copies-differ.md).
 
 **Tests.** `RollbackDateTest` has the three places, a hold that is older than the snapshot, the closed lane and one slow clock. Its `butIfAllClocksDidALaterTermShouldNotLookSound` is expected to fail.
