@@ -9,6 +9,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.AddedFields;
 import io.tidemark.result.ViewKey;
 import io.tidemark.views.Condition;
+import io.tidemark.views.MergedView;
 import io.tidemark.views.Partial;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventRow implements Partial.Values {
   private final View view;
+  private final MergedView merged;
   private final Settings settings;
   private final int[] computed;
 
@@ -49,6 +51,7 @@ final class EventRow implements Partial.Values {
 
   EventRow(ViewPlan plan) {
     view = plan.view;
+    merged = plan.merged;
     settings = plan.settings;
     amounts = view.possibleAmounts();
     keyColumns = view.keyColumns().stream().mapToInt(column -> column).toArray();
@@ -110,6 +113,11 @@ final class EventRow implements Partial.Values {
 
   void writePartial(int roles, WireWriter out) {
     Partial.writeEvent(view, objects, this, roles, out);
+  }
+
+  @Override
+  public boolean isNeededBy(int aggregate) {
+    return merged.needs(aggregate, events.earliest()[row], events.latest()[row]);
   }
 
   @Override

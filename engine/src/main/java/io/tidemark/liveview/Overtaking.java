@@ -54,7 +54,7 @@ final class Overtaking {
     var from = StepMessages.Place.startOf(step);
     var ask =
         new StepMessages.Ask(
-            feed, plan.outline.id(), plan.aggregates(), partition, from, step + 1, 1);
+            feed, plan.outline.id(), plan.generation(), partition, from, step + 1, 1);
     for (int owner : context.otherOwnersOf(partition)) {
       context.host.network().send(owner, ask.toMessage());
     }

@@ -100,10 +100,10 @@ final class PartialFeed {
         .forEach(source -> sources.put(source, new Source(source, fromMicros)));
   }
 
-  /** Takes a newer plan with the same aggregates, unless it has partials that don't fit that. */
+  /** Takes a newer plan of the same generation, unless it has partials that don't fit that. */
   boolean follow(ViewPlan newer) {
     if (newer.variant() != plan.variant()) {
-      long sameBefore = Math.min(plan.uncutBeforeMicros(), newer.uncutBeforeMicros());
+      long sameBefore = plan.sameBeforeMicros(newer);
       if (sources.values().stream().anyMatch(source -> source.positionMicros > sameBefore)) {
         return false;
       }

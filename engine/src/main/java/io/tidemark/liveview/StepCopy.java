@@ -79,7 +79,7 @@ final class StepCopy {
             new StepMessages.Ask(
                     feed.id,
                     plan.outline.id(),
-                    plan.aggregates(),
+                    plan.generation(),
                     partition,
                     place,
                     plan.stepOf(frontier),

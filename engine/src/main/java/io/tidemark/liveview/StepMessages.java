@@ -37,18 +37,18 @@ final class StepMessages {
     }
   }
 
-  /** The first three are as in {@link Exchange.Ask}. */
+  /** The first two are as in {@link Exchange.Ask}, and the third is {@link ViewPlan#generation}. */
   record Ask(
       long feed,
       long view,
-      int aggregates,
+      int generation,
       int partition,
       Place from,
       long untilStep,
       int wantedBytes) {
     WireWriter toMessage() {
       WireWriter out = MessageTopic.VIEWS.message().int8(ASK).int64(feed).int64(view);
-      return from.writeTo(out.varint(aggregates).varint(partition))
+      return from.writeTo(out.varint(generation).varint(partition))
           .zigzag(untilStep)
           .varint(wantedBytes);
     }

@@ -31,7 +31,7 @@ final class StepSource {
   /** {@code shard} is this node's live one, if it has one. */
   void serve(int node, StepMessages.Ask ask, @Nullable ViewShard shard) {
     if (shard == null
-        || shard.plan().aggregates() != ask.aggregates()
+        || shard.plan().generation() != ask.generation()
         || !(ask.from().isStartOfStep() || ask.from().shard() == shard.feed().id)) {
       send(node, ask.refusal());
     } else if (feeds.add(ask.feed())) {

@@ -25,6 +25,7 @@ import java.util.List;
 public final class ViewPlan {
   final ViewOutline outline;
   final Settings settings;
+  final MergedView merged;
 
   /** It has the aggregates of all revisions, so that one state serves each HAVING. */
   final View view;
@@ -37,7 +38,6 @@ public final class ViewPlan {
 
   private final View newest;
   private final long roundMicros;
-  private final MergedView merged;
 
   public ViewPlan(LiveView live, List<Field> fields, Settings settings) {
     this(live, Micros.NEVER, fields, settings);
@@ -81,18 +81,32 @@ public final class ViewPlan {
         && !(query instanceof Query.Alerts alerts && alerts.from().endMicros() <= lastEndMicros);
   }
 
-  /** Closed steps of two plans of a view fit together if this is equal. */
   int aggregates() {
     return view.aggregates().size();
   }
 
-  /** Partials do if this is. A replaced view gets no more aggregates. */
+  /**
+   * Closed steps of two plans of a view fit together if this is equal. A dropped aggregate changes
+   * only the steps after its revision, and no owner closes those before it knows of that.
+   */
+  int generation() {
+    return merged.additions();
+  }
+
+  /** Partials do if this is. A replaced view gets no more revisions. */
   long variant() {
-    return cutMicros == Micros.NEVER ? aggregates() : cutMicros;
+    return cutMicros == Micros.NEVER ? merged.changes() : cutMicros;
+  }
+
+  /** Its partials from before this time are also those of a newer plan of its generation. */
+  long sameBeforeMicros(ViewPlan newer) {
+    return Math.min(
+        Math.min(uncutBeforeMicros(), newer.uncutBeforeMicros()),
+        newer.merged.firstChangeMicrosSince(merged));
   }
 
   /** Its partials from before this time are what they would be without its cut. */
-  long uncutBeforeMicros() {
+  private long uncutBeforeMicros() {
     return Math.max(startOf(stepOf(cutMicros)), cutMicros - settings.maxUncertaintyMicros());
   }
 

@@ -95,7 +95,7 @@ final class ViewShard {
 
   /** Takes a newer plan. Returns false if what it has does not fit that. */
   boolean follow(ViewPlan newer) {
-    boolean fits = newer.aggregates() == plan.aggregates() && feed.follow(newer);
+    boolean fits = newer.generation() == plan.generation() && feed.follow(newer);
     plan = fits ? newer : plan;
     return fits;
   }

@@ -393,18 +393,96 @@ class ViewStoriesTest {
         .isBetween((long) sent, 3 * shards * sent);
   }
 
-  private ViewOutline create(
+  @Test
+  void theAggregatesOfEarlierRulesGetNoNewEvents() {
+    ViewOutline view = create("tuned", 3, DEVICE, KEY, 6);
+    List<AlertSubscriber> subscribers = List.of(follow(view, 0));
+    tune(0);
+    long atFirst = diskBytesOfABurst();
+    IntStream.rangeClosed(1, 20).forEach(this::tune);
+
+    assertThat(diskBytesOfABurst()).isLessThan(2 * atFirst);
+    end(subscribers, 100);
+  }
+
+  private long diskBytesOfABurst() {
+    List<Long> bytes = new ArrayList<>();
+    nodes.call(0, node -> bytes.add(node.viewLoad().diskBytes()));
+    send(2, 5_000, 200);
+    world.runFor(3 * SECOND);
+    nodes.call(0, node -> bytes.add(node.viewLoad().diskBytes()));
+    world.runFor(100 * MILLI);
+    return bytes.get(1) - bytes.get(0);
+  }
+
+  @Test
+  void aggregatesThatComeAndGoAndReturnGiveTheSameAlertsLiveAndAfterARestart() {
+    ViewOutline view = create("tuned", 3, DEVICE, KEY, 6);
+    List<AlertSubscriber> subscribers = new ArrayList<>(List.of(follow(view, 0)));
+    for (int rule : List.of(0, 1, 0, -1, 0, 2, -1, 1)) {
+      propose(tuned(rule));
+      send(4, 100, 20);
+    }
+    IntStream.range(0, nodes.size()).forEach(this::restart);
+    story.awaitWhole();
+    subscribers.add(follow(view, 1));
+    end(subscribers, 200);
+  }
+
+  @Test
+  void aRuleThatOnlyDropsAnAggregateHasNoEventReadAgain() {
+    ViewOutline view = create("tuned", 3, DEVICE, KEY, 6);
+    tune(0);
+    send(2, 100, 20);
+    world.runFor(2 * SECOND);
+    long before = eventsRead(0);
+    tune(-1);
+
+    assertThat(eventsRead(0)).isEqualTo(before);
+    end(List.of(follow(view, 0)), 10);
+  }
+
+  /** Each rule has an aggregate of its own, but a negative one has only a selected one. */
+  private static ModelView tuned(int rule) {
+    var filter = new ModelView.Filter("amount < " + (100 + rule), e -> e.amount() < 100 + rule);
+    var counted =
+        rule < 0 ? new ModelView.Sum(KEY, true, null) : new ModelView.Sum(ID, true, filter);
+    return model("tuned", 3, DEVICE, KEY, 6)
+        .with(List.of(List.of(new ModelView.Limit(counted, true, rule < 0 ? 7 : 13 + rule))));
+  }
+
+  private void tune(int rule) {
+    nodes.views().proposed(tuned(rule));
+    run(tuned(rule).sql());
+  }
+
+  private void propose(ModelView view) {
+    nodes.views().proposed(view);
+    propose(view.sql());
+  }
+
+  private void propose(String sql) {
+    MemberChange change =
+        SqlChange.compile(sql, world.layout().schema(), world.layout().settings(), 0).orElseThrow();
+    nodes.call(0, node -> node.propose(change, outcome -> {}));
+  }
+
+  private static ModelView model(
       String name, int seconds, ModelView.Column group, ModelView.Column counted, long limit) {
     ModelView.Sum distinct = new ModelView.Sum(counted, true, null);
-    ModelView view =
-        new ModelView(
-            name,
-            SECOND,
-            seconds * SECOND,
-            new ModelView.Filter("amount > 0", event -> event.amount() > 0),
-            List.of(group),
-            List.of(distinct, new ModelView.Sum(null, false, null)),
-            List.of(List.of(new ModelView.Limit(distinct, true, limit))));
+    return new ModelView(
+        name,
+        SECOND,
+        seconds * SECOND,
+        new ModelView.Filter("amount > 0", event -> event.amount() > 0),
+        List.of(group),
+        List.of(distinct, new ModelView.Sum(null, false, null)),
+        List.of(List.of(new ModelView.Limit(distinct, true, limit))));
+  }
+
+  private ViewOutline create(
+      String name, int seconds, ModelView.Column group, ModelView.Column counted, long limit) {
+    ModelView view = model(name, seconds, group, counted, limit);
     nodes.views().proposed(view);
     run(view.sql());
     Schema schema = world.layout().schema();
@@ -417,9 +495,7 @@ class ViewStoriesTest {
 
   private void run(String sql) {
     Schema before = world.layout().schema();
-    MemberChange change =
-        SqlChange.compile(sql, before, world.layout().settings(), 0).orElseThrow();
-    nodes.call(0, node -> node.propose(change, outcome -> {}));
+    propose(sql);
     world.runFor(2 * SECOND);
     assertThat(world.layout().schema().version()).isEqualTo(before.version() + 1);
   }

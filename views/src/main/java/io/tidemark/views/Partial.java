@@ -24,6 +24,11 @@ public final class Partial {
     boolean has(int column);
 
     void write(int column, WireWriter out);
+
+    /** If not, the row gives that aggregate no term. */
+    default boolean isNeededBy(int aggregate) {
+      return true;
+    }
   }
 
   /**
@@ -92,7 +97,7 @@ public final class Partial {
       View view, @Nullable Object[] row, Values values, int roles, WireWriter out) {
     for (int i = 0; i < view.aggregates().size(); i++) {
       Aggregate aggregate = view.aggregates().get(i);
-      if (!aggregate.filter().accepts(row)) {
+      if (!values.isNeededBy(i) || !aggregate.filter().accepts(row)) {
         continue;
       }
       if (aggregate.function() == Aggregate.Function.COUNT_DISTINCT) {
