@@ -86,7 +86,10 @@ public final class SavedEventsFixture {
 
   /** Asks again under the same key after a 503, as that answer says to. */
   public static void runSql(HttpTestClient node, String statements) {
-    String key = UUID.randomUUID().toString();
+    runSql(node, statements, UUID.randomUUID().toString());
+  }
+
+  public static void runSql(HttpTestClient node, String statements, String key) {
     SharedClusters.await(
         () -> {
           var response = node.post("/v1/sql", statements, "Idempotency-Key", key);
