@@ -6,10 +6,12 @@
 
 **Cause.** A later line is a header if [most of its cells have a column's name](piped-files-with-other-columns.md). Ignored columns counted only where a single one was read, and one of two is not most.
 
-**Fix.** An ignored cell always counts if it has its own column's name.
+**Fix.** A pipe also ends at a row that is no event, and has at least half of the columns' names, in any cells (`CsvSource.stopIfHeader`). Of a file with such a row, nothing was saved anyway.
 
-**Test.** `EventReaderTest.ignoredColumnsHelpToTellALaterHeader`.
+A first fix counted each ignored cell that had its own column's name, in every row. Another tester broke that both ways: [it missed headers](piped-header-with-moved-or-renamed-columns.md), and [took a payment for one](data-row-taken-for-header.md).
 
-**Cost.** Each ignored cell becomes a string. That was not timed.
+**Test.** `EventReaderTest.aRowThatIsNoEventAndHasHalfOfTheNamesEndsAPipe`.
 
-**What no rule can tell.** A header of which half or more is new, such as `Shop;Fee` after `Shop;Total`, is also a row with a bad amount. `send` reports it as malformed, and a pipe goes on, as it must after such a row.
+**Cost.** A pipe makes one more string of each cell. That was not timed.
+
+**What no rule can tell.** A header with mostly new names, such as `Store;Fee` after `Shop;Total`, is also a row with a bad amount. `send` reports it as malformed, and a pipe goes on, as it must after such a row.

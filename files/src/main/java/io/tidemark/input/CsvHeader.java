@@ -70,19 +70,15 @@ record CsvHeader(long line, char separator, List<String> names) {
 
   /** The column that a cell of a later header names, or -1. */
   int columnNamed(@Nullable String cell) {
+    // The parser takes quotes after a byte order mark for text.
+    String name =
+        cell != null && cell.startsWith("\uFEFF") ? cell.substring(1).replace("\"", "") : cell;
     for (int column = 0; column < names.size(); column++) {
-      if (isNamed(column, cell)) {
+      if (names.get(column).equalsIgnoreCase(name)) {
         return column;
       }
     }
     return -1;
-  }
-
-  boolean isNamed(int column, @Nullable String cell) {
-    // The parser takes quotes after a byte order mark for text.
-    String name =
-        cell != null && cell.startsWith("\uFEFF") ? cell.substring(1).replace("\"", "") : cell;
-    return column < names.size() && names.get(column).equalsIgnoreCase(name);
   }
 
   private IllegalArgumentException fault(String what) {

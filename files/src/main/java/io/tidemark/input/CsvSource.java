@@ -6,14 +6,19 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows below a CSV header. */
 final class CsvSource implements RawRow.Source {
   private static final char NO_BREAK_SPACE = 0xA0;
+
+  private static final String OTHER_HEADER =
+      "This is a header with other columns, or in another order." + InputRow.REST_UNREAD;
 
   private final LineReader in;
   private final boolean live;
@@ -65,6 +70,24 @@ final class CsvSource implements RawRow.Source {
     }
   }
 
+  /**
+   * For when the latest row is no event. A pipe goes on after that, unless the row has half of the
+   * columns' names: it is then another file's header, and the rows below it mean something else.
+   */
+  InputRow.Faulty stopIfHeader(InputRow.Faulty row) {
+    long named =
+        builder.texts.stream()
+            .mapToInt(header::columnNamed)
+            .filter(at -> at >= 0)
+            .distinct()
+            .count();
+    if (2 * named < cellByColumn.length || row.fault().endsWith(InputRow.REST_UNREAD)) {
+      return row;
+    }
+    stopped = true;
+    return new InputRow.Faulty(row.line(), row.id(), OTHER_HEADER);
+  }
+
   /** Returns false if the next lines may be a cell's text, which must not be taken for events. */
   private boolean skipRowOfOneLine(long line) throws IOException {
     in.skipRestOfLine();
@@ -89,7 +112,10 @@ final class CsvSource implements RawRow.Source {
     private @Nullable String fault;
     private boolean blank;
 
-    /** How many of the cells that are not read have their own column's name. */
+    /** Of a pipe: the cells that have text, even if they are not read. */
+    private final List<String> texts = new ArrayList<>();
+
+    /** Where only one cell is read: how many of the others have their own column's name. */
     private int namedUnread;
 
     long line() {
@@ -102,6 +128,7 @@ final class CsvSource implements RawRow.Source {
       fault = null;
       blank = true;
       namedUnread = 0;
+      texts.clear();
     }
 
     @Override
@@ -118,6 +145,9 @@ final class CsvSource implements RawRow.Source {
         return;
       }
       blank = false;
+      if (live) {
+        texts.add(new String(text, from, to - from));
+      }
       int cell = column < cellByColumn.length ? cellByColumn[column] : ColumnMap.IGNORED;
       if (cell == ColumnMap.UNKNOWN) {
         fault = "Cell %s has a value, but the header has no name for it.".formatted(column + 1);
@@ -125,7 +155,8 @@ final class CsvSource implements RawRow.Source {
         fault = "Cell %s has a space before its quote. Take the space out.".formatted(column + 1);
       } else if (cell >= 0) {
         cells[cell] = new String(text, from, to - from);
-      } else if (header.isNamed(column, new String(text, from, to - from))) {
+      } else if (cellsRead == 1
+          && header.columnNamed(new String(text, from, to - from)) == column) {
         namedUnread++;
       }
     }
@@ -137,7 +168,7 @@ final class CsvSource implements RawRow.Source {
         return null;
       } else if (isHeader) {
         stopped = true;
-        fault = "This is a header with other columns, or in another order." + InputRow.REST_UNREAD;
+        fault = OTHER_HEADER;
       } else if (quotes.isOpen()) {
         // The parser takes a quote after a space for text, and so ends its cell with the line.
         stopped = true;
@@ -155,22 +186,18 @@ final class CsvSource implements RawRow.Source {
       return new RawRow(line(), cells, fault);
     }
 
-    /**
-     * Whether most cells have a column's name, as in files that were joined. One that is not read
-     * counts only if it has its own.
-     */
+    /** Whether most cells that are read have a column's name, as in files that were joined. */
     private boolean isHeader() {
       int named = 0;
       int others = 0;
-      int counted = cellsRead + namedUnread;
-      for (int column = 0; column < cellByColumn.length && 2 * others < counted; column++) {
+      for (int column = 0; column < cellByColumn.length && 2 * others < cellsRead; column++) {
         if (cellByColumn[column] >= 0 && header.columnNamed(cells[cellByColumn[column]]) >= 0) {
           named++;
         } else if (cellByColumn[column] >= 0) {
           others++;
         }
       }
-      return named > 0 && named + namedUnread > 1 && 2 * others < counted;
+      return named + namedUnread > 1 && 2 * named > cellsRead;
     }
 
     private boolean repeatsHeader() {

@@ -94,7 +94,10 @@ public final class EventReader {
   /** Null at the end. Unless the input is live, broken syntax is its last row. */
   public @Nullable InputRow next() throws IOException {
     RawRow row = source.next();
-    return row == null ? null : converter.convert(row, ++rows);
+    InputRow converted = row == null ? null : converter.convert(row, ++rows);
+    return converted instanceof InputRow.Faulty faulty && source instanceof CsvSource csv
+        ? csv.stopIfHeader(faulty)
+        : converted;
   }
 
   /** Throws if an option names a column that the input lacks. For JSON, only its end shows that. */

@@ -309,17 +309,18 @@ class EventReaderTest {
     assertLines("2: p1", "4: p2");
   }
 
-  @Test
-  void ignoredColumnsHelpToTellALaterHeader() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"Shop;Fee;Online", "Shop;Fee;Total", "Online;Fee;Shop;Tax"})
+  void aRowThatIsNoEventAndHasHalfOfTheNamesEndsAPipe(String header) throws IOException {
     modes.add(Mode.LIVE);
     Map<String, String> read = Map.of("key", "Shop", "amount", "Total");
     mapping =
         new InputMapping(
-            null, 0, read, Map.of("kind", "authorization"), "p", null, Set.of("Cashier"));
+            null, 0, read, Map.of("kind", "authorization"), "p", null, Set.of("Online"));
 
-    read("Shop;Total;Cashier\nShop;9;Ann\nbar;8;Cashier\nShop;Fee;Cashier\nbar;3;Bo\n");
+    read("Shop;Total;Online\nonline;x;online\nShop;9;online\n" + header + "\nbar;3;no\n");
 
-    assertLines("2: p1", "3: p2", "4: .*other columns");
+    assertLines("2: .*'x'", "3: p2", "4: .*other columns");
   }
 
   @Test

@@ -1,0 +1,11 @@
+# A valid payment was taken for a header
+
+**How it showed.** Under `Shop;Total;Online`, with `--ignore Online`, the row `online;12,50;online` ended the reading. Nothing of the file was saved.
+
+**Found by.** An independent tester, on real processes, who attacked [a fix](piped-second-header-with-two-read-columns.md) in 188ebe1c.
+
+**Cause.** That fix counted ignored cells in every row, and a flag often has its column's name.
+
+**Fix.** They count only in a row that is no event, and each name counts once.
+
+**Test.** `EventReaderTest.aRowThatIsNoEventAndHasHalfOfTheNamesEndsAPipe`.
