@@ -25,6 +25,12 @@ record GuardedListener(
     show(block, owner);
   }
 
+  /** Zeros leave nothing to take back, and their window may have been marked incomplete already. */
+  @Override
+  public void onVanished(ResultBlock zeros, int owner) {
+    show(zeros, owner);
+  }
+
   private void show(ResultBlock block, int owner) {
     ClientLoop.runSafely(() -> listener.onProvisional(block, owner));
   }

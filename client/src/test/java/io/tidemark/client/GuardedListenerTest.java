@@ -52,6 +52,16 @@ class GuardedListenerTest implements Subscription.Listener {
     assertThat(claims).containsExactly(SECOND - 1, 0L, 0L);
   }
 
+  @Test
+  void vanishedKeysThatFollowTheNewsOfIncompleteWindowsClaimNoEventEither() {
+    guarded.onIncompleteWindows(0, new IncompleteSpan(SECOND, 2 * SECOND, true));
+    ResultBlock vanished = block(SECOND, Stage.FINAL, "lost").finalUpTo(Stage.PROVISIONAL);
+    guarded.onVanished(ProvisionalKeys.asProvisional(vanished, SECOND), 0);
+    guarded.onCompleteBefore(2 * SECOND);
+
+    assertThat(claims).containsExactly(0L);
+  }
+
   private static ResultBlock block(long window, Stage stage, String... keys) {
     ResultWriter out = new ResultWriter(64);
     for (String key : keys) {

@@ -47,6 +47,9 @@ final class FinalsPoller {
   /** Before this, each window's {@linkplain Query.Vanished vanished} keys precede its finals. */
   private long shownBeforeMicros;
 
+  /** The first window of the last answer whose vanished keys are still to be given, if any. */
+  private long uncheckedMicros = Micros.NEVER;
+
   /** Gives the listener such keys, and goes on. */
   private @Nullable Runnable takingBack;
 
@@ -74,7 +77,8 @@ final class FinalsPoller {
     if (unannounced != null) {
       return unannounced.fromMicros();
     }
-    return undelivered.isEmpty() ? query.fromMicros() : undelivered.peek().window();
+    return Math.min(
+        uncheckedMicros, undelivered.isEmpty() ? query.fromMicros() : undelivered.peek().window());
   }
 
   /**
@@ -123,16 +127,20 @@ final class FinalsPoller {
       subscription.onLost();
       return;
     }
-    askForVanished(query.fromMicros(), "", blocks);
+    take(blocks);
   }
 
-  private void askForVanished(long fromMicros, String after, Answer.Blocks finals) {
-    long until =
-        Math.min(shownBeforeMicros, Math.min(finals.nextMicros(), subscription.endMicros()));
+  /**
+   * An answer may have hundreds of windows, and each may take a query. So only the finals from
+   * {@code fromMicros} on wait for this one, and a reader that leaves early has still moved on.
+   */
+  private void askForVanished(long fromMicros, String after) {
+    long until = Math.min(shownBeforeMicros, query.fromMicros());
     if (fromMicros >= until || subscription.isCancelled()) {
-      take(finals);
+      uncheckedMicros = Micros.NEVER;
       return;
     }
+    uncheckedMicros = fromMicros;
     asking =
         reads.ask(
             new Query.Vanished(query.partition(), fromMicros, until, query.keys(), after),
@@ -140,16 +148,16 @@ final class FinalsPoller {
             answer -> {
               asking = null;
               if (answer instanceof Answer.Page page) {
-                takingBack = () -> takeBack(page, finals);
-                deliver();
+                takingBack = () -> takeBack(page);
               } else {
                 shownBeforeMicros = Micros.BEGINNING;
-                take(finals);
+                uncheckedMicros = Micros.NEVER;
               }
+              deliver();
             });
   }
 
-  private void takeBack(Answer.Page page, Answer.Blocks finals) {
+  private void takeBack(Answer.Page page) {
     ResultBlock zeros = page.block();
     if (zeros.bytes().length > 0) {
       subscription
@@ -157,9 +165,9 @@ final class FinalsPoller {
           .onVanished(ProvisionalKeys.asProvisional(zeros, window), page.owner());
     }
     if (page.next() == null) {
-      askForVanished(zeros.window() + window, "", finals);
+      askForVanished(zeros.window() + window, "");
     } else {
-      askForVanished(zeros.window(), page.next(), finals);
+      askForVanished(zeros.window(), page.next());
     }
   }
 
@@ -180,7 +188,9 @@ final class FinalsPoller {
     owner = blocks.owner();
     undelivered.addAll(wanted);
     subscription.countUndelivered(ResultBlock.bytesOf(wanted));
+    long from = query.fromMicros();
     query = new Query.Finals(query.partition(), next, query.stage(), query.keys());
+    askForVanished(from, "");
     deliver();
     subscription.onAnswer();
   }
@@ -251,7 +261,9 @@ final class FinalsPoller {
       unannounced = null;
       subscription.listener().onIncompleteWindows(query.partition(), span);
     }
-    while (subscription.isFlowing() && !undelivered.isEmpty()) {
+    while (subscription.isFlowing()
+        && !undelivered.isEmpty()
+        && undelivered.peek().window() < uncheckedMicros) {
       ResultBlock block = undelivered.remove();
       subscription.countUndelivered(-block.memoryBytes());
       if (isIncomplete) {

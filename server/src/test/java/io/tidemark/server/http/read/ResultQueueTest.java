@@ -99,6 +99,22 @@ class ResultQueueTest {
     }
   }
 
+  @Test
+  void aReaderThatResumesEverySecondGetsThroughABacklogWhoseVanishedKeysTakeLonger() {
+    Story story = new Story(1);
+    story.shownBeforeMicros = Story.END;
+    story.vanishedMicros = 100 * MILLI;
+    story.stayMicros = SECOND;
+    for (long window = START; window < Story.END; window += SECOND) {
+      for (var windows : story.stored) {
+        windows.put(window, List.of(SMALL));
+      }
+    }
+
+    assertThat(story.read(START, true)).isEqualTo(story.all());
+    assertThat(story.takenBack).hasSize(10 * PARTITIONS);
+  }
+
   private static final class Story extends FakeNode {
     static final long END = START + 30 * SECOND;
 
@@ -114,6 +130,12 @@ class ResultQueueTest {
 
     /** Before this, every third window has a vanished key in each partition. */
     long shownBeforeMicros = Long.MIN_VALUE;
+
+    /** How long an owner takes to find one window's vanished keys. */
+    long vanishedMicros;
+
+    /** After this long, the reader leaves a stream and resumes in a new one. */
+    long stayMicros = Long.MAX_VALUE;
 
     final Set<Final> takenBack = new HashSet<>();
 
@@ -142,12 +164,19 @@ class ResultQueueTest {
       ResultQueue queue =
           new ResultQueue(gateway(), interest, fromMicros, shownBeforeMicros, call(Map.of()));
       List<Final> finals = new ArrayList<>();
+      long openedAtMicros = nowMicros();
       for (long place = fromMicros; place < END && nowMicros() < 60 * SECOND; ) {
         CompletableFuture<ResultQueue.Taken> taken = queue.take(0);
         CompletableFuture<Void> rested = new CompletableFuture<>();
         long restMicros = isLive && nowMicros() == 0 ? 5 * SECOND : random.nextInt(2) * 20 * MILLI;
         schedule(restMicros, () -> rested.complete(null));
         await(CompletableFuture.allOf(taken, rested));
+        if (nowMicros() - openedAtMicros > stayMicros) {
+          queue.cancel();
+          queue = new ResultQueue(gateway(), interest, place, shownBeforeMicros, call(Map.of()));
+          openedAtMicros = nowMicros();
+          continue;
+        }
         for (ComputedBlock computed : taken.join().blocks()) {
           ResultBlock block = computed.block();
           assertThat(block.window()).isGreaterThanOrEqualTo(place);
@@ -193,6 +222,9 @@ class ResultQueueTest {
     }
 
     private long waitMicros(Query query) {
+      if (query instanceof Query.Vanished) {
+        return vanishedMicros;
+      }
       return isLive && query instanceof Query.Finals finals
           ? finals.fromMicros() + SECOND - START - nowMicros()
           : 0;
