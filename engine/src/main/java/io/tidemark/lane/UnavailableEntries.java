@@ -13,6 +13,9 @@ import java.util.List;
  * @param awayNodes the nodes that are away and most likely have them
  */
 public record UnavailableEntries(int lane, MissingEntries entries, List<Integer> awayNodes) {
+  /** The part of {@link #describe} by which a command knows it. */
+  public static final String NOWHERE = "which no running node has";
+
   /** What is missing and who should have it, in words. */
   public String describe(Cluster cluster) {
     String remedy =
@@ -20,13 +23,14 @@ public record UnavailableEntries(int lane, MissingEntries entries, List<Integer>
             ? ""
             : " Start one of %s, which should have them."
                 .formatted(awayNodes.stream().map(cluster::name).toList());
-    return "Some finals wait for entries %d to %d of %s's lane, with events from %s to %s, which no running node has.%s"
+    return "Some finals wait for entries %d to %d of %s's lane, with events from %s to %s, %s.%s"
         .formatted(
             entries.after() + 1,
             entries.upTo(),
             cluster.name(lane),
             text(entries.fromMicros()),
             text(entries.untilMicros()),
+            NOWHERE,
             remedy);
   }
 

@@ -28,7 +28,10 @@ public final class RemoveGoneMembers {
   private final Set<String> back = new TreeSet<>();
 
   /** Tells this word from an earlier one with the same names. */
-  private final int run = ThreadLocalRandom.current().nextInt();
+  private int run = ThreadLocalRandom.current().nextInt();
+
+  /** What any survey has found at risk since the word was first given. */
+  private final EventsAtRisk lost = new EventsAtRisk();
 
   /** The first frontier that was seen once nothing else was awaited, or 0. */
   private long resumedAtMicros;
@@ -38,7 +41,7 @@ public final class RemoveGoneMembers {
     this(client, names, acceptLoss, new RetryLoop(progress));
   }
 
-  private RemoveGoneMembers(
+  RemoveGoneMembers(
       MembersClient client, List<String> names, boolean acceptLoss, RetryLoop waiting) {
     this.client = client;
     this.names = names;
@@ -71,19 +74,19 @@ public final class RemoveGoneMembers {
 
   /** Returns once finals flow, and the nodes that can be removed have been. */
   public ObjectNode declare() {
-    EventsAtRisk lost;
+    EventsAtRisk first;
     try {
-      lost = requireAllowed();
+      first = requireAllowed();
     } catch (MembersClient.AlreadyRecorded refusal) {
       return finish(refusal, false);
     }
-    int lossesBefore = lost.losses();
-    if (lost.hasEvents()) {
+    lost.addAll(first);
+    if (first.hasEvents()) {
       String doubt =
           client.status().hasNonNull("cold")
               ? "unless the cold store has them"
               : "which may be lost";
-      waiting.say("Going on without these saved events, " + doubt + ":" + lost.describe());
+      waiting.say("Going on without these saved events, " + doubt + ":" + first.describe());
     }
     waiting.until(
         () -> {
@@ -93,7 +96,7 @@ public final class RemoveGoneMembers {
           return awaited(members, risk);
         });
     waiting.say(names.isEmpty() ? "Finals flow again." : "Finals flow without those disks.");
-    if (lost.losses() > lossesBefore) {
+    if (lost.losses() > first.losses()) {
       waiting.say(
           "The loss is record number %d. %s".formatted(lost.losses(), lost.describeIncomplete()));
     }
@@ -104,6 +107,23 @@ public final class RemoveGoneMembers {
             ? body(List.of())
             : removal(removable).remove(() -> tellAll(list(), false));
     return outcome(moved, removable, lost).put("dry_run", false);
+  }
+
+  /** Fails by {@link MembersClient.ChangeRejected} if the nodes refuse this run by now. */
+  void requireNotRefused(MembersResponse members) {
+    assess(members, body(names).put("repeated", true).put("run", run), acceptLoss);
+  }
+
+  /** Whether a loss is recorded, and every lane has its majority, but older entries are missing. */
+  boolean hasLeftOnlyGaps() {
+    EventsAtRisk risk = requireAllowed();
+    return risk.losses() > 0 && !risk.isEmpty() && risk.lanesWithoutMajority().isEmpty();
+  }
+
+  /** Lets {@link #declare} make one more record. */
+  void beginAnotherRun() {
+    run = ThreadLocalRandom.current().nextInt();
+    resumedAtMicros = 0;
   }
 
   /**

@@ -20,13 +20,16 @@ import java.util.stream.IntStream;
 
 /** Carries out {@code restore}: an accepted loss in which no member is given up. */
 public final class RestoreBackups {
+  /**
+   * Lost objects of lanes and archives take three. A store that loses ever more needs an operator.
+   */
+  private static final int MAX_RECORDS = 5;
+
   private final MembersClient client;
-  private final PrintWriter progress;
   private final RetryLoop waiting;
 
   public RestoreBackups(MembersClient client, PrintWriter progress) {
     this.client = client;
-    this.progress = progress;
     waiting = new RetryLoop(progress);
   }
 
@@ -101,23 +104,55 @@ public final class RestoreBackups {
 
   /** Returns once finals flow. Fails by {@link SetupException} if nothing waits for that word. */
   public ObjectNode acceptLoss() {
+    return declare(neededLoss());
+  }
+
+  /**
+   * The same, but it also waits until every node has learnt what the cold store has. The first
+   * record believes the store's manifests, so objects that then prove lost take a further one.
+   */
+  public ObjectNode goOnFromColdStore() {
+    RemoveGoneMembers loss = neededLoss();
+    for (int records = 1; ; records++) {
+      try {
+        ObjectNode outcome = declare(loss);
+        awaitWhole(loss);
+        return outcome;
+      } catch (MembersClient.ChangeRejected refusal) {
+        if (records == MAX_RECORDS || !loss.hasLeftOnlyGaps()) {
+          throw refusal;
+        }
+        waiting.say("The cold store has lost some of the objects that its manifests name.");
+        loss.beginAnotherRun();
+      }
+    }
+  }
+
+  private RemoveGoneMembers neededLoss() {
     waiting.until(this::unheardMembers);
-    var loss = new RemoveGoneMembers(client, List.of(), true, progress);
+    var loss = new RemoveGoneMembers(client, List.of(), true, waiting);
     if (!loss.isNeeded()) {
       throw new SetupException(
           "No lane has lost most of its current holders, so there is nothing to restore. Nothing was changed. A node whose folder alone is a backup catches up by itself.");
     }
+    return loss;
+  }
+
+  private static ObjectNode declare(RemoveGoneMembers loss) {
     return loss.declare().retain("at_risk", "losses", "incomplete");
   }
 
-  /** Returns once every node has learnt what the cold store has, so that all of it can be read. */
-  public void awaitWhole() {
+  private void awaitWhole(RemoveGoneMembers loss) {
     waiting.until(
-        () ->
-            client.poll().nodes().stream().allMatch(row -> row.path("whole").asBoolean())
-                ? Optional.empty()
-                : Optional.of(
-                    "Waiting until every node is whole. If this lasts, see `tidemark status`."));
+        () -> {
+          MembersResponse members = client.poll();
+          if (members.nodes().stream().allMatch(row -> row.path("whole").asBoolean())) {
+            return Optional.empty();
+          }
+          loss.requireNotRefused(members);
+          return Optional.of(
+              "Waiting until every node is whole. If this lasts, see `tidemark status`.");
+        });
   }
 
   private Optional<String> unheardMembers() {

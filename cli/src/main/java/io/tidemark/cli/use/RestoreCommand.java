@@ -78,10 +78,7 @@ public final class RestoreCommand implements Callable<Integer> {
     if (fromStore != null) {
       fromStore.found(code);
     }
-    ObjectNode outcome = restore.acceptLoss();
-    if (fromStore != null) {
-      restore.awaitWhole();
-    }
+    ObjectNode outcome = fromStore == null ? restore.acceptLoss() : restore.goOnFromColdStore();
     if (options.json) {
       options.out().println(outcome);
     }

@@ -4,6 +4,7 @@ import static io.tidemark.cli.operate.OperatorCalls.succeed;
 import static io.tidemark.cli.operate.OperatorCalls.tidemark;
 import static io.tidemark.cli.operate.OperatorCalls.until;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -11,6 +12,7 @@ import io.tidemark.server.cold.S3Server;
 import io.tidemark.server.local.Folders;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.local.OperatorNeededException;
 import io.tidemark.server.local.Ports;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -255,6 +257,76 @@ class ColdRestoreTest {
     assertThatTheAuditPasses(cluster, url, 2);
   }
 
+  @Test
+  void oneRunIsEnoughThoughTheStoreLacksRecentObjectsOfALane() throws Exception {
+    String url = "file:" + root.resolve("store");
+    LocalCluster cluster = start(3, url);
+    Map<String, JsonNode> finals = loseAllDisksAndRecentObjects(cluster);
+
+    succeed("restore", "--cold", url, "--dir", cluster.dir());
+
+    assertThatAllGive(cluster, finals);
+    saveAFinal(cluster.address(0), "after");
+  }
+
+  /** With so long a horizon, the owners need the lost entries to start. */
+  @Test
+  void nodesThatWereStoppedAfterTheFirstRecordOfSuchARestoreGoOn() throws Exception {
+    String url = "file:" + root.resolve("store");
+    LocalCluster cluster = start(3, url, "10s");
+    String node = cluster.address(0);
+    Map<String, JsonNode> finals = loseAllDisksAndRecentObjects(cluster);
+    cluster.nodes().forEach(cluster::startNode);
+    until(() -> calls.get(node + "/v1/status").hasNonNull("found_code"));
+    String founding =
+        "{\"code\": \"%s\", \"identity\": \"%s\"}"
+            .formatted(
+                calls.get(node + "/v1/status").path("found_code").asText(),
+                root.resolve("store").toFile().list((in, name) -> !name.startsWith("."))[0]);
+    until(() -> calls.call("POST", node + "/v1/found", founding).statusCode() == 200);
+    String oneRun = "{\"nodes\": [], \"accept_loss\": true, \"repeated\": true, \"run\": 7}";
+    until(() -> calls.call("POST", node + "/v1/members/gone", oneRun).body().contains("lost more"));
+    cluster.stop();
+
+    assertThat(tidemark("restore", "--cold", url, "--dir", cluster.dir()).err())
+        .contains("`tidemark up`");
+    LocalCluster again = LocalCluster.start(new LocalSpec(cluster.dir()));
+    until(() -> tidemark("status", "--dir", again.dir()).out().contains("no running node has"));
+    assertThatThrownBy(again::awaitReady)
+        .isInstanceOf(OperatorNeededException.class)
+        .hasMessageContaining("restore --accept-loss --dir " + cluster.dir());
+    succeed("restore", "--accept-loss", "--dir", cluster.dir());
+
+    assertThatAllGive(cluster, finals);
+    saveAFinal(node, "after");
+  }
+
+  /** Returns finals from before the entries of those objects. */
+  private Map<String, JsonNode> loseAllDisksAndRecentObjects(LocalCluster cluster)
+      throws Exception {
+    String node = cluster.address(1);
+    Map<String, JsonNode> finals = finalsOf(node, calls.save(node, "old", 1_200));
+    uploadAll(cluster);
+    List<Path> kept = objectsOfLane(1);
+    calls.save(node, "recent", 77);
+    uploadAll(cluster);
+    cluster.nodes().forEach(cluster::wipe);
+    List<Path> recent = objectsOfLane(1).stream().filter(one -> !kept.contains(one)).toList();
+    assertThat(recent).isNotEmpty();
+    for (Path object : recent) {
+      Files.delete(object);
+    }
+    return finals;
+  }
+
+  private List<Path> objectsOfLane(int lane) throws IOException {
+    Path store = root.resolve("store");
+    String identity = store.toFile().list((in, name) -> !name.startsWith("."))[0];
+    try (Stream<Path> all = Files.walk(store.resolve(identity + "/lane-" + lane + "/data"))) {
+      return all.filter(Files::isRegularFile).toList();
+    }
+  }
+
   private static void giveOtherPorts(Path dir) throws IOException {
     Path file = dir.resolve("cluster.toml");
     var port = new AtomicInteger(Ports.findFree(6));
@@ -266,7 +338,11 @@ class ColdRestoreTest {
   }
 
   private LocalCluster start(int nodes, String url) {
-    var settings = Map.of("cold", url, "horizon", "2s", "window", "100ms");
+    return start(nodes, url, "2s");
+  }
+
+  private LocalCluster start(int nodes, String url, String horizon) {
+    var settings = Map.of("cold", url, "horizon", horizon, "window", "100ms");
     return LocalCluster.start(new LocalSpec(root.resolve("lost")).nodes(nodes).settings(settings))
         .awaitReady();
   }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The few HTTP calls that run a local cluster. */
 final class NodeCalls {
+  static final String NO_ANSWER = "it does not answer";
+
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final IntFunction<String> addressOf;
@@ -36,9 +38,7 @@ final class NodeCalls {
   /** Completes with why the node is not ready, or with null if it is. */
   CompletableFuture<String> whyNotReady(int node) {
     return send(request(node, "/v1/status"))
-        .handle(
-            (response, failure) ->
-                failure != null ? "it does not answer" : whyNotReady(response.body()));
+        .handle((response, failure) -> failure != null ? NO_ANSWER : whyNotReady(response.body()));
   }
 
   /** Completes with the code that the node shows while it waits for a cluster to be founded. */

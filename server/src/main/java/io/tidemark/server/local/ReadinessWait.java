@@ -1,5 +1,6 @@
 package io.tidemark.server.local;
 
+import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.lane.fenced.CopiedFolder;
 import io.tidemark.server.runtime.RemovalMark;
 import io.tidemark.server.runtime.SetupException;
@@ -21,6 +22,9 @@ import java.util.function.IntConsumer;
 
 /** One wait for some nodes of a local cluster to be ready. */
 final class ReadinessWait {
+  /** Entries that no node has offered may still turn up just after a start. */
+  private static final Duration PATIENCE_FOR_ENTRIES = Duration.ofSeconds(20);
+
   private final LocalCluster local;
   private final Collection<Integer> nodes;
 
@@ -31,6 +35,7 @@ final class ReadinessWait {
 
   void await(Duration limit, IntConsumer progress) {
     long deadline = System.nanoTime() + limit.toNanos();
+    long lackingSinceNanos = System.nanoTime();
     Map<Integer, String> waiting = ask(nodes);
     while (!waiting.isEmpty()) {
       progress.accept(nodes.size() - waiting.size());
@@ -45,6 +50,13 @@ final class ReadinessWait {
       if (waiting.values().stream().anyMatch(why -> why.contains(CopiedFolder.TOO_MANY_COPIES))) {
         throw new OperatorNeededException(
             "Too many data folders are copies, so the nodes wait. If they were only moved: ./tidemark adopt --dir %1$s NODE... If they are backups: ./tidemark restore --accept-loss --dir %1$s"
+                .formatted(local.dir()));
+      }
+      if (!lackEntries(waiting.values())) {
+        lackingSinceNanos = System.nanoTime();
+      } else if (System.nanoTime() - lackingSinceNanos > PATIENCE_FOR_ENTRIES.toNanos()) {
+        throw new OperatorNeededException(
+            "The nodes run, but finals wait for entries that none of them has. Bring back the cold store's objects, or a folder that has them. If they are lost for good: ./tidemark restore --accept-loss --dir %s"
                 .formatted(local.dir()));
       }
       if (System.nanoTime() > deadline) {
@@ -67,6 +79,11 @@ final class ReadinessWait {
       }
     }
     progress.accept(nodes.size());
+  }
+
+  private static boolean lackEntries(Collection<String> reasons) {
+    return !reasons.contains(NodeCalls.NO_ANSWER)
+        && reasons.stream().anyMatch(why -> why.contains(UnavailableEntries.NOWHERE));
   }
 
   /**
