@@ -42,23 +42,27 @@ public final class HistoryReader implements Closeable {
 
   /** The block that covers a position. It may also have earlier records, or none at all. */
   public Block block(long position) throws IOException {
-    Block block = block(position, StoredBlock::decode);
-    // The store's block may go on into a window that this disk has too, with other attachments.
-    return remote.isPresent() && catalog.id().kind().positionsAreTimes()
-        ? catalog
-            .coverage()
-            .coldAt(position)
-            .map(
-                cold ->
-                    block.within(new Range(block.span().start().position(), cold.end().position())))
-            .orElse(block)
-        : block;
+    return block(position, StoredBlock::decode);
   }
 
   <T> T block(long position, Function<StoredBlock, T> decoder) throws IOException {
     return isRemote(position)
-        ? decoded(position, remote.orElseThrow().block(position), decoder)
+        ? decoded(
+            position,
+            remote.orElseThrow().block(position),
+            block -> decoder.apply(cutAtColdEnd(position, block)))
         : read(position, entry(position).block(), decoder);
+  }
+
+  /** The store's block may go on into a window that the disk has too, with other attachments. */
+  private StoredBlock cutAtColdEnd(long position, StoredBlock block) {
+    long from = block.header().span().start().position();
+    return catalog
+        .coverage()
+        .coldAt(position)
+        .filter(cold -> catalog.id().kind().positionsAreTimes())
+        .map(cold -> block.within(new Range(from, cold.end().position())))
+        .orElse(block);
   }
 
   /** The header of {@link #block}. */

@@ -11,9 +11,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.history.HistoryCluster.TestNode;
 import io.tidemark.testkit.world.SimulatedStore.Trouble;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -324,6 +326,37 @@ class ColdSyncTest extends ColdFixture {
 
   @Test
   void aColdBlockEndsWhereTheDisksOwnWindowsBegin() throws IOException {
+    assertThat(archiveThatIsColdUntilMidBlock().coldReader().block(3 * SECOND).records()).isEmpty();
+  }
+
+  @Test
+  void aClientFindsNoDamageWhereColdWindowsEndAndGetsTheDisksOwnFromThere() throws IOException {
+    Catalog archive = archiveThatIsColdUntilMidBlock();
+    HistoryRequest.Sender node =
+        request -> {
+          WireWriter out = new WireWriter().bool(true);
+          try (HistoryReader reader = archive.coldReader()) {
+            return CompletableFuture.completedFuture(
+                request instanceof HistoryRequest.Blocks blocks
+                    ? BlockRun.of(reader, blocks).writeTo(out).toBytes()
+                    : archive.coverage().writeTo(out).toBytes());
+          } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+          }
+        };
+
+    try (HistoryReader client = Catalogs.servedBy(node, 1 << 20).open(ARCHIVE).reader()) {
+      client.verify(3 * SECOND);
+      client.verify(4 * SECOND);
+
+      assertThat(client.block(4 * SECOND).records().get(0).body()).containsExactly(1);
+      assertThat(client.attachment(4 * SECOND, 0))
+          .isEqualTo(SampleSeries.pages(1, 4 * SECOND, PAGE_BYTES).get(0).array());
+    }
+  }
+
+  /** Node 1's. A block in the store has the idle second 3, and second 4, which the disk has too. */
+  private Catalog archiveThatIsColdUntilMidBlock() throws IOException {
     for (int node : cluster.proper) {
       Catalog archive = cluster.node(node).archive();
       appendWindows(archive, node, 0, 4, PAGE_BYTES);
@@ -337,8 +370,7 @@ class ColdSyncTest extends ColdFixture {
     Catalog archive = cluster.node(1).archive();
     assertThat(archive.coverage().cold().end()).isEqualTo(4 * SECOND);
     assertThat(stored(ARCHIVE).reader().block(3 * SECOND).records()).isNotEmpty();
-
-    assertThat(archive.coldReader().block(3 * SECOND).records()).isEmpty();
+    return archive;
   }
 
   @Test
