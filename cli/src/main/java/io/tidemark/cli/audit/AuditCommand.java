@@ -18,6 +18,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -223,10 +224,13 @@ public final class AuditCommand implements Callable<Integer> {
     AuditPart share = AuditPart.parse(part);
     require(Files.isDirectory(scratch), "--scratch " + scratch + " is not a folder.");
     WindowSpan span = WindowSpan.parse(from, to);
+    requireSeparateFiles();
     if (givenUp != null && history instanceof DataFolders folders) {
       try (var folder = new ScratchFolder(scratch, "tidemark-given-up")) {
         GivenUpEvents.export(folders, givenUp, span.fromMicros(), folder.path());
       }
+      // Two names of a new file can be compared only now that it exists.
+      requireSeparateFiles();
     }
     return new Audit(history)
         .checkpoint(checkpoint == null ? null : Checkpoint.read(checkpoint))
@@ -236,6 +240,18 @@ public final class AuditCommand implements Callable<Integer> {
         .results(results)
         .conflicts(conflicts)
         .scratch(scratch);
+  }
+
+  /** For the files whose names {@link Audit} does not get. It compares the others. */
+  private void requireSeparateFiles() throws IOException {
+    for (Path export : Arrays.asList(records, results, conflicts, alerts)) {
+      Audit.requireSeparate("--checkpoint and the exports", checkpoint, export);
+      Audit.requireSeparate("--given-up and the other exports", givenUp, export);
+    }
+    Audit.requireSeparate("--checkpoint and --given-up", checkpoint, givenUp);
+    for (Path file : received) {
+      Audit.requireSeparate("--check-alerts and --given-up", file, givenUp);
+    }
   }
 
   private static void require(boolean holds, String remedy) {

@@ -22,6 +22,7 @@ import io.tidemark.server.runtime.SetupException;
 import io.tidemark.sort.ExternalSorter;
 import io.tidemark.sort.SortKey;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -165,9 +166,9 @@ final class GivenUpEvents {
           scan.readTo(Micros.NEVER);
         }
         if (!findings.isEmpty()) {
+          String damage = findings.report(0, 0, 0, 0, List.of()).findings().get(0).detail();
           throw new IOException(
-              "Can't read all that was given up. "
-                  + findings.report(0, 0, 0, 0, List.of()).findings().get(0).detail());
+              "Can't read all that was given up. " + damage, new MalformedException(damage));
         }
       }
     }

@@ -18,15 +18,19 @@ import java.util.Optional;
  *
  * @param sound whether the audit has ended, has passed, and has covered all partitions
  * @param lacking where the {@code earliest} of a saved event may lie that is not in the export
+ * @param checksum the wrapping sum of the records' {@code earliest}, which is the same in any
+ *     order. It is 0 in the files of 0.2.0, which have none
  */
-public record RecordsCoverage(boolean sound, long records, List<WindowSpan> lacking) {
-  static final RecordsCoverage UNFINISHED = new RecordsCoverage(false, 0, List.of());
+public record RecordsCoverage(
+    boolean sound, long records, List<WindowSpan> lacking, long checksum) {
+  static final RecordsCoverage UNFINISHED = new RecordsCoverage(false, 0, List.of(), 0);
 
-  static RecordsCoverage of(boolean sound, long records, Ranges lacking) {
+  static RecordsCoverage of(boolean sound, long records, Ranges lacking, long checksum) {
     return new RecordsCoverage(
         sound,
         records,
-        lacking.list().stream().map(one -> new WindowSpan(one.from(), one.until())).toList());
+        lacking.list().stream().map(one -> new WindowSpan(one.from(), one.until())).toList(),
+        checksum);
   }
 
   /** Empty if the export has no such file, as those of earlier releases don't. */
@@ -46,9 +50,12 @@ public record RecordsCoverage(boolean sound, long records, List<WindowSpan> lack
     }
   }
 
-  /** Fails by {@link SetupException} if nobody can tell what an export of that size lacks. */
-  public Ranges lackingIn(Path export, long found) {
-    if (!sound || found < records) {
+  /**
+   * Fails by {@link SetupException} if nobody can tell what an export of that size and checksum
+   * lacks.
+   */
+  public Ranges lackingIn(Path export, long found, long foundChecksum) {
+    if (!sound || found != records) {
       throw new SetupException(
           "%s says that %s. Export again, or delete that file and name the times with --lacking. Nothing was imported."
               .formatted(
@@ -56,16 +63,27 @@ public record RecordsCoverage(boolean sound, long records, List<WindowSpan> lack
                   sound
                       ? "the export had %d records, but it has %d".formatted(records, found)
                       : "its audit failed, did not end, or covered only some partitions"));
+    } else if (checksum != 0 && checksum != foundChecksum) {
+      throw new SetupException(
+          "%s is of another export. Export again, or delete that file and name the times with --lacking. Nothing was imported."
+              .formatted(fileOf(export)));
     }
     return new Ranges(
         lacking.stream().map(one -> new Range(one.fromMicros(), one.toMicros())).toList());
   }
 
-  /** An export into a pipe or a device gets none. */
+  /**
+   * An export into a pipe or a device gets none, and one through a link gets it beside the link's
+   * target. One that an earlier export has left under either name is replaced.
+   */
   void writeBeside(Path export) throws IOException {
-    if (Files.isRegularFile(export, LinkOption.NOFOLLOW_LINKS)
-        && Files.isWritable(export.toAbsolutePath().resolveSibling("."))) {
+    if (Files.exists(fileOf(export))
+        || (Files.isRegularFile(export, LinkOption.NOFOLLOW_LINKS)
+            && Files.isWritable(export.toAbsolutePath().resolveSibling(".")))) {
       Files.writeString(fileOf(export), AuditCommand.JSON.writeValueAsString(this) + "\n");
+    }
+    if (Files.isSymbolicLink(export) && Files.isRegularFile(export)) {
+      writeBeside(export.resolveSibling(Files.readSymbolicLink(export)));
     }
   }
 

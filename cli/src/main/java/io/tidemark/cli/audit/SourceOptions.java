@@ -2,10 +2,13 @@ package io.tidemark.cli.audit;
 
 import io.tidemark.cli.use.ClusterOptions;
 import io.tidemark.cluster.ColdUrl;
+import io.tidemark.history.MissingHistoryException;
 import io.tidemark.host.ColdStoreException;
+import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.server.cold.ObjectStores;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.SetupException;
+import io.tidemark.wire.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -58,19 +61,29 @@ public final class SourceOptions {
     return cluster.json;
   }
 
-  /** Misuse, and a store that can't be reached, are printed, and give the exit code 2. */
+  /** Misuse, and whatever but damage keeps the work from ending, give the exit code 2. */
   public int run(Work work) throws IOException {
     try {
       return work.with(open());
-    } catch (IOException e) {
-      if (!(e.getCause() instanceof ColdStoreException unreachable)) {
-        throw e;
-      }
-      command.commandLine().getErr().println(unreachable.getMessage());
     } catch (SetupException | ColdStoreException e) {
       command.commandLine().getErr().println(e.getMessage());
+    } catch (IOException | UncheckedIOException e) {
+      if (e.getCause() instanceof ColdStoreException unreachable) {
+        command.commandLine().getErr().println(unreachable.getMessage());
+      } else if (isDamage(e)) {
+        throw e;
+      } else {
+        command.commandLine().getErr().println(e);
+      }
     }
     return ExitCode.USAGE;
+  }
+
+  private static boolean isDamage(@Nullable Throwable failure) {
+    return failure instanceof MissingHistoryException
+        || failure instanceof DamagedException
+        || failure instanceof MalformedException
+        || (failure != null && isDamage(failure.getCause()));
   }
 
   private AuditSource open() throws IOException {

@@ -175,7 +175,9 @@ public final class ImportCommand implements Callable<Integer> {
       long endMicros = endAfter(sorted.span(), founding.settings());
       Ranges absent =
           named.with(
-              coverage.map(one -> one.lackingIn(records, sorted.count())).orElse(Ranges.NONE));
+              coverage
+                  .map(one -> one.lackingIn(records, sorted.count(), sorted.checksum()))
+                  .orElse(Ranges.NONE));
       Windows incomplete =
           Windows.affectedBy(absent.within(Micros.BEGINNING, endMicros), founding.settings());
       LossRecords losses = LossRecords.imported(new IncompleteWindows(incomplete, Map.of()));

@@ -46,6 +46,7 @@ final class SortedRecords {
   private final MessageDigest digest;
   private long earliestMicros = Micros.NEVER;
   private long latestMicros = Micros.BEGINNING;
+  private long checksum;
 
   SortedRecords(Layout layout, Path scratch, long budgetBytes) {
     this.layout = layout;
@@ -91,6 +92,7 @@ final class SortedRecords {
       sorters.get(laneOf(layout.partitionOf(event.key()))).add(key);
       earliestMicros = Math.min(earliestMicros, event.savedStamp().earliest());
       latestMicros = Math.max(latestMicros, event.savedStamp().latest());
+      checksum += event.savedStamp().earliest();
     }
     if (count() == 0) {
       throw new SetupException(EventReader.NO_EVENTS);
@@ -105,6 +107,11 @@ final class SortedRecords {
 
   long count() {
     return sorters.stream().mapToLong(ExternalSorter::added).sum();
+  }
+
+  /** As {@code FILE.coverage} has it. */
+  long checksum() {
+    return checksum;
   }
 
   /** From the start of the first stamp to the end of the last. */

@@ -1,6 +1,7 @@
 package io.tidemark.cli.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -401,6 +402,29 @@ class AuditTest {
     command(2, "--dir", copy, "--records", file, "--results", link);
 
     assertThat(file).hasContent("earlier");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--records", "--results"})
+  void aFullDiskIsNotReportedAsDamage(String export) throws Exception {
+    Path full = Path.of("/dev/full");
+    assumeTrue(Files.exists(full));
+
+    command(2, "--dir", copy, export, full);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--records", "--results", "--conflicts", "--alerts"})
+  void noExportOverwritesTheCheckpoint(String export) throws Exception {
+    var text = new StringWriter();
+    assertThat(
+            Main.commandLine().setOut(new PrintWriter(text)).execute("checkpoint", "--dir=" + copy))
+        .isZero();
+    Path file = Files.writeString(copy.resolve("monday.txt"), text.toString());
+
+    command(2, "--dir", copy, "--checkpoint", file, export, file);
+
+    assertThat(file).hasContent(text.toString());
   }
 
   private Audit audit() throws IOException {

@@ -70,8 +70,8 @@ class ChangedKeepTest {
     assertThat(inRounds.findings()).isEmpty();
     assertThat(inRounds.finalsCompared()).isEqualTo(report.finalsCompared());
 
-    Ranges lacking =
-        RecordsCoverage.beside(records).orElseThrow().lackingIn(records, report.copies());
+    var coverage = RecordsCoverage.beside(records).orElseThrow();
+    Ranges lacking = coverage.lackingIn(records, report.copies(), coverage.checksum());
     assertThat(Ranges.of(at(26), at(50)).without(lacking)).isEqualTo(Ranges.NONE);
     assertThat(lacking.within(Ranges.of(at(0), at(10)).with(at(70), at(100))))
         .isEqualTo(Ranges.NONE);

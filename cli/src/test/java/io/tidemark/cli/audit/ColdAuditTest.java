@@ -282,7 +282,8 @@ class ColdAuditTest {
 
     assertThat(report.findings()).isEmpty();
     var coverage = RecordsCoverage.beside(records).orElseThrow();
-    assertThat(coverage.lackingIn(records, coverage.records()).contains(sent)).isTrue();
+    assertThat(coverage.lackingIn(records, coverage.records(), coverage.checksum()).contains(sent))
+        .isTrue();
 
     // So the payment counts nowhere.
     Path givenUp = dir.resolve("given-up");

@@ -3,6 +3,7 @@ package io.tidemark.cli.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.cli.Main;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
@@ -22,6 +23,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk comes back from the second of two losses, while {@code keep} removes their times. */
 @Tag("slow")
@@ -58,6 +61,30 @@ class GivenUpUnderKeepTest {
     assertThat(givenUp(afterLossMicros)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--records",
+        "--results",
+        "--conflicts",
+        "--alerts",
+        "--check-alerts",
+        "--checkpoint"
+      })
+  void theExportNeedsAFileOfItsOwn(String other) throws IOException {
+    world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
+    world.runFor(5 * Micros.SECOND);
+    loseTwoDisks();
+    Path file = root.resolve("out");
+    String[] arguments = {"audit", "--dir=" + members(), "--given-up=" + file, other + "=" + file};
+
+    assertThat(Main.commandLine().execute(arguments)).isEqualTo(2);
+
+    Files.writeString(file, "earlier");
+    assertThat(Main.commandLine().execute(arguments)).isEqualTo(2);
+    assertThat(file).hasContent("earlier");
+  }
+
   private void loseTwoDisks() {
     for (SimulatedMachine machine : world.machines().subList(0, 2)) {
       machine.crash();
@@ -80,14 +107,18 @@ class GivenUpUnderKeepTest {
     assertThat(world.runUntil(() -> answered[0], Micros.SECOND)).isTrue();
   }
 
-  private List<String> givenUp(long decidedFromMicros) throws IOException {
+  private Path members() throws IOException {
     Path members = Files.createTempDirectory(root, "members");
     for (SimulatedMachine machine : world.machines()) {
       FileTamperer.export(machine.disk(), members.resolve("node-" + machine.node()));
     }
+    return members;
+  }
+
+  private List<String> givenUp(long decidedFromMicros) throws IOException {
     Path exported = root.resolve("given-up.ndjson");
     GivenUpEvents.export(
-        DataFolders.find(List.of(members, root.resolve("late"))),
+        DataFolders.find(List.of(members(), root.resolve("late"))),
         exported,
         decidedFromMicros,
         Files.createTempDirectory(root, "scratch"));

@@ -135,6 +135,51 @@ class ImportTest {
   }
 
   @Test
+  void anExportThroughALinkReplacesTheCoverageOfTheEarlierOne() throws Exception {
+    String first = "file:" + root.resolve("first");
+    succeed("import", "--whole", "--records", recordsOf("b356b388"), "--cold", first);
+    Path file = root.resolve("export");
+    Path link = root.resolve("latest");
+    succeed("audit", "--cold", first, "--records", file);
+    succeed("audit", "--cold", first, "--records", link);
+    Files.delete(link);
+    Files.createSymbolicLink(link, file);
+
+    succeed("audit", "--cold", first, "--part", "0/2", "--records", link);
+
+    for (Path name : List.of(file, link)) {
+      assertThat(tidemark("import", "--records", name, "--cold", url()).err())
+          .contains("only some partitions");
+    }
+  }
+
+  @Test
+  void theCoverageOfAnotherExportIsNotBelieved() throws Exception {
+    String first = "file:" + root.resolve("first");
+    succeed("import", "--whole", "--records", recordsOf("b356b388"), "--cold", first);
+    Path file = root.resolve("export");
+    succeed("audit", "--cold", first, "--records", file);
+    String text = Files.readString(file);
+
+    Files.writeString(file, text.repeat(2));
+    assertThat(tidemark("import", "--records", file, "--cold", url()).err())
+        .contains("had 270 records, but it has 540");
+
+    Files.writeString(file, text.substring(0, text.indexOf('\n') + 1).repeat(270));
+    assertThat(tidemark("import", "--records", file, "--cold", url()).err())
+        .contains("is of another export");
+  }
+
+  @Test
+  void aCoverageWithoutAChecksumIsStillRead() throws Exception {
+    Path file = Files.copy(recordsOf("b356b388"), root.resolve("export"));
+    Files.writeString(
+        root.resolve("export.coverage"), "{\"sound\":true,\"records\":270,\"lacking\":[]}");
+
+    succeed("import", "--records", file, "--cold", url());
+  }
+
+  @Test
   void anExportOfSomePartitionsOrOneThatWasCutOffIsRefused() throws Exception {
     String first = "file:" + root.resolve("first");
     succeed("import", "--whole", "--records", recordsOf("b356b388"), "--cold", first);
