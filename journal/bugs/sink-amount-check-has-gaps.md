@@ -17,3 +17,4 @@ A record is `malformed` only if that very number ends up as its amount or one of
 **Cost.** It reads and sets more of the worker's private fields. A chain without a cast is left as it is.
 
 **What stays open.** Any other transform is believed, unless it changes a JSON member of that name. Nothing tells one that spoils an amount from one that computes it. `TransformsTest.aRenamedAmountThatAnotherTransformChangesIsMalformed` is expected to fail.
+A float or double that is written as `"NaN"` or an infinity, and then renamed and cast, [counts as 0](record-key-forced-by-default-or-type.md). `EventRecordsTest.anAmountThatIsNotANumberDoesNotCountAsZero` expects that failure.

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +37,9 @@ final class RecordBytes {
   private static final Map<String, Integer> BITS =
       Map.of("int8", 8, "int16", 16, "int32", 32, "int64", 64);
 
+  /** The converter writes these for a float or double, but reads them as 0. */
+  private static final Set<Object> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
+
   /** The fields whose numbers no transform may change. */
   static final List<String> UNCHANGEABLE = List.of("amount", "sent", "earliest", "latest");
 
@@ -43,7 +47,11 @@ final class RecordBytes {
   private final boolean hasEnvelope;
   private final Set<Long> lowBits = new HashSet<>();
 
-  private RecordBytes(JsonParser parser, boolean hasEnvelope) {
+  /** The event's fields when a value is read, and null otherwise. */
+  private final @Nullable Set<Object> eventFields;
+
+  private RecordBytes(JsonParser parser, boolean hasEnvelope, @Nullable Set<Object> eventFields) {
+    this.eventFields = eventFields;
     this.parser = parser;
     this.hasEnvelope = hasEnvelope;
   }
@@ -75,7 +83,7 @@ final class RecordBytes {
     }
     byte[] value = original.value() instanceof byte[] given ? given : new byte[0];
     try (JsonParser parser = JSON.createParser(value)) {
-      var bytes = new RecordBytes(parser, record.valueSchema() != null);
+      var bytes = new RecordBytes(parser, record.valueSchema() != null, delivered.keySet());
       if (parser.nextToken() == JsonToken.START_OBJECT) {
         String notAlone =
             "Something follows the record's JSON object. Put one event in each record.";
@@ -99,7 +107,7 @@ final class RecordBytes {
       byte[] key, boolean hasSchema, String fixedSchema, Predicate<String> ignored) {
     try (JsonParser parser = JSON.createParser(key)) {
       Object schema = hasSchema && !fixedSchema.isEmpty() ? readSchema(fixedSchema) : null;
-      var bytes = new RecordBytes(parser, hasSchema && schema == null);
+      var bytes = new RecordBytes(parser, hasSchema && schema == null, null);
       if (parser.nextToken() != null) {
         bytes.readChecked(
             schema,
@@ -115,7 +123,7 @@ final class RecordBytes {
   private static Object readSchema(String text) throws IOException {
     try (JsonParser parser = JSON.createParser(text)) {
       parser.nextToken();
-      return new RecordBytes(parser, false).read(any -> false);
+      return new RecordBytes(parser, false, null).read(any -> false);
     }
   }
 
@@ -127,14 +135,14 @@ final class RecordBytes {
       throw malformed(notAlone);
     }
     if (hasEnvelope && root instanceof Map<?, ?> envelope) {
-      requireFit("payload", envelope.get("payload"), envelope.get("schema"));
+      requireFit("payload", envelope.get("payload"), envelope.get("schema"), ignored);
       return envelope.get("payload") instanceof Map<?, ?> payload ? payload : root;
     }
-    requireFit("payload", root == JsonToken.VALUE_NULL ? null : root, fixedSchema);
+    requireFit("payload", root == JsonToken.VALUE_NULL ? null : root, fixedSchema, ignored);
     return root;
   }
 
-  /** Leaves out the members that are ignored or null. */
+  /** Leaves out the members that are null, and gives only the first token of an ignored one. */
   private Map<String, Object> readObject(Predicate<String> ignored) throws IOException {
     boolean isEnvelope = hasEnvelope && parser.getParsingContext().getParent().inRoot();
     Map<String, Object> members = new HashMap<>();
@@ -144,6 +152,7 @@ final class RecordBytes {
       boolean isSchema = isEnvelope && name.equals("schema");
       boolean isPayload = isEnvelope && name.equals("payload");
       if (ignored.test(name) && !isSchema && !isPayload) {
+        members.put(name, parser.currentToken());
         parser.skipChildren();
       } else if (members.put(name, read(isSchema ? any -> false : ignored)) != null) {
         throw malformed("'" + name + "' is given twice.");
@@ -185,8 +194,13 @@ final class RecordBytes {
     }
   }
 
-  private static void requireFit(Object name, @Nullable Object value, @Nullable Object declared) {
-    if (value == null || !(declared instanceof Map<?, ?> schema)) {
+  private void requireFit(
+      Object name, @Nullable Object written, @Nullable Object declared, Predicate<String> ignored) {
+    if (!(declared instanceof Map<?, ?> schema)) {
+      return;
+    }
+    Object value = written != null ? written : schema.get("default");
+    if (value == null) {
       return;
     }
     String type = String.valueOf(schema.get("type"));
@@ -198,17 +212,59 @@ final class RecordBytes {
     if (type.equals("string") && !(value instanceof String)) {
       throw malformed("By its schema, '%s' must be a string.".formatted(name));
     }
-    if (value instanceof Map<?, ?> members) {
-      Map<Object, Object> fields = fieldsOf(schema);
-      members.forEach(
-          (member, inner) -> {
-            Object field = type.equals("map") ? schema.get("values") : fields.get(member);
-            if (field == null) {
-              throw malformed("The record's schema lacks its member '%s'.".formatted(member));
-            }
-            requireFit(member, inner, field);
-          });
+    if (type.equals("boolean") && !(value instanceof JsonToken token && token.isBoolean())) {
+      throw malformed("By its schema, '%s' must be true or false.".formatted(name));
     }
+    if (type.equals("float") || type.equals("double")) {
+      boolean isDropped = eventFields != null && !eventFields.contains(name);
+      if (!(value instanceof Number number
+          ? fits(number, type)
+          : isDropped && NOT_FINITE.contains(value))) {
+        throw malformed(
+            "By its schema, '%s' must be a number that fits in a %s.".formatted(name, type));
+      }
+    }
+    if (value instanceof Map<?, ?> members) {
+      requireMembersFit(members, schema, ignored);
+    }
+  }
+
+  private void requireMembersFit(Map<?, ?> members, Map<?, ?> schema, Predicate<String> ignored) {
+    Map<String, Map<?, ?>> fields = fieldsOf(schema);
+    boolean isKeyAbsent = false;
+    for (var field : fields.entrySet()) {
+      if (!members.containsKey(field.getKey()) && !ignored.test(field.getKey())) {
+        requireFit(field.getKey(), null, field.getValue(), ignored);
+        isKeyAbsent |= eventFields == null && field.getValue().containsKey("default");
+      }
+    }
+    for (var member : members.entrySet()) {
+      String name = String.valueOf(member.getKey());
+      Object field = "map".equals(schema.get("type")) ? schema.get("values") : fields.get(name);
+      // Where a default stands in for the key, any unknown member may be the key, misspelled.
+      if (field == null && (isKeyAbsent || !ignored.test(name))) {
+        throw malformed("The record's schema lacks its member '%s'.".formatted(name));
+      }
+      if (!ignored.test(name)) {
+        requireFit(name, member.getValue(), field, ignored);
+      }
+    }
+  }
+
+  /**
+   * A float or double rounds fractions by nature. A whole result must agree with each significant
+   * digit that was written, so 1.0E20 fits a float and 16777217 does not.
+   */
+  private static boolean fits(Number number, String type) {
+    double converted = type.equals("float") ? number.floatValue() : number.doubleValue();
+    if (!Double.isFinite(converted)) {
+      return false;
+    }
+    if (converted != Math.rint(converted)) {
+      return true;
+    }
+    BigDecimal written = new BigDecimal(number.toString()).stripTrailingZeros();
+    return written.subtract(new BigDecimal(converted)).abs().compareTo(written.ulp()) < 0;
   }
 
   /** What is delivered as no whole number is malformed anyway, with a better message. */
@@ -233,8 +289,8 @@ final class RecordBytes {
     return malformed("A transform or converter has changed or dropped the record's " + what + ".");
   }
 
-  private static Map<Object, Object> fieldsOf(Map<?, ?> struct) {
-    Map<Object, Object> byName = new HashMap<>();
+  private static Map<String, Map<?, ?>> fieldsOf(Map<?, ?> struct) {
+    Map<String, Map<?, ?>> byName = new HashMap<>();
     if (struct.get("fields") instanceof List<?> fields) {
       for (Object each : fields) {
         if (each instanceof Map<?, ?> field) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Field;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Stamp;
 import java.util.List;
 import java.util.Map;
@@ -290,6 +291,78 @@ class EventRecordsTest {
 
     assertThatThrownBy(() -> byArrival(record, List.of()))
         .hasMessageContainingAll("malformed", "transform", "timestamp");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "double, null, \"12\", 0",
+    "boolean, null, 12, 0",
+    "float, null, 16777217, 16777216",
+    "float, null, 16777216.5, 16777216",
+    "double, null, 9007199254740993, 9007199254740992",
+    "float, null, 1e39, 9223372036854775807",
+    "int32, 12.7, null, 12"
+  })
+  void aValueOrDefaultThatItsTypeHasForcedIsMalformedUnderAnyName(
+      String type, String fallback, String written, long amount) {
+    assertThatThrownBy(() -> withField("cents", type, fallback, written, amount))
+        .hasMessageContainingAll("malformed", "By its schema, 'cents'");
+  }
+
+  /** A transform has dropped each of these. */
+  @ParameterizedTest
+  @CsvSource({
+    "float, 0.1",
+    "float, 0.10000000149011612",
+    "float, 3.14159265358979",
+    "float, 16777216",
+    "float, 1.0E20",
+    "float, 123456790",
+    "float, 3.4028235E38",
+    "double, -0.0",
+    "double, 4.9E-324",
+    "double, 1.7976931348623157E308",
+    "double, \"NaN\"",
+    "float, \"-Infinity\"",
+    "boolean, false"
+  })
+  void whatProducersWriteForATypeFitsIt(String type, String written) {
+    assertThat(withField("score", type, "null", written, 5).amount()).isEqualTo(5);
+    assertThat(withField("score", type, written, "null", 5).amount()).isEqualTo(5);
+  }
+
+  @Test
+  void aDefaultCountsAndThatOfAnIgnoredFieldNeedNotFit() {
+    assertThat(withField("amount", "int32", "5", "null", 5).amount()).isEqualTo(5);
+    assertThat(withField("sim", "int32", "0.5", "null", 5).amount()).isEqualTo(5);
+  }
+
+  @Test
+  void anAmountThatIsNotANumberDoesNotCountAsZero() {
+    assertThatThrownBy(() -> withField("amount", "double", "null", "\"NaN\"", 0))
+        .hasMessageContaining("malformed");
+    KnownBug.expectFailure(
+        "sink-amount-check-has-gaps",
+        () -> assertThatThrownBy(() -> withField("cents", "double", "null", "\"NaN\"", 0)));
+  }
+
+  /** A record with that one field, of which transforms have made a payment of that amount. */
+  private static Event withField(
+      String name, String type, String fallback, String written, long amount) {
+    String json =
+        """
+        {"schema": {"type": "struct", "fields": [{"field": "%s", "type": "%s", "default": %s}]},
+         "payload": {"%s": %s}}"""
+            .formatted(name, type, fallback, name, written);
+    Schema schema =
+        SchemaBuilder.struct()
+            .field("kind", Schema.STRING_SCHEMA)
+            .field("amount", Schema.INT64_SCHEMA)
+            .field("sent", Schema.INT64_SCHEMA)
+            .build();
+    var value =
+        new Struct(schema).put("kind", "authorization").put("amount", amount).put("sent", 9L);
+    return delivered(json.getBytes(UTF_8), new SchemaAndValue(schema, value));
   }
 
   private static Event fromJson(String amount, String sent, String sim) {

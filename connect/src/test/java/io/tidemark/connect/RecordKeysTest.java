@@ -54,6 +54,19 @@ class RecordKeysTest {
           refused("member", TILL.formatted("{'device': 1, 'device': 45, 'till': 1}"), "45"),
           refused("member", TILL.formatted("{'device': 46.7, 'till': 1}"), "46"),
           counted("member", TILL.formatted("{'device': 47, 'till': 300, 'shop': 1}"), "47"),
+          refused("member", device("'double'", "{'device': 'shop'}"), "0.0"),
+          refused("member", device("'double'", "{'device': 'NaN'}"), "0.0"),
+          refused("member", device("'boolean'", "{'device': 'shop'}"), "false"),
+          refused("member", device("'float'", "{'device': 16777217}"), "1.6777216E7"),
+          counted("member", device("'boolean'", "{'device': true}"), "true"),
+          counted("member", device("'float'", "{'device': 0.1}"), "0.1"),
+          refused("member", device("'int32', 'default': 50", "{'DEVICE': 7}"), "50"),
+          refused("member", device("'int32', 'default': 51.7", "{}"), "51"),
+          counted("member", device("'int32', 'default': 52", "{}"), "52"),
+          counted(
+              "member", device("'int32', 'default': 53", "{'device': null, 'shop': null}"), "53"),
+          counted("member", device("'int32', 'default': 0.5", "{'device': 54, 'shop': 1}"), "54"),
+          refused("typed", "{'schema': {'type': 'int8', 'default': 311}, 'payload': null}", "55"),
           refused("fixed", "4294967344", "48"),
           counted("fixed", "49", "49"),
           counted("text", "4115 1111 1111 1111", "4115 1111 1111 1111"),
@@ -109,6 +122,11 @@ class RecordKeysTest {
       assertThat(kafka.endOffset("dead"))
           .isEqualTo(PAYMENTS.stream().filter(one -> !one.counts()).count());
     }
+  }
+
+  private static String device(String type, String payload) {
+    return "{'schema': {'type': 'struct', 'fields': [{'field': 'device', 'type': %s}]}, 'payload': %s}"
+        .formatted(type, payload);
   }
 
   private static Payment counted(String sink, String written, String key) {
