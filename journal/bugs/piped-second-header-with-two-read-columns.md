@@ -13,5 +13,6 @@ A first fix counted each ignored cell that had its own column's name, in every r
 **Test.** `EventReaderTest.aRowThatIsNoEventAndHasHalfOfTheNamesEndsAPipe`.
 
 **Cost.** A pipe makes one more string of each cell. That was not timed.
+A tester also ended a pipe with `bakery;N/A;online;refund` under `Shop;Total;Online;Refund`, where 0.2.0 went on. That row has the very form of the header `Store;Fee;Online;Refund`. We kept the stop, since it says why, and saves nothing wrong.
 
 **What no rule can tell.** A header with mostly new names, such as `Store;Fee` after `Shop;Total`, is also a row with a bad amount. `send` reports it as malformed, and a pipe goes on, as it must after such a row.

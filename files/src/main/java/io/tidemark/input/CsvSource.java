@@ -81,7 +81,8 @@ final class CsvSource implements RawRow.Source {
             .filter(at -> at >= 0)
             .distinct()
             .count();
-    if (2 * named < cellByColumn.length || row.fault().endsWith(InputRow.REST_UNREAD)) {
+    long names = header.names().stream().filter(name -> !name.isEmpty()).count();
+    if (2 * named < names || row.fault().endsWith(InputRow.REST_UNREAD)) {
       return row;
     }
     stopped = true;

@@ -324,6 +324,17 @@ class EventReaderTest {
   }
 
   @Test
+  void aColumnOfRowNumbersHasNoNameToCount() throws IOException {
+    modes.add(Mode.LIVE);
+    Map<String, String> read = Map.of("key", "Shop", "amount", "Total");
+    mapping = new InputMapping(null, 0, read, Map.of("kind", "authorization"), "p", null, Set.of());
+
+    read(";Shop;Total\n0;bar;9\n;Shop;Fee\n0;bar;3\n");
+
+    assertLines("2: p1", "3: .*other columns");
+  }
+
+  @Test
   void aPipeKeepsTheLineEndsWithinACell() throws IOException {
     modes.add(Mode.LIVE);
 

@@ -195,6 +195,28 @@ class CommandsTest {
         () -> assertThat(send.out() + send.err()).doesNotContain("Saved 1 of"));
   }
 
+  @Test
+  void norShouldALaterHeaderThatIsAValidSignal(@TempDir Path folder) throws Exception {
+    String rows = "key,device,till,day\nkey,cashier,till,day\nstray,Ann,1,2\n";
+
+    Run send =
+        run(
+            "send",
+            "--value",
+            "kind=signal",
+            "--id-prefix",
+            "till-",
+            "--ignore",
+            "till",
+            "--ignore",
+            "day",
+            pipe(folder.resolve("pipe"), rows));
+
+    assertThat(send.exit()).isIn(0, 3);
+    KnownBug.expectFailure(
+        "later-header-saved-as-a-signal", () -> assertThat(send.exit()).isEqualTo(3));
+  }
+
   private static String pipe(Path path, String text) throws Exception {
     assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
     new Thread(new FutureTask<>(() -> Files.writeString(path, text))).start();
