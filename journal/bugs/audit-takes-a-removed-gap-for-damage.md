@@ -1,20 +1,18 @@
-# An audit took what keep had removed for damage, if older history had come back
+# An audit takes what keep has removed for damage, if older history has come back
+
+**Open.** A fix was undone.
 
 **Found by.** An independent tester of the operator's tools, with [the restore of an old backup](backup-older-than-keep-hangs-restore.md).
 
-**How it showed.** A lane had [a removed gap](longer-keep-never-whole.md). An audit across it said that no folder had those entries, reported differences next to it, and exited with 1.
-The 410 for a window in the gap said that all windows before its end were gone.
+**How it shows.** A lane has [a removed gap](longer-keep-never-whole.md). An audit across it says that no folder has those entries, reports differences next to it, and exits with 1.
+The 410 for a window in the gap also said that all windows before its end were gone. It now says where reads can go on.
 
-**Cause.** The audit passed removed entries only at the start of a lane.
+**Cause.** The audit passes removed entries only at the start of a lane.
 
-**Fix.** When a reader comes to a gap that no copy fills, `LaneEntries.reportAbsent` judges as the nodes do: it is removed up to the least removal that went into it, and the rest is damage.
-The report has a note for it. The windows that it affects are not compared, give no alerts, and are incomplete in an export. `FILE.coverage` has its times as lacking, and `--given-up` leaves events near it undecided.
-A new checkpoint names the gap, and one from before the removal still fails across it. The 410 now says where reads can go on.
+**What was tried.** In 183bf47e the audit judged as the nodes do: a gap is removed up to the least removal that went into it. Its windows were not compared, and were lacking in an export.
+On three real nodes, an audit with 15 differences and 4 findings of damage then passed, and compared 1,170 finals.
+That was undone, since [real losses next to the gap passed too](lost-old-history-passes-as-removed-gap.md). A false alarm is the lesser fault.
 
-On three real nodes, the audit had 15 differences and 4 findings of damage. With the fix it compared 1,170 finals of the same history and passed, by `--url` and by `--dir`.
+Starting the lane at the furthest removal was not kept either. An audit or an export of the older history alone would then pass over entries that are there.
 
-**Tried, and not kept.** Starting the lane at the furthest removal. An audit or an export of the older history alone would then pass over entries that are there.
-
-**Test.** `ChangedKeepTest.whatKeepRemovedAfterTheEndOfABackupIsNoDamage`. No test has `--cold`, `--given-up` or alerts across a gap.
-
-**Cost.** Finals for two horizons after the gap are not compared, as at the start of what `keep` has left.
+**Test.** `ChangedKeepTest.whatKeepRemovedAfterTheEndOfABackupIsNoDamage` is expected to fail.

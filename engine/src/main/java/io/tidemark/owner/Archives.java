@@ -198,7 +198,8 @@ final class Archives implements SeriesRules {
 
   @Override
   public long recomputableBefore(long lanesRemovedFromMicros) {
-    return influence.recomputableBefore(lanesRemovedFromMicros);
+    return Math.max(
+        Micros.BEGINNING, settings.windowOf(lanesRemovedFromMicros) - influence.marginMicros());
   }
 
   @Override

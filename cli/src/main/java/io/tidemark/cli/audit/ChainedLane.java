@@ -122,11 +122,6 @@ final class ChainedLane extends LaneEntries {
   }
 
   @Override
-  List<Coverage> coverages() {
-    return copies.stream().map(Copy::coverage).toList();
-  }
-
-  @Override
   Ranges present() {
     return copies.stream().map(copy -> copy.readable).reduce(Ranges.NONE, Ranges::with);
   }
@@ -196,7 +191,7 @@ final class ChainedLane extends LaneEntries {
     passWhatKeepRemoved();
     if (number == position) {
       number = Math.min(end.position(), present().firstFrom(position));
-      reportAbsent(source, lane, Ranges.of(position, number).without(reported));
+      source.reportAbsent(lane, Ranges.of(position, number).without(reported), findings);
     }
     return true;
   }

@@ -96,7 +96,7 @@ final class CheckpointMaker {
     }
 
     Ranges holes = Ranges.of(first, mark.get().position()).without(entries.present());
-    entries.reportAbsent(source, lane, holes);
+    source.reportAbsent(lane, holes, findings);
     List<Checkpoint.ChainEnd> ends = new ArrayList<>();
     for (Range hole : holes.list()) {
       entries

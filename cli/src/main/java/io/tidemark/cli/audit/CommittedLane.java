@@ -3,7 +3,6 @@ package io.tidemark.cli.audit;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.history.Boundary;
-import io.tidemark.history.Coverage;
 import io.tidemark.history.Ranges;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.LaneEntry;
@@ -277,7 +276,7 @@ public final class CommittedLane extends LaneEntries {
   /** Goes on with the next entry that is present. */
   private void reportAbsent(long absentAfter, Ranges present) {
     number = Math.min(last, Math.max(absentAfter + 1, present.firstFrom(absentAfter)));
-    reportAbsent(folders, lane, Ranges.of(absentAfter, number));
+    folders.reportAbsent(lane, Ranges.of(absentAfter, number), findings);
   }
 
   /** Reports what the chunks' own checksums have found. */
@@ -324,11 +323,6 @@ public final class CommittedLane extends LaneEntries {
   private void startAfterRemoved(FolderCopy copy) {
     number = copy.removed();
     removedReachMicros = Math.max(removedReachMicros, copy.saved.removed().reachMicros());
-  }
-
-  @Override
-  List<Coverage> coverages() {
-    return copies.stream().map(copy -> copy.saved.coverage()).toList();
   }
 
   @Override

@@ -104,9 +104,9 @@ final class GivenUpEvents {
       events.beginOrigin(schema, LossRecords.savedOn(folder, events.settings).list().size());
       events.addWhole(folder);
     }
-    Ranges removedTimes = events.addWhatCounts(scratch);
+    long removedReachMicros = events.addWhatCounts(scratch);
     try (ExportFile out = new ExportFile(file)) {
-      events.writeTo(out, removedTimes, decidedFromMicros);
+      events.writeTo(out, removedReachMicros, decidedFromMicros);
     }
     if (events.undecided.getCount() > 0) {
       throw new SetupException(
@@ -188,11 +188,11 @@ final class GivenUpEvents {
   }
 
   /**
-   * Returns where the {@code earliest} may lie of an event that {@code keep} took from the lanes.
+   * Returns the highest {@code earliest} among the events that {@code keep} took from the lanes.
    */
-  private Ranges addWhatCounts(Path scratch) throws IOException {
+  private long addWhatCounts(Path scratch) throws IOException {
     if (times.getCount() == 0) {
-      return Ranges.NONE;
+      return Micros.BEGINNING;
     }
     var counting =
         new HistoryReplay.LaneWatcher() {
@@ -214,8 +214,7 @@ final class GivenUpEvents {
           "--given-up has written nothing, since it can't read all events that count. %s Name the folders of all sound members, and make sure that their cold store can be reached."
               .formatted(replay.damage().get(0).detail()));
     }
-    LaneExtent logs = replay.logs();
-    return logs.timesOfRemovedGaps().with(Micros.BEGINNING, logs.removedReachMicros() + 1);
+    return replay.logs().removedReachMicros();
   }
 
   /** Before the copy come the number of its schema, and a byte that says whether it counts. */
@@ -226,7 +225,7 @@ final class GivenUpEvents {
   }
 
   /** Copies are of one event as long as each is within two horizons of the one before. */
-  private void writeTo(ExportFile out, Ranges removedTimes, long decidedFromMicros)
+  private void writeTo(ExportFile out, long removedReachMicros, long decidedFromMicros)
       throws IOException {
     ExternalSorter.Source rows = sorter.sorted();
     for (byte[] next = rows.next(); next != null; ) {
@@ -254,11 +253,8 @@ final class GivenUpEvents {
       if (counts(first, kept) || (!mayBeLost && missingFromLanes.contains(first.earliest()))) {
         continue;
       }
-      // Another copy of it may have counted, and been removed.
-      long repeatsMicros = 2 * settings.horizonMicros();
-      if (removedTimes
-              .within(first.earliest() - repeatsMicros, first.earliest() + repeatsMicros + 1)
-              .isEmpty()
+      // It may also be the repeat of an event that was removed.
+      if (first.earliest() > removedReachMicros + 2 * settings.horizonMicros()
           && !isRemovedFromArchives(first)) {
         write(first.toEvent(), schema, out);
       } else if (mayBeLost && first.earliest() >= decidedFromMicros) {

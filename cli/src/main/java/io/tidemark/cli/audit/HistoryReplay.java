@@ -157,13 +157,8 @@ public final class HistoryReplay {
         WindowSpan windows = new WindowSpan(fromMicros, readRound(fromMicros, jobs));
         lost.release(frontierOf(unfinished()), this::takeLost);
         withoutAllEvents = source.incomplete().with(lost.stillLacking(source.incomplete()));
-        LaneExtent logs = logs();
-        var inRemovedGaps =
-            new IncompleteWindows(
-                Windows.affectedBy(logs.timesOfRemovedGaps(), settings), Map.of());
         ReplayRound round =
-            new ReplayRound(
-                settings, windows, decided(logs), withoutAllEvents.with(inRemovedGaps), logs);
+            new ReplayRound(settings, windows, decided(logs()), withoutAllEvents, logs());
         replay(round, listener, jobs);
         listener.ended(round);
         fromMicros = windows.toMicros();
@@ -196,7 +191,6 @@ public final class HistoryReplay {
             removedMicros > Micros.BEGINNING ? removedMicros + 1 : Micros.BEGINNING);
     Ranges times =
         Ranges.of(Micros.BEGINNING, fromMicros)
-            .with(logs().timesOfRemovedGaps())
             .with(Math.min(read.toMicros(), logs().committedFrontier()), Micros.NEVER);
     for (Range windows : withoutAllEvents.anywhere().totals().list()) {
       // A loss has affected the windows for that long after the times which it lacks.

@@ -1,11 +1,7 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.history.Boundary;
-import io.tidemark.history.Coverage;
-import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
-import io.tidemark.history.Span;
-import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.store.StoredEntry;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -28,8 +24,6 @@ public abstract sealed class LaneEntries permits CommittedLane, ChainedLane {
 
   long removedReachMicros = Micros.BEGINNING;
 
-  private Ranges timesOfRemovedGaps = Ranges.NONE;
-
   LaneEntries(String name, AuditFindings findings) {
     this.name = name;
     this.findings = findings;
@@ -43,8 +37,6 @@ public abstract sealed class LaneEntries permits CommittedLane, ChainedLane {
 
   /** The positions that some copy claims to have. */
   abstract Ranges present();
-
-  abstract List<Coverage> coverages();
 
   /** For each copy, the last boundary that it knows to be wholly before that time, or its first. */
   abstract List<Boundary> seek(long micros) throws IOException;
@@ -77,64 +69,6 @@ public abstract sealed class LaneEntries permits CommittedLane, ChainedLane {
   /** The highest {@code earliest} among the events that {@code keep} has removed. */
   final long removedReachMicros() {
     return removedReachMicros;
-  }
-
-  /** Where the {@code earliest} may lie of an event in the removed gaps that have been passed. */
-  final Ranges timesOfRemovedGaps() {
-    return timesOfRemovedGaps;
-  }
-
-  /**
-   * Reports entries that no copy gives. Those in a removed gap are no damage: {@code keep} has
-   * taken them, and older history has come back since.
-   */
-  final void reportAbsent(AuditSource source, int lane, Ranges absent) {
-    Ranges gaps =
-        coverages().stream()
-            .map(Coverage::gaps)
-            .reduce(Ranges.NONE, Ranges::with)
-            .without(present())
-            .without(MissingEntries.ranges(source.lostEntries(lane)));
-    Ranges removed = Ranges.NONE;
-    for (Range gap : gaps.list()) {
-      removed = removed.with(absent.within(gap).within(0, leastRemovalInto(gap)));
-    }
-    for (Range range : removed.list()) {
-      timesOfRemovedGaps = timesOfRemovedGaps.with(timesOf(range));
-      findings.note(
-          "The setting keep has removed %s of lane %s, so the windows of that time can't be checked."
-              .formatted(MissingEntries.describe(range), name));
-    }
-    source.reportAbsent(lane, absent.without(removed), findings);
-  }
-
-  /** As the nodes judge: what one that has removed part of the gap meant to keep is lost. */
-  private long leastRemovalInto(Range gap) {
-    return coverages().stream()
-        .mapToLong(copy -> copy.furthestRemoval().position())
-        .filter(position -> position > gap.from())
-        .min()
-        .orElse(gap.from());
-  }
-
-  /** By the nearest boundaries that any copy knows. */
-  private Ranges timesOf(Range removed) {
-    long fromMicros = Micros.BEGINNING;
-    long reachMicros = Micros.NEVER;
-    for (Coverage copy : coverages()) {
-      for (Span gap : copy.gapSpans()) {
-        if (gap.start().position() <= removed.from()) {
-          fromMicros = Math.max(fromMicros, gap.start().frontierMicros());
-        }
-        if (gap.end().position() >= removed.until()) {
-          reachMicros = Math.min(reachMicros, gap.end().reachMicros());
-        }
-      }
-      if (copy.furthestRemoval().position() >= removed.until()) {
-        reachMicros = Math.min(reachMicros, copy.furthestRemoval().reachMicros());
-      }
-    }
-    return Ranges.of(fromMicros, reachMicros + 1);
   }
 
   /**

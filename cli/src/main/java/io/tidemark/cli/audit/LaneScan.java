@@ -86,7 +86,6 @@ final class LaneScan implements HistoryScan {
         Math.max(committedFrontier, entries.hasNext() ? Micros.BEGINNING : lastCommittedFrontier);
     return new LaneExtent(
         entries.removedReachMicros(),
-        entries.timesOfRemovedGaps(),
         Math.max(countedFromMicros, entries.frontier()),
         Math.max(countedFromMicros, committed));
   }

@@ -1,8 +1,6 @@
 package io.tidemark.cli.audit;
 
 import io.tidemark.cluster.Settings;
-import io.tidemark.history.Range;
-import io.tidemark.history.Ranges;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -33,9 +31,6 @@ final class MissingFinals {
 
   /** Nodes give up earlier windows that none of them has, whatever their {@code keep} is now. */
   private long recomputableFromMicros;
-
-  /** They give up these too, since some of their events were in a removed gap. */
-  private Ranges nearRemovedGaps = Ranges.NONE;
 
   private long frontier;
 
@@ -73,18 +68,11 @@ final class MissingFinals {
   void goBy(LaneExtent logs) {
     frontier = logs.frontier();
     decidedBeforeMicros = logs.committedFrontier();
-    var influence = new InfluenceBounds(source.layout().settings());
-    for (Range times : logs.timesOfRemovedGaps().list()) {
-      nearRemovedGaps =
-          nearRemovedGaps.with(
-              influence.recomputableBefore(times.from()),
-              influence.recomputableFrom(times.until() - 1));
-    }
     long removedReachMicros = logs.removedReachMicros();
     recomputableFromMicros =
         removedReachMicros == Micros.BEGINNING
             ? Micros.BEGINNING
-            : influence.recomputableFrom(removedReachMicros);
+            : new InfluenceBounds(source.layout().settings()).recomputableFrom(removedReachMicros);
   }
 
   /**
@@ -139,9 +127,8 @@ final class MissingFinals {
     // In a stall the clock is ahead of the logs, and on another machine it may be behind them.
     long nowMicros = Math.max(frontier, clockMicros.getAsLong());
     for (StoredFinals owner : archives) {
-      if (nearRemovedGaps.contains(window)
-          || (owner.hasRemoved(window)
-              && (window < recomputableFromMicros || owner.hasKeepPassed(window, nowMicros)))) {
+      if (owner.hasRemoved(window)
+          && (window < recomputableFromMicros || owner.hasKeepPassed(window, nowMicros))) {
         findings.note("Some results were not compared: keep has removed their finals.");
         return true;
       }

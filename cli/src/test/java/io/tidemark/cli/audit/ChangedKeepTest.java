@@ -4,9 +4,11 @@ import static io.tidemark.testkit.world.World.EPOCH_MICROS;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.history.Ranges;
+import io.tidemark.history.Range;
 import io.tidemark.lane.store.Journal;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,12 +45,11 @@ class ChangedKeepTest {
   }
 
   @Test
-  void whatKeepRemovedAfterTheEndOfABackupIsNoDamage(@TempDir Path out) throws IOException {
+  void whatKeepRemovedAfterTheEndOfABackupIsNoDamage() throws IOException {
     BusyCluster cluster = new BusyCluster(3, NO_KEEP);
     cluster.world.runFor(25 * SECOND);
     var backup = cluster.world.machine(2).disk().snapshot();
     cluster.world.runFor(65 * SECOND);
-    Checkpoint beforeRemoval = cluster.checkpoint(folder);
     cluster.removeBefore(EPOCH_MICROS + 65 * SECOND, EPOCH_MICROS + 75 * SECOND);
     cluster.world.machine(2).kill();
     cluster.world.machine(2).disk().rollBackTo(backup);
@@ -62,50 +63,58 @@ class ChangedKeepTest {
     cluster.world.runFor(15 * SECOND);
 
     assertThat(cluster.allAreWhole()).isTrue();
-    Path records = out.resolve("records");
-    AuditReport report = cluster.prepareAudit(folder).records(records).run();
-    assertThat(report.findings()).isEmpty();
-    assertThat(report.notes()).anyMatch(note -> note.contains("keep has removed entries"));
-    AuditReport inRounds = cluster.prepareAudit(folder).inShortRounds().run();
-    assertThat(inRounds.findings()).isEmpty();
-    assertThat(inRounds.finalsCompared()).isEqualTo(report.finalsCompared());
+    AuditReport report = cluster.audit(folder);
+    KnownBug.expectFailure(
+        "audit-takes-a-removed-gap-for-damage", () -> assertThat(report.findings()).isEmpty());
+  }
 
-    var coverage = RecordsCoverage.beside(records).orElseThrow();
-    Ranges lacking = coverage.lackingIn(records, report.copies(), coverage.checksum());
-    assertThat(Ranges.of(at(26), at(50)).without(lacking)).isEqualTo(Ranges.NONE);
-    assertThat(lacking.within(Ranges.of(at(0), at(10)).with(at(70), at(100))))
-        .isEqualTo(Ranges.NONE);
-    for (WindowSpan side : List.of(span(0, 10), span(80, 100))) {
-      AuditReport ofSide = cluster.prepareAudit(folder).span(side).run();
-      assertThat(ofSide.findings()).isEmpty();
-      assertThat(ofSide.finalsCompared()).isPositive().isEqualTo(3 * ofSide.results());
+  @Test
+  void entriesThatWereLostJustBeforeARemovedGapAreDamage() throws IOException {
+    BusyCluster cluster = loseChunksBeforeARemovedGap(EPOCH_MICROS + 30 * SECOND);
+
+    assertThat(cluster.audit(folder).findings())
+        .anyMatch(finding -> finding.detail().contains("no data folder has entries"));
+    KnownBug.expectFailure(
+        "lost-old-history-passes-as-removed-gap",
+        () -> assertThat(cluster.allAreWhole()).isFalse());
+  }
+
+  @Test
+  void theLossOfAllEntriesBeforeARemovedGapIsDamage() throws IOException {
+    AuditReport report = loseChunksBeforeARemovedGap(Micros.BEGINNING).audit(folder);
+
+    KnownBug.expectFailure(
+        "lost-old-history-passes-as-removed-gap", () -> assertThat(report.findings()).isNotEmpty());
+  }
+
+  /** A backup brings chunks from before a removal. Every node then loses them from that time on. */
+  private static BusyCluster loseChunksBeforeARemovedGap(long fromMicros) {
+    BusyCluster cluster = new BusyCluster(3, NO_KEEP);
+    cluster.world.runFor(60 * SECOND);
+    var backup = cluster.world.machine(2).disk().snapshot();
+    cluster.world.runFor(65 * SECOND);
+    cluster.removeBefore(EPOCH_MICROS + 100 * SECOND, EPOCH_MICROS + 110 * SECOND);
+    cluster.world.machines().forEach(SimulatedMachine::kill);
+    cluster.world.machine(2).disk().rollBackTo(backup);
+    cluster.world.machines().forEach(SimulatedMachine::start);
+    cluster.world.runFor(15 * SECOND);
+    assertThat(cluster.allAreWhole()).isTrue();
+
+    cluster.world.machines().forEach(SimulatedMachine::kill);
+    Range times = new Range(fromMicros, EPOCH_MICROS + 70 * SECOND);
+    for (SimulatedMachine machine : cluster.world.machines()) {
+      // The third part of a chunk's name is its first time.
+      List<String> chunks =
+          machine.disk().paths().stream()
+              .filter(path -> path.startsWith("history/lane-") && path.endsWith(".history"))
+              .filter(path -> times.contains(Long.parseLong(path.split("_", -1)[2])))
+              .toList();
+      assertThat(chunks).isNotEmpty();
+      chunks.forEach(machine.disk()::lose);
     }
-    assertThat(cluster.prepareAudit(folder).span(span(40, 45)).records(records).run().findings())
-        .isEmpty();
-    assertThat(RecordsCoverage.beside(records).orElseThrow().lacking())
-        .containsExactly(WindowSpan.ALL);
-
-    Checkpoint later = cluster.checkpoint(folder);
-    assertThat(cluster.prepareAudit(folder).checkpoint(later).run().findings()).isEmpty();
-    assertThat(cluster.prepareAudit(folder).checkpoint(beforeRemoval).run().findings())
-        .as("a checkpoint of what is gone can't be confirmed")
-        .anyMatch(finding -> finding.detail().contains("lacks entries"));
-    assertThat(
-            cluster
-                .prepareAudit(folder)
-                .checkpoint(beforeRemoval)
-                .span(span(75, 200))
-                .run()
-                .findings())
-        .isEmpty();
-  }
-
-  private static long at(int seconds) {
-    return EPOCH_MICROS + seconds * SECOND;
-  }
-
-  private static WindowSpan span(int fromSeconds, int toSeconds) {
-    return new WindowSpan(at(fromSeconds), at(toSeconds));
+    cluster.world.machines().forEach(SimulatedMachine::start);
+    cluster.world.runFor(15 * SECOND);
+    return cluster;
   }
 
   @Test

@@ -6,7 +6,6 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
-import io.tidemark.history.Ranges;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.node.Node;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -148,7 +147,7 @@ class TrimmedLogsTest {
             folders, folders.layout().partitionOf("m1"), findings, () -> 0, folder, 1 << 20);
 
     become(afterThreeMinutes);
-    LaneExtent logs = new LaneExtent(Micros.BEGINNING, Ranges.NONE, Micros.NEVER, Micros.NEVER);
+    LaneExtent logs = new LaneExtent(Micros.BEGINNING, Micros.NEVER, Micros.NEVER);
     comparison.beginRound(
         new ReplayRound(
             folders.layout().settings(),

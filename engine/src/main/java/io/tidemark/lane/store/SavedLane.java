@@ -3,7 +3,6 @@ package io.tidemark.lane.store;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.Catalogs;
-import io.tidemark.history.Coverage;
 import io.tidemark.history.HistoryReader;
 import io.tidemark.history.HistoryRecord;
 import io.tidemark.history.MissingHistoryException;
@@ -77,11 +76,6 @@ public final class SavedLane {
   /** The last entry that {@code keep} has removed. */
   public Boundary removed() {
     return removed;
-  }
-
-  /** That of the chunks, without the write-ahead log. */
-  public Coverage coverage() {
-    return catalog.coverage();
   }
 
   public long committed() {

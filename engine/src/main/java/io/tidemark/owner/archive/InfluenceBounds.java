@@ -38,11 +38,6 @@ public record InfluenceBounds(Settings settings) {
     return roundUp(lanesRemovedUpToMicros + 1) + warmUpMicros();
   }
 
-  /** The windows before this can be computed again, though the lanes lack all from that time on. */
-  public long recomputableBefore(long lanesRemovedFromMicros) {
-    return Math.max(Micros.BEGINNING, settings.windowOf(lanesRemovedFromMicros) - marginMicros());
-  }
-
   /** How far, in whole windows, the pages lie that a query about one window may read. */
   public long marginMicros() {
     return roundUp(neighboursMicros());
