@@ -24,7 +24,7 @@ Before the fix their `complete_before` was 15 s, 15 s and 52 s after the lost ev
 | Lower it where HTTP is written | The Java client asks the owners itself |
 | Send the frontier in a new field | Clients of 0.2.0 could not read the answers |
 
-**Cost.** A read of such a window looks stale, so it asks all owners. They all claim the same time. For totals the one with more events then wins, as in a stall.
+**Cost.** A read of such a window looks stale, so it asks all owners. At first they all claimed the same time, which [let a cut-off owner win](cut-off-owner-wins-after-a-loss.md).
 A view's values need not grow, so its provisional answer carries the owner's progress in `next`, which had no use there.
 
 **Tests.** `ViewStoriesTest.andItsProvisionalResultDoesNotClaimToHaveThatTimesEvents`, `IncompleteAnswersTest`, `GuardedListenerTest` and `AnswerRankingTest`.

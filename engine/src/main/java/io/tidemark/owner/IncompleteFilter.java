@@ -87,9 +87,18 @@ record IncompleteFilter(Windows windows, Settings settings) {
         .completeBefore(claim(block.window(), block.completeBeforeMicros()));
   }
 
-  /** A window that may lack events is complete only before all that can bear on it. */
+  /**
+   * A window that may lack events is complete only before all that can bear on it. Readers rank
+   * owners by their claims, so the claim trails the frontier by a fixed time, and reaches that
+   * limit only when the window gets no more events.
+   */
   private long claim(long window, long frontier) {
-    return firstLackingFrom(window) == window ? Math.min(frontier, claimFrom(window)) : frontier;
+    if (firstLackingFrom(window) != window) {
+      return frontier;
+    }
+    InfluenceBounds bounds = new InfluenceBounds(settings);
+    long trailMicros = bounds.neighboursMicros() + bounds.window() + bounds.marginMicros();
+    return Math.min(Math.max(0, frontier - trailMicros), claimFrom(window));
   }
 
   /** The latest {@code complete_before} that holds for that window and all later ones. */

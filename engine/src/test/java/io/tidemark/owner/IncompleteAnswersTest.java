@@ -161,6 +161,32 @@ class IncompleteAnswersTest {
     assertThat(claims).allMatch(claim -> mayLack ? claim < window : claim == frontier);
   }
 
+  /** Readers tell a cut-off owner by its lower claim. */
+  @Test
+  void claimsGrowWithTheFrontierInAWindowThatHoldsALoss() {
+    var owner = new OwnerFixture(steady(125, 1));
+    Ranges lost = Ranges.of(second(100), second(190));
+    owner.accept(new AcceptedLosses(IncompleteWindows.inAllPartitions(lost, lost), Ranges.NONE));
+    long window = second(121);
+    List<Query> queries =
+        List.of(
+            new Query.KeyResult(partition, KEY, window),
+            new Query.Window(partition, window),
+            new Query.RecentTotals(partition, List.of(KEY), window, 3),
+            new Query.Events(partition, KEY, window, 9),
+            new Query.Pairs(partition, KEY, window, Grade.POSSIBLE, null, null, 9));
+    owner.settle(ms(121_800), second(125));
+    List<Long> behind = queries.stream().map(q -> CompleteBefore.of(owner.ask(q, 0))).toList();
+
+    owner.settle(ms(121_900), second(125));
+
+    for (int i = 0; i < queries.size(); i++) {
+      assertThat(CompleteBefore.of(owner.ask(queries.get(i), 0)))
+          .isGreaterThan(behind.get(i))
+          .isLessThan(window);
+    }
+  }
+
   @Test
   void ownersCompareOnlyFinals() {
     assertThat(fixture.ask(digestFrom(30), Answer.Digest.class).untilMicros())
