@@ -260,6 +260,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-aborts-when-a-folder-is-deleted](bugs/audit-aborts-when-a-folder-is-deleted.md): A data folder that was deleted during an audit ended it
 - [audit-believes-a-stopped-folders-cold-claims](bugs/audit-believes-a-stopped-folders-cold-claims.md): The audit believed what a stopped node's folder says of the cold store
 - [audit-blames-either-side-of-a-tie](bugs/audit-blames-either-side-of-a-tie.md): The audit could blame the sound one of two copies
+- [audit-calls-a-full-disk-damage](bugs/audit-calls-a-full-disk-damage.md): An audit that could not write its export exited as if it had found damage
 - [audit-calls-an-outage-damage](bugs/audit-calls-an-outage-damage.md): `audit --url` called sound history damaged while the cold store was down
 - [audit-exports-share-a-file](bugs/audit-exports-share-a-file.md): The audit wrote both exports to one file, and exited with 0
 - [audit-fails-a-right-stream-across-a-replacement](bugs/audit-fails-a-right-stream-across-a-replacement.md): The audit failed a right file of alerts across a replacement
@@ -271,13 +272,15 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-fails-on-new-owner](bugs/audit-fails-on-new-owner.md): The audit called a newly added node damaged
 - [audit-fails-on-new-owner-under-hold](bugs/audit-fails-on-new-owner-under-hold.md): Under a hold, the audit still called a newly added node damaged
 - [audit-files-signal-for-each-window](bugs/audit-files-signal-for-each-window.md): With a long `within` or `max_uncertainty`, the audit filled memory and disk
+- [audit-finds-damage-where-cold-history-ends](bugs/audit-finds-damage-where-cold-history-ends.md): The audit of a running cluster reported damage where a node's cold history ends
 - [audit-forgets-damage-when-logs-vanish](bugs/audit-forgets-damage-when-logs-vanish.md): The audit forgot damaged finals if the logs beside them vanished
 - [audit-of-a-running-cluster-never-ends](bugs/audit-of-a-running-cluster-never-ends.md): `audit --url` could report false damage, or never end, after an accepted loss
 - [audit-of-flood-exhausts-heap](bugs/audit-of-flood-exhausts-heap.md): The audit of a flooded window ran out of memory
+- [audit-overwrites-its-checkpoint](bugs/audit-overwrites-its-checkpoint.md): An export overwrote the audit's checkpoint, or its given-up events
 - [audit-passes-after-lane-is-lost](bugs/audit-passes-after-lane-is-lost.md): The audit called the logs whole after a lane had lost all of its entries
 - [audit-passes-an-emptied-store](bugs/audit-passes-an-emptied-store.md): `audit --cold` passed a store that had lost all its history
 - [audit-skips-finals-found-later](bugs/audit-skips-finals-found-later.md): The audit did not compare finals that it found at its second look
-- [audit-takes-a-removed-gap-for-damage](bugs/audit-takes-a-removed-gap-for-damage.md): An audit took what keep had removed for damage, if older history had come back
+- [audit-takes-a-removed-gap-for-damage](bugs/audit-takes-a-removed-gap-for-damage.md): An audit takes what keep has removed for damage, if older history has come back
 - [audit-walks-idle-time](bugs/audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
 - [backup-across-a-loss-spoils-all-history](bugs/backup-across-a-loss-spoils-all-history.md): A backup that spanned an accepted loss restored wrongly
 - [backup-across-failovers-gives-up-stored-history](bugs/backup-across-failovers-gives-up-stored-history.md): Failovers during a backup passed for a forgotten loss
@@ -336,12 +339,14 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [credit-of-a-sink-without-partitions](bugs/credit-of-a-sink-without-partitions.md): A node without partitions gave more credit than its budget had
 - [csv-cut-in-last-cell](bugs/csv-cut-in-last-cell.md): `send` saves a CSV file that was cut inside its last cell
 - [cut-off-node-never-gossips-again](bugs/cut-off-node-never-gossips-again.md): A node that was cut off during a restore stayed away for good
+- [cut-off-owner-wins-after-a-loss](bugs/cut-off-owner-wins-after-a-loss.md): After an accepted loss, a cut-off owner's old answer beat fresh ones
 - [cut-off-survivor-gives-final-zeros](bugs/cut-off-survivor-gives-final-zeros.md): After an accepted loss, all that a cut-off survivor had missed was read as final zeros
 - [damage-in-the-last-write](bugs/damage-in-the-last-write.md): Damage to the journal's last write passed for a tear
 - [damage-takes-a-lane-behind-its-record](bugs/damage-takes-a-lane-behind-its-record.md): No record ended a lane that damage had taken back behind an earlier record
 - [damaged-lane-object-stops-uploads](bugs/damaged-lane-object-stops-uploads.md): A read of a damaged lane object stopped that lane's uploads
 - [damaged-manifest-write-stops-uploads](bugs/damaged-manifest-write-stops-uploads.md): One garbled manifest stopped its series for good
 - [damaged-start-loses-votes](bugs/damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
+- [data-row-taken-for-header](bugs/data-row-taken-for-header.md): A valid payment was taken for a header
 - [dead-peer-connection-never-redialled](bugs/dead-peer-connection-never-redialled.md): A connection that delivered nothing was never replaced
 - [deleted-topic-hangs-the-sink](bugs/deleted-topic-hangs-the-sink.md): A topic that was deleted during a rebalance hung the sink
 - [deleted-topic-leaves-a-hold](bugs/deleted-topic-leaves-a-hold.md): Deleting one of a Kafka sink's topics often left a hold that stopped all finals
@@ -457,6 +462,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [hung-store-blocks-fresh-lists](bugs/hung-store-blocks-fresh-lists.md): While the cold store hung, two reads of old pairs made lists of new windows fail
 - [id-prefixes-collide](bugs/id-prefixes-collide.md): Two files with different `--id-prefix` could share ids
 - [idle-partitions-keep-buffers-until-heap-ends](bugs/idle-partitions-keep-buffers-until-heap-ends.md): Each partition kept the buffers of its largest batch
+- [idle-script-forgets-its-key](bugs/idle-script-forgets-its-key.md): A script that changes nothing runs again under the same `Idempotency-Key`
+- [import-believes-an-older-coverage](bugs/import-believes-an-older-coverage.md): An import believed the coverage of an earlier export
 - [import-calls-cut-windows-final](bugs/import-calls-cut-windows-final.md): An import called windows final whose events the export lacked
 - [import-ends-in-the-future](bugs/import-ends-in-the-future.md): With a long `window`, an import of fresh records put the frontier into the future
 - [init-makes-absolute-data-relative](bugs/init-makes-absolute-data-relative.md): `init` made an absolute data folder relative
@@ -498,6 +505,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [late-deletion-loses-history](bugs/late-deletion-loses-history.md): A deletion that waited for the disk lost history that its node needed again
 - [late-disk-deletes-its-tail](bugs/late-disk-deletes-its-tail.md): A disk that came back after its loss was accepted deleted the last copies of saved events
 - [late-subscribers-never-catch-up](bugs/late-subscribers-never-catch-up.md): A thousand subscribers that had fallen behind did not catch up
+- [later-header-saved-as-a-signal](bugs/later-header-saved-as-a-signal.md): A later header can be a valid signal
 - [later-pages-of-pairs-get-no-wait](bugs/later-pages-of-pairs-get-no-wait.md): Our own clients could not list sparse pairs
 - [launcher-takes-warning-for-flags](bugs/launcher-takes-warning-for-flags.md): The launcher took a JVM's warning for a node's flags
 - [leap-of-both-clocks-moves-frontiers](bugs/leap-of-both-clocks-moves-frontiers.md): A leap of both clocks of one node moved its lanes' frontiers
@@ -539,6 +547,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [lost-event-read-as-zero-in-open-window](bugs/lost-event-read-as-zero-in-open-window.md): After an accepted loss, a key whose event was lost was a final zero if its window was still open
 - [lost-field-gets-another-name](bugs/lost-field-gets-another-name.md): After an accepted loss, a card's number was saved and shown as a country
 - [lost-lane-read-as-final-zeros](bugs/lost-lane-read-as-final-zeros.md): After an accepted loss, lost history was read as final zeros
+- [lost-old-history-passes-as-removed-gap](bugs/lost-old-history-passes-as-removed-gap.md): History that is lost just before a removed gap passes for removed
 - [lost-signal-pairs-on-one-owner](bugs/lost-signal-pairs-on-one-owner.md): After `--accept-loss`, a lost signal paired with later events on some owners only
 - [lost-store-cannot-be-given-up](bugs/lost-store-cannot-be-given-up.md): A lost cold store could not be given up
 - [lost-store-cannot-be-given-up-in-a-loss](bugs/lost-store-cannot-be-given-up-in-a-loss.md): A loss counted stored history that the store had lost
@@ -564,6 +573,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [note-condemns-a-newer-folder](bugs/note-condemns-a-newer-folder.md): A machine's note took a newer folder for an old copy
 - [old-alerts-stop-the-live-view](bugs/old-alerts-stop-the-live-view.md): A reader of old alerts stopped the view for everyone
 - [old-damaged-journals-exhaust-heap-at-start](bugs/old-damaged-journals-exhaust-heap-at-start.md): Old damaged journals exhausted the heap at a start
+- [old-havings-are-computed-for-ever](bugs/old-havings-are-computed-for-ever.md): Every aggregate that a view's `HAVING` had ever had was computed for each new event
 - [old-java-reader-skips-a-views-first-window](bugs/old-java-reader-skips-a-views-first-window.md): With long windows, a Java reader of 0.2.0 skipped a new view's first alerts
 - [old-news-looks-new](bugs/old-news-looks-new.md): Old news of a dead node looked new
 - [old-offset-hides-a-dropped-view](bugs/old-offset-hides-a-dropped-view.md): Places that 0.2.0 had kept hid a dropped or replaced view
@@ -602,6 +612,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [pipe-misjudges-open-quotes](bugs/pipe-misjudges-open-quotes.md): A pipe missed an open quote after a tab, and took a closing one for open
 - [pipe-stops-without-saying-so](bugs/pipe-stops-without-saying-so.md): A pipe stopped without saying so, or for no reason
 - [piped-files-with-other-columns](bugs/piped-files-with-other-columns.md): `send` took a second file's fees for amounts
+- [piped-header-missed-beside-row-numbers](bugs/piped-header-missed-beside-row-numbers.md): A column of row numbers hid a pipe's later header
+- [piped-header-with-moved-or-renamed-columns](bugs/piped-header-with-moved-or-renamed-columns.md): A pipe missed a header whose columns had both moved and changed
 - [piped-long-cell-lines-become-payments](bugs/piped-long-cell-lines-become-payments.md): Lines inside a broken cell of a pipe are saved as payments
 - [piped-open-quote-swallows-rows](bugs/piped-open-quote-swallows-rows.md): One open quote in a pipe made `send` drop the good rows after it
 - [piped-second-header-with-two-read-columns](bugs/piped-second-header-with-two-read-columns.md): With two columns to read, a pipe saved a second file's fees as amounts
@@ -628,6 +640,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [ready-owner-refuses-empty-finals-under-hold](bugs/ready-owner-refuses-empty-finals-under-hold.md): After a restart under a hold, a ready owner refused old empty finals
 - [recent-totals-name-an-old-window](bugs/recent-totals-name-an-old-window.md): Recent totals ended with a window that had closed seconds before
 - [recomputations-throw-work-away](bugs/recomputations-throw-work-away.md): Owners that computed the same gap threw each other's work away
+- [record-key-forced-by-default-or-type](bugs/record-key-forced-by-default-or-type.md): A schema's default, float or boolean gave a Kafka record another key
 - [refusal-omits-withheld-times](bugs/refusal-omits-withheld-times.md): `--gone` did not name the earlier times that an accepted loss withholds
 - [refused-token-skips-a-replaced-views-alerts](bugs/refused-token-skips-a-replaced-views-alerts.md): A source whose token was refused for a while skipped a replaced view's alerts
 - [rehearsal-freezes-the-live-cluster](bugs/rehearsal-freezes-the-live-cluster.md): A rehearsal reached live members that only its history knew of
@@ -673,6 +686,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [restarts-forgive-a-jump](bugs/restarts-forgive-a-jump.md): A jump that all nodes had refused was believed when all but one restarted
 - [restore-cold-denies-stored-windows](bugs/restore-cold-denies-stored-windows.md): During `restore --cold`, stored windows read as 404
 - [restore-cold-gives-up-all-history](bugs/restore-cold-gives-up-all-history.md): `restore --cold` gave up all history if the first node did not see the store
+- [restore-cold-hangs-on-lost-lane-object](bugs/restore-cold-hangs-on-lost-lane-object.md): `restore --cold` never ended if the store lacked a recent object of a lane
 - [restore-cold-ignores-the-named-store](bugs/restore-cold-ignores-the-named-store.md): `restore --cold` restored from another store than it was given
 - [restore-cold-revives-old-keep](bugs/restore-cold-revives-old-keep.md): `restore --cold` brought back an old `keep`, which deleted the only copy of history
 - [restore-fails-while-engines-restart](bugs/restore-fails-while-engines-restart.md): A repeated `restore` failed while the engines restarted
@@ -686,6 +700,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [restored-joiner-stays-joining](bugs/restored-joiner-stays-joining.md): A joining node stayed joining after a restore
 - [resumed-sink-sleeps-for-a-minute](bugs/resumed-sink-sleeps-for-a-minute.md): After a pause on a quiet topic, the Kafka sink stopped moving its holds
 - [resumed-span-ends-early-at-a-longer-step](bugs/resumed-span-ends-early-at-a-longer-step.md): A resumed span of alerts got 204 long before its `to`
+- [resumed-stream-holds-back-its-backlog](bugs/resumed-stream-holds-back-its-backlog.md): A stream with provisional results gave no final until it had searched its whole backlog
 - [resumed-stream-keeps-a-provisional-row](bugs/resumed-stream-keeps-a-provisional-row.md): A resumed stream did not take back a provisional row that no final replaces
 - [resumed-stream-skips-new-view](bugs/resumed-stream-skips-new-view.md): A stream of alerts that resumed after `CREATE OR REPLACE` skipped up to a day
 - [retention-deletes-an-old-records-letter](bugs/retention-deletes-an-old-records-letter.md): Kafka's retention deleted the dead letter of an old record at once
@@ -694,6 +709,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [reverted-snapshots-give-wrong-finals](bugs/reverted-snapshots-give-wrong-finals.md): Disks that are reverted to block snapshots can give a wrong final
 - [revoked-token-survives-a-failed-read](bugs/revoked-token-survives-a-failed-read.md): A revoked token stayed valid if the cluster file could not be read just then
 - [rollback-is-dated-by-its-last-term](bugs/rollback-is-dated-by-its-last-term.md): A lane that had gone back named too little of its past as lost, or far too much
+- [rollback-keeps-entries-in-which-copies-differ](bugs/rollback-keeps-entries-in-which-copies-differ.md): After a revert and an accepted loss, a lane's holders may never become whole
 - [rollback-under-a-hold-is-dated-too-late](bugs/rollback-under-a-hold-is-dated-too-late.md): Under a hold, a lane that had gone back named too few windows as lost
 - [rollback-unseen-though-finals-stored](bugs/rollback-unseen-though-finals-stored.md): A rollback went unnoticed though other disks had finals that proved it
 - [rolled-back-lane-commits-before-it-stops](bugs/rolled-back-lane-commits-before-it-stops.md): A lane that was known to have gone back committed once more, and finals changed
