@@ -303,6 +303,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [cast-key-hides-numbers-over-64-bits](bugs/cast-key-hides-numbers-over-64-bits.md): A record's own key of over 64 bits counted under another key
 - [catch-up-exhausts-heap](bugs/catch-up-exhausts-heap.md): The catch-up after a stall ran a node out of memory
 - [catch-up-refuses-events](bugs/catch-up-refuses-events.md): Catching up got new events refused
+- [catching-up-seed-5601348](bugs/catching-up-seed-5601348.md): A wiped node stays catching up
 - [check-alerts-excuses-a-replaced-views-alerts](bugs/check-alerts-excuses-a-replaced-views-alerts.md): `--check-alerts` passed a file that lacked a replaced view's last window
 - [check-alerts-passes-missing-alerts](bugs/check-alerts-passes-missing-alerts.md): `audit --check-alerts` passed a file that lacked alerts of a view that was later replaced
 - [check-demands-withheld-windows](bugs/check-demands-withheld-windows.md): The promise check demanded finals that an accepted loss must withhold
@@ -415,6 +416,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [frozen-broker-turns-records-into-dead-letters](bugs/frozen-broker-turns-records-into-dead-letters.md): When a broker froze, the Kafka sink's holds moved on before producers had resent
 - [frozen-coordinator-turns-records-into-dead-letters](bugs/frozen-coordinator-turns-records-into-dead-letters.md): A frozen broker that coordinated transactions turned punctual records into dead letters
 - [full-btrfs-stops-node](bugs/full-btrfs-stops-node.md): A full btrfs stopped a node whose ids had spilled
+- [full-disk-seed-5600355](bugs/full-disk-seed-5600355.md): A node halts for want of space as it opens its disk
 - [full-disk-takes-declined-entries-at-a-restart](bugs/full-disk-takes-declined-entries-at-a-restart.md): A full disk was sent all that it had declined, once another node restarted
 - [full-disk-with-a-slow-link-fills-up](bugs/full-disk-with-a-slow-link-fills-up.md): A full disk behind a slow link took all entries again
 - [full-xfs-disk-blocks-a-restart](bugs/full-xfs-disk-blocks-a-restart.md): On XFS, a disk that another program had filled still kept a restarted node out
@@ -504,7 +506,9 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [last-finals-change-after-loss](bugs/last-finals-change-after-loss.md): After an accepted loss, some finals may be given again without the lost events
 - [late-deletion-loses-history](bugs/late-deletion-loses-history.md): A deletion that waited for the disk lost history that its node needed again
 - [late-disk-deletes-its-tail](bugs/late-disk-deletes-its-tail.md): A disk that came back after its loss was accepted deleted the last copies of saved events
+- [late-final-seed-5601407](bugs/late-final-seed-5601407.md): A final takes 2.03 s beside a hung disk
 - [late-subscribers-never-catch-up](bugs/late-subscribers-never-catch-up.md): A thousand subscribers that had fallen behind did not catch up
+- [later-havings-stop-a-long-view](bugs/later-havings-stop-a-long-view.md): Many changes of HAVING within one window's size can stop a view
 - [later-header-saved-as-a-signal](bugs/later-header-saved-as-a-signal.md): A later header can be a valid signal
 - [later-pages-of-pairs-get-no-wait](bugs/later-pages-of-pairs-get-no-wait.md): Our own clients could not list sparse pairs
 - [launcher-takes-warning-for-flags](bugs/launcher-takes-warning-for-flags.md): The launcher took a JVM's warning for a node's flags

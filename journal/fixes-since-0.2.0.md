@@ -35,7 +35,15 @@ The load was `everyday.json` on six nodes, at 2 million events a second for 40 s
 | Totals at p99, ms | 156, 87, 95 | 89, 114, 102 |
 | Pairs at p99, ms | 242, 176, 167 | 175, 168, 154 |
 
-The host was busy during the first run of each table. In the others, 263539dd and b337981d took 3 to 4% more CPU, and the earlier commits nothing that three runs can tell from noise.
+| Each run, in order | 8482ce9b | 014ff4fd |
+|---|---|---|
+| CPU seconds per million events | 4.05, 3.68, 3.49 | 3.76, 3.65, 3.76 |
+| Receipts at p99, ms | 65, 40, 37 | 42, 38, 40 |
+| Totals at p99, ms | 148, 107, 86 | 122, 93, 139 |
+| Pairs at p99, ms | 247, 177, 152 | 210, 167, 174 |
+
+The first run of each table was the slowest, so the medians flatter the newer commit. That of 014ff4fd is 2% more CPU, which is within the range of 8482ce9b.
+In the later runs, 263539dd and b337981d took 3 to 4% more CPU, and the earlier commits nothing that three runs can tell from noise.
 Views, subscribers to provisional results, the cold store and the Kafka sink were not timed.
 
 3546ed62 ran three workloads once each on such a machine, with `--nodes 48 --per-process 4 --rate 240000 --wan`. No answer was wrong, and no event was lost, doubled or shed.
@@ -98,6 +106,23 @@ At 262ca6d9 all clauses of the contract held [but one](bugs/store-audit-fails-af
 
 Real clusters of 926ea8bf and 8482ce9b, one with a cold store, were upgraded to be0628e6. Their 9,296 finals, 22,680 events, 6,987 pairs, 1,285 cursors and 1,707 alerts were the same afterwards.
 At 0b88003a, `check/upgrade.py` passed from both releases, and so did six stories of another tester. Those allow for two documented breaks: Java clients of 0.2.0 can't read views with `window` over 1 s, and about nine windows that 926ea8bf gave as final after a loss become incomplete.
+
+### The last checks
+
+014ff4fd has the last change of code.
+
+| Check | Commit | Outcome |
+|---|---|---|
+| The 52 reproductions | 014ff4fd | All held |
+| Another tester's record: 22 runs, 693 faults, 1.63 million finals | 5bc94471 | Only two known bugs showed, both since fixed. Of 276 promises, 42 held, 126 were partly judged, one broke, and 107 had no verdict |
+| Its 18 scenarios, with a new seed | 014ff4fd | 17 held. [One did not](suspects/pairs-before-a-loss.md) |
+| Upgrades of real clusters from both releases, some with a cold store | 014ff4fd | Ten stories held. An eleventh ran out of time on crowded cores |
+| `check/run`: 16 parts | 5bc94471 | 14 passed. The others found [a gap in `status`](bugs/status-names-only-one-awaited-lane.md) and [a stalled stream](bugs/resumed-stream-holds-back-its-backlog.md) |
+| Its other ten trial parts, and the contract's four | ab3bb94e, 2d63f225 | All passed |
+| 3,000 new seeds | 2d63f225 | Three failed, and are in the README's known issues |
+| The fuzzers | 5bc94471 | [One finding](bugs/forged-key-column-halts-without-a-reason.md) |
+
+That tester loosened four checks of the record. A second reader found three of them looser than the promises: on alerts in a loss, on exports of given-up events, and on a cut-off node's look-ups.
 
 ## What we got wrong
 
