@@ -58,7 +58,7 @@ spec:
                 matchLabels: {app: tidemark}
       containers:
         - name: tidemark
-          image: tidemark:0.3.0
+          image: tidemark:0.4.0
           # Never add `found` or `adopt` here. On a wrong volume, either gives wrong finals.
           command:
             - bash

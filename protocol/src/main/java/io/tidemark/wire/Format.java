@@ -6,7 +6,7 @@ package io.tidemark.wire;
  */
 public enum Format {
   /** The data folder as a whole. It rises in each release that adds or changes a stored format. */
-  FOLDER(Scope.STORED, 8, 9),
+  FOLDER(Scope.STORED, 8, 10),
   JOURNAL(Scope.STORED, 2, 2),
   /** The body of the journal's record of a lane's membership. */
   MEMBERSHIP_RECORD(Scope.STORED, 1, 2),
@@ -56,7 +56,7 @@ public enum Format {
   DIGEST(Scope.EVERYWHERE, 1, 1),
 
   /** Nodes talk only if they share it. Builds that do can replace each other node by node. */
-  PEER_MESSAGES(Scope.PEERS, 10, 10),
+  PEER_MESSAGES(Scope.PEERS, 11, 11),
   /** Version 3 only has a further query. */
   CLIENT_PROTOCOL(Scope.CLIENTS, 2, 3),
 
