@@ -22,10 +22,10 @@ class EngineImportsTest {
           "host",
           "history",
           "clock lane membership window join",
-          "ingest gossip",
+          "ingest gossip survey",
           "route",
           "owner",
-          "loss liveview",
+          "recovery read liveview",
           "node",
           "diagnosis");
 

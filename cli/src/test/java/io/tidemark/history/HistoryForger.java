@@ -1,5 +1,8 @@
 package io.tidemark.history;
 
+import io.tidemark.history.cold.ColdSeries;
+import io.tidemark.history.cold.ColdStore;
+import io.tidemark.history.cold.ColdUpload;
 import io.tidemark.host.Disk;
 import io.tidemark.host.Tuning;
 import io.tidemark.time.Micros;

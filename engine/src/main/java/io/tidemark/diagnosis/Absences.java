@@ -4,7 +4,7 @@ import io.tidemark.cluster.MemberState;
 import io.tidemark.diagnosis.Incident.Risk;
 import io.tidemark.diagnosis.Incident.Step;
 import io.tidemark.host.LinkHealth.DialFailure;
-import io.tidemark.node.Symptom.Kind;
+import io.tidemark.survey.Symptom.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

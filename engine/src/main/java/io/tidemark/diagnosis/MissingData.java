@@ -2,7 +2,7 @@ package io.tidemark.diagnosis;
 
 import io.tidemark.diagnosis.Incident.Risk;
 import io.tidemark.diagnosis.Incident.Step;
-import io.tidemark.node.Symptom.Kind;
+import io.tidemark.survey.Symptom.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -16,7 +16,7 @@ import java.util.Optional;
  * @param attachmentsBefore how many attachments of the same record precede this block
  * @param checksum the CRC32C of the stored bytes
  */
-record BlockHeader(
+public record BlockHeader(
     SeriesId series,
     Span span,
     int attachmentsBefore,
@@ -25,7 +25,7 @@ record BlockHeader(
     int storedBytes,
     int checksum) {
   /** The length of a frame fits in one byte, beside its magic number and checksum. */
-  static final int MAX_FRAME_BYTES = 9 + 255;
+  public static final int MAX_FRAME_BYTES = 9 + 255;
 
   private static final int MAGIC = 0xB10C_7D3A;
 
@@ -67,7 +67,7 @@ record BlockHeader(
   }
 
   /** The header as it stands before its block: marked so that a scan finds it, and checksummed. */
-  byte[] frame() {
+  public byte[] frame() {
     byte[] fields = writeTo(new WireWriter(MAX_FRAME_BYTES)).toBytes();
     WireWriter out = new WireWriter(MAX_FRAME_BYTES).int32(MAGIC).int8(fields.length).raw(fields);
     return out.int32(Checksums.of(fields, 0, fields.length)).toBytes();

@@ -72,15 +72,15 @@ public record Boundary(long position, long frontierMicros, long reachMicros, Has
   }
 
   /** The frontier of a closed lane is beyond every time, so there only the events count. */
-  long latestMicros() {
+  public long latestMicros() {
     return frontierMicros >= Micros.NEVER ? reachMicros : Math.max(frontierMicros, reachMicros);
   }
 
-  Boundary orLater(Boundary other) {
+  public Boundary orLater(Boundary other) {
     return other.position > position ? other : this;
   }
 
-  Boundary orEarlier(Boundary other) {
+  public Boundary orEarlier(Boundary other) {
     return other.position < position ? other : this;
   }
 }

@@ -13,9 +13,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * Gives up a {@link Catalog}'s files: those that the cold store has, that have expired, or that are
  * safe on other nodes. Any thread may use it.
  */
-final class CatalogRemoval {
+public final class CatalogRemoval {
   /** Appends wait while files are deleted, so each call deletes no more than these. */
-  static final int FILES_PER_DELETION = 64;
+  public static final int FILES_PER_DELETION = 64;
 
   private final Catalog catalog;
   private final FileTree tree;
@@ -53,7 +53,7 @@ final class CatalogRemoval {
   }
 
   /** Returns false unless the span fits into one gap. */
-  boolean leaveGapToColdStore(Span stored) {
+  public boolean leaveGapToColdStore(Span stored) {
     synchronized (catalog) {
       boolean fits = catalog.coverage().admits(stored);
       if (fits) {
@@ -64,7 +64,7 @@ final class CatalogRemoval {
   }
 
   /** The oldest few closed files that lie wholly in a range, and before a time. */
-  List<Span> firstFilesWithin(Range stored, long beforeMicros) throws IOException {
+  public List<Span> firstFilesWithin(Range stored, long beforeMicros) throws IOException {
     synchronized (catalog) {
       Coverage coverage = catalog.coverage();
       List<Span> files = new ArrayList<>();
@@ -98,7 +98,7 @@ final class CatalogRemoval {
   }
 
   /** Gives up one of {@link #firstFilesWithin}, unless it has changed. It goes a little later. */
-  void leaveToColdStore(Span file) {
+  public void leaveToColdStore(Span file) {
     synchronized (catalog) {
       if (Ranges.of(file.range()).without(catalog.coverage().local()).isEmpty()) {
         catalog.change(catalog.coverage().withCold(file));
@@ -108,7 +108,7 @@ final class CatalogRemoval {
   }
 
   /** Makes a gap of a cold span that the store no longer has, but for files that are still here. */
-  void takeBackFromColdStore(Span gone) throws IOException {
+  public void takeBackFromColdStore(Span gone) throws IOException {
     synchronized (catalog) {
       if (Ranges.of(gone.range()).without(catalog.coverage().cold()).isEmpty()) {
         List<Span> files = closed.spansWithin(gone.range());
@@ -134,7 +134,7 @@ final class CatalogRemoval {
   }
 
   /** Notes how far {@code keep} has gone in the cold store, if that explains a gap. */
-  void noteRemovalInStore(Boundary first) {
+  public void noteRemovalInStore(Boundary first) {
     synchronized (catalog) {
       Coverage coverage = catalog.coverage();
       if (coverage.gaps().firstFrom(Micros.BEGINNING) < first.position()

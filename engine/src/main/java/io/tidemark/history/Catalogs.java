@@ -1,5 +1,7 @@
 package io.tidemark.history;
 
+import io.tidemark.history.cold.ColdSeries;
+import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.Disk;
 import java.io.IOException;
 import java.util.Optional;

@@ -14,11 +14,11 @@ import io.tidemark.wire.WireWriter;
 public record ClusterTimes(long startedMicros, long describedBeforeMicros) {
   public static final ClusterTimes UNKNOWN = new ClusterTimes(Micros.NEVER, Micros.BEGINNING);
 
-  static ClusterTimes read(WireReader in) {
+  public static ClusterTimes read(WireReader in) {
     return new ClusterTimes(Micros.read(in), Micros.read(in));
   }
 
-  WireWriter writeTo(WireWriter out) {
+  public WireWriter writeTo(WireWriter out) {
     return out.int64(startedMicros).int64(describedBeforeMicros);
   }
 

@@ -10,17 +10,17 @@ import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 
 /** How a block's content is stored. The order is part of the format. */
-enum Codec {
+public enum Codec {
   NONE,
   DEFLATE;
 
-  Slices encode(Slices content) {
+  public Slices encode(Slices content) {
     return this == NONE
         ? content
         : Slices.of(read(new DeflaterInputStream(open(content.toBuffer())), Integer.MAX_VALUE));
   }
 
-  ByteBuffer decode(ByteBuffer stored, int contentBytes) {
+  public ByteBuffer decode(ByteBuffer stored, int contentBytes) {
     ByteBuffer content =
         this == NONE ? stored : read(new InflaterInputStream(open(stored)), contentBytes);
     if (content.remaining() != contentBytes) {

@@ -1,5 +1,6 @@
 package io.tidemark.history;
 
+import io.tidemark.history.cold.ColdContext;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
@@ -15,7 +16,7 @@ import java.util.function.Supplier;
  * @param archivesUnderWay those of which a piece is being fetched or written
  * @param laneHolders the nodes that hold any lane, but for those that are gone
  */
-record Context(
+public record Context(
     Host host,
     Supplier<NodeConditions> node,
     Worker writer,
@@ -26,7 +27,7 @@ record Context(
   /** How long a peer may take to answer, beside the time on the wire. */
   static final long ANSWER_MICROS = 2 * Timing.RETRY_MICROS;
 
-  NodeConditions conditions() {
+  public NodeConditions conditions() {
     return node.get();
   }
 
@@ -34,11 +35,11 @@ record Context(
     return conditions().isDiskFull().getAsBoolean();
   }
 
-  long nowMicros() {
+  public long nowMicros() {
     return host.loop().nowMicros();
   }
 
-  long paced(long micros) {
+  public long paced(long micros) {
     return host.layout().settings().paced(micros);
   }
 }

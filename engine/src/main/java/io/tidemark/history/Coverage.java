@@ -44,7 +44,7 @@ public final class Coverage {
     coldSpans = spans(this.cold, known);
   }
 
-  static Coverage empty(SeriesKind kind) {
+  public static Coverage empty(SeriesKind kind) {
     Boundary origin = kind.origin();
     return new Coverage(origin, origin, origin, Ranges.NONE, Ranges.NONE, List.of());
   }
@@ -157,7 +157,7 @@ public final class Coverage {
   }
 
   /** The boundary at that position, if the series, a gap or a cold stretch has an end there. */
-  Optional<Boundary> edgeAt(long position) {
+  public Optional<Boundary> edgeAt(long position) {
     return find(position, edges());
   }
 
@@ -175,18 +175,18 @@ public final class Coverage {
   }
 
   /** As {@link #with}, for a span that the cold store has. */
-  Coverage withCold(Span stored) {
+  public Coverage withCold(Span stored) {
     Coverage all = with(stored);
     Ranges newCold = cold.with(stored.range());
     return new Coverage(removed, all.furthestRemoval, all.end, all.gaps, newCold, edgesAnd(stored));
   }
 
-  Coverage withGap(Span lost) {
+  public Coverage withGap(Span lost) {
     return new Coverage(
         removed, furthestRemoval, end, gaps.with(lost.range()), cold, edgesAnd(lost));
   }
 
-  Coverage removedBefore(Boundary first) {
+  public Coverage removedBefore(Boundary first) {
     return new Coverage(removed.orLater(first), furthestRemoval, end, gaps, cold, edges());
   }
 

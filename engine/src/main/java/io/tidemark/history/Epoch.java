@@ -19,16 +19,16 @@ public record Epoch(List<Cut> cuts) {
   /** A loss that was accepted at that time gave up all from that position on. */
   public record Cut(long atMicros, long position) {}
 
-  static Epoch read(WireReader in) {
+  public static Epoch read(WireReader in) {
     return new Epoch(in.list(one -> new Cut(one.int64(), Micros.read(one))));
   }
 
-  WireWriter writeTo(WireWriter out) {
+  public WireWriter writeTo(WireWriter out) {
     return out.list(cuts, (to, cut) -> to.int64(cut.atMicros).int64(cut.position));
   }
 
   /** The first position that may have another record in the other epoch, or {@code NEVER}. */
-  long partsFrom(Epoch other) {
+  public long partsFrom(Epoch other) {
     int shared = sharedCuts(other);
     return Stream.concat(cuts.stream().skip(shared), other.cuts.stream().skip(shared))
         .mapToLong(Cut::position)
@@ -37,7 +37,7 @@ public record Epoch(List<Cut> cuts) {
   }
 
   /** When the first loss that the other epoch lacks was accepted, or {@code NEVER}. */
-  long partsAtMicros(Epoch other) {
+  public long partsAtMicros(Epoch other) {
     int shared = sharedCuts(other);
     return shared < cuts.size() ? cuts.get(shared).atMicros : Micros.NEVER;
   }
@@ -46,19 +46,19 @@ public record Epoch(List<Cut> cuts) {
    * Whether this is the other epoch, or has taken its place. Each has cuts of its own if the
    * cluster was restored from backups that were older than a loss. The later cut then decides.
    */
-  boolean follows(Epoch other) {
+  public boolean follows(Epoch other) {
     int shared = sharedCuts(other);
     return shared == other.cuts.size()
         || (shared < cuts.size() && sinceMicros() > other.sinceMicros());
   }
 
   /** When the last loss was accepted, or {@code BEGINNING}. */
-  long sinceMicros() {
+  public long sinceMicros() {
     return cuts.isEmpty() ? Micros.BEGINNING : cuts.get(cuts.size() - 1).atMicros;
   }
 
   /** The store has nothing from before the last loss beyond this, or {@code BEGINNING}. */
-  long lastCut() {
+  public long lastCut() {
     return cuts.isEmpty() ? Micros.BEGINNING : cuts.get(cuts.size() - 1).position;
   }
 

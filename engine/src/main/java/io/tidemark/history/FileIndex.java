@@ -12,11 +12,11 @@ import java.util.stream.Stream;
  *
  * @param entries one for each block of records, in order. Those of a damaged file may have holes
  */
-record FileIndex(List<Entry> entries) {
-  static final FileIndex EMPTY = new FileIndex(List.of());
+public record FileIndex(List<Entry> entries) {
+  public static final FileIndex EMPTY = new FileIndex(List.of());
 
   /** A block whose stored bytes begin at that offset, just after its header. */
-  record Location(BlockHeader header, long offset) {
+  public record Location(BlockHeader header, long offset) {
     /** Not so for the block that stands for an open file's empty tail, whose offset is 0. */
     boolean isWritten() {
       return offset > 0;
@@ -28,17 +28,17 @@ record FileIndex(List<Entry> entries) {
   }
 
   /** A block of records, and the attachments of its record if it has any. */
-  record Entry(Location block, List<Location> attachments) {
-    Span span() {
+  public record Entry(Location block, List<Location> attachments) {
+    public Span span() {
       return block.header().span();
     }
 
-    long bytes() {
+    public long bytes() {
       return block.endOffset() - (attachments.isEmpty() ? block : attachments.get(0)).offset();
     }
 
     /** Its blocks as they lie in the file, but no attachments of a record outside the range. */
-    List<Location> locations(Range bounds) {
+    public List<Location> locations(Range bounds) {
       List<Location> all = new ArrayList<>(attachments);
       all.removeIf(one -> !bounds.contains(one.header().span().start().position()));
       all.add(block);
@@ -46,18 +46,18 @@ record FileIndex(List<Entry> entries) {
     }
   }
 
-  static FileIndex read(WireReader in) {
+  public static FileIndex read(WireReader in) {
     return EMPTY.with(in.list(one -> new Location(BlockHeader.read(one), one.varint())));
   }
 
-  WireWriter writeTo(WireWriter out) {
+  public WireWriter writeTo(WireWriter out) {
     return out.list(
         entries.stream().flatMap(entry -> entry.locations(Range.ALL).stream()).toList(),
         (to, location) -> location.header().writeTo(to).varint(location.offset()));
   }
 
   /** With the blocks that follow. It leaves out any that is out of order or lacks attachments. */
-  FileIndex with(List<Location> more) {
+  public FileIndex with(List<Location> more) {
     List<Entry> all = new ArrayList<>(entries);
     List<Location> attachments = new ArrayList<>();
     for (Location location : more) {
@@ -107,12 +107,12 @@ record FileIndex(List<Entry> entries) {
     return isEmpty() ? 0 : last().block().endOffset();
   }
 
-  Ranges ranges() {
+  public Ranges ranges() {
     return new Ranges(entries.stream().map(entry -> entry.span().range()).toList());
   }
 
   /** The boundary at that position, if a block begins or ends there. */
-  Optional<Boundary> edgeAt(long position) {
+  public Optional<Boundary> edgeAt(long position) {
     return entriesFrom(position - 1).stream()
         .limit(2)
         .flatMap(entry -> Stream.of(entry.span().start(), entry.span().end()))
@@ -120,7 +120,7 @@ record FileIndex(List<Entry> entries) {
         .findFirst();
   }
 
-  Optional<Entry> entryAt(long position) {
+  public Optional<Entry> entryAt(long position) {
     return entriesFrom(position).stream()
         .findFirst()
         .filter(entry -> entry.span().range().contains(position));

@@ -36,7 +36,7 @@ public final class Hash {
     return new Hash(digest.digest());
   }
 
-  static Hash read(WireReader in) {
+  public static Hash read(WireReader in) {
     byte[] bytes = in.bytes();
     if (bytes.length != 0 && bytes.length != BYTES) {
       throw new MalformedException("A hash has " + bytes.length + " bytes.");
@@ -44,7 +44,7 @@ public final class Hash {
     return bytes.length == 0 ? NONE : new Hash(bytes);
   }
 
-  WireWriter writeTo(WireWriter out) {
+  public WireWriter writeTo(WireWriter out) {
     return out.bytes(bytes);
   }
 

@@ -121,7 +121,7 @@ public final class HistoryReader implements Closeable {
   }
 
   /** The boundary at a position, from the file that covers it or the position just before it. */
-  Boundary boundaryAt(long position, long covered) throws IOException {
+  public Boundary boundaryAt(long position, long covered) throws IOException {
     Optional<Boundary> edge = open(covered).outline().index().edgeAt(position);
     return edge.isPresent() ? edge.get() : block(covered).boundaryAt(position);
   }
@@ -238,7 +238,7 @@ public final class HistoryReader implements Closeable {
   }
 
   /** Says where the block that covers a position lies, and the attachments of its record. */
-  Entry entry(long position) throws IOException {
+  public Entry entry(long position) throws IOException {
     Outline file = open(position).outline();
     Optional<Entry> entry = file.index().entryAt(position);
     if (entry.isEmpty()) {
@@ -249,7 +249,7 @@ public final class HistoryReader implements Closeable {
   }
 
   /** Reads and decodes one of the blocks that {@link #entry} has named for that position. */
-  <T> T read(long position, Location location, Function<StoredBlock, T> decoder)
+  public <T> T read(long position, Location location, Function<StoredBlock, T> decoder)
       throws IOException {
     try {
       HistoryFile file = open(position).file();

@@ -12,7 +12,7 @@ import java.util.Optional;
  * Inventory}, a {@link Fetch} by an {@link Excerpt}, and an {@link Inquiry} by a {@link Statement}.
  * An answer repeats its question's id.
  */
-sealed interface Message {
+public sealed interface Message {
   /** The order is part of the format. */
   enum Type {
     SURVEY,

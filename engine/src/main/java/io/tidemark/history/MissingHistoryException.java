@@ -13,7 +13,7 @@ public final class MissingHistoryException extends IOException {
   private final long from;
   private final long until;
 
-  MissingHistoryException(Range range, String message) {
+  public MissingHistoryException(Range range, String message) {
     super(message);
     from = range.from();
     until = range.until();

@@ -4,7 +4,7 @@ package io.tidemark.history;
  * What a {@link HistoryReader} needs of history that is not on its disk, but in the cold store or
  * on a running node. Its calls block, and check each block that they return.
  */
-interface RemoteSeries {
+public interface RemoteSeries {
   /** The block of records that covers a position. */
   StoredBlock block(long position) throws MissingHistoryException;
 

@@ -1,7 +1,7 @@
 package io.tidemark.history;
 
 /** How far a search by time may go: to the last boundary that is below both of these times. */
-record SeekLimit(long reachMicros, long frontierMicros) {
+public record SeekLimit(long reachMicros, long frontierMicros) {
   /** It passes all records without events of that time or later. */
   static SeekLimit byReach(long micros) {
     return new SeekLimit(micros, Long.MAX_VALUE);
@@ -12,7 +12,7 @@ record SeekLimit(long reachMicros, long frontierMicros) {
     return new SeekLimit(micros, micros);
   }
 
-  boolean admits(Boundary edge) {
+  public boolean admits(Boundary edge) {
     return edge.reachMicros() < reachMicros && edge.frontierMicros() < frontierMicros;
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.history;
 import io.tidemark.history.Message.Inventory;
 import io.tidemark.history.Message.LaneStart;
 import io.tidemark.history.SeriesPolicy.Want;
+import io.tidemark.history.cold.ColdSync;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;

@@ -35,7 +35,7 @@ public enum SeriesKind {
   }
 
   /** If not, they are the numbers of records, and the series is chained. */
-  boolean positionsAreTimes() {
+  public boolean positionsAreTimes() {
     return this != LANE;
   }
 }

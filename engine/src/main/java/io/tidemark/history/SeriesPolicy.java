@@ -18,12 +18,12 @@ import java.util.stream.Stream;
  * Decides, for one series on this node, what is copied and how urgently, what counts as removed,
  * and when the files may be deleted. It does none of these things. It belongs to the node's loop.
  */
-final class SeriesPolicy {
+public final class SeriesPolicy {
   /** A reader that was turned away asks again well within this time, or has gone. */
   private static final long AWAITED_MICROS = 3 * Timing.REFRESH_MICROS;
 
   /** Why a node has some of a series, which decides how much of it the node must have. */
-  enum Duty {
+  public enum Duty {
     /** The layout names it. It must have everything. */
     PROPER,
     /** It does the work of an absent node. At first it needs only what is recent or awaited. */
@@ -72,7 +72,7 @@ final class SeriesPolicy {
     }
   }
 
-  Duty duty() {
+  public Duty duty() {
     int[] proper = rules.properNodes(number);
     if (contains(proper, context.host().self())) {
       return Duty.PROPER;
@@ -183,7 +183,7 @@ final class SeriesPolicy {
         : Math.max(Micros.BEGINNING, rules.recentFromMicros(number));
   }
 
-  Ranges wanted() {
+  public Ranges wanted() {
     return new Ranges(wants().stream().map(Want::range).toList());
   }
 
@@ -198,7 +198,7 @@ final class SeriesPolicy {
    * old as its last event, but a checkpoint needs its hashes until {@code keep} has passed its
    * closing.
    */
-  long keptFromMicros() {
+  public long keptFromMicros() {
     long micros = Math.min(keptFromMicros, rules.neededFromMicros(number));
     Boundary end = catalog.coverage().end();
     boolean wasOpenSince =
@@ -213,7 +213,7 @@ final class SeriesPolicy {
    * This node's say in what the cold store deletes. What it has given up on the word of others does
    * not count, or one node's {@code keep} would speak for all.
    */
-  Boundary expired() {
+  public Boundary expired() {
     Boundary removed = catalog.coverage().removed();
     return removed.latestMicros() <= keptFromMicros() ? removed : catalog.id().kind().origin();
   }
@@ -336,7 +336,7 @@ final class SeriesPolicy {
   }
 
   /** What lies before this time need not be on this disk, if the cold store has it. */
-  long localFromMicros() {
+  public long localFromMicros() {
     return Math.min(
         localFromMicros, Math.min(rules.recentFromMicros(number), rules.neededFromMicros(number)));
   }

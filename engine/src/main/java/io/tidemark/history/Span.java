@@ -11,7 +11,7 @@ public record Span(Boundary start, Boundary end) {
     return new Span(place, place);
   }
 
-  static Span read(WireReader in) {
+  public static Span read(WireReader in) {
     Boundary start = Boundary.read(in);
     Boundary end = Boundary.read(in, start);
     if (end.position() < start.position()) {
@@ -20,7 +20,7 @@ public record Span(Boundary start, Boundary end) {
     return new Span(start, end);
   }
 
-  WireWriter writeTo(WireWriter out) {
+  public WireWriter writeTo(WireWriter out) {
     return end.writeTo(start.writeTo(out), start);
   }
 

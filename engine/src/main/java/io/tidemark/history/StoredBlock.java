@@ -8,11 +8,11 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /** A block as it lies in a file and travels between nodes, which copy it without recoding it. */
-record StoredBlock(BlockHeader header, Slices bytes) {
+public record StoredBlock(BlockHeader header, Slices bytes) {
   /** The entries of an idle lane are no larger, and are so alike that they compress well. */
   private static final int TINY_RECORD_BYTES = 32;
 
-  StoredBlock(BlockHeader header, ByteBuffer stored) {
+  public StoredBlock(BlockHeader header, ByteBuffer stored) {
     this(header, Slices.of(stored));
   }
 
@@ -32,7 +32,7 @@ record StoredBlock(BlockHeader header, Slices bytes) {
   }
 
   /** For a series whose positions are times. */
-  static StoredBlock empty(SeriesId series, Range range) {
+  public static StoredBlock empty(SeriesId series, Range range) {
     return of(series, Block.of(Boundary.ofTime(range.from()), List.of(), range.until()), 0);
   }
 
@@ -68,7 +68,7 @@ record StoredBlock(BlockHeader header, Slices bytes) {
   }
 
   /** Returns this block, or throws {@link MalformedException} if its bytes are damaged. */
-  StoredBlock checked() {
+  public StoredBlock checked() {
     if (bytes.sizeBytes() != header.storedBytes() || bytes.checksum() != header.checksum()) {
       throw new MalformedException("A block's checksum is wrong.");
     }
@@ -79,12 +79,12 @@ record StoredBlock(BlockHeader header, Slices bytes) {
     return header.codec().decode(stored(), header.contentBytes());
   }
 
-  Block decode() {
+  public Block decode() {
     return Block.decode(header.span(), content());
   }
 
   /** The part of a block of records that lies within a range, which must overlap it. */
-  StoredBlock within(Range bounds) {
+  public StoredBlock within(Range bounds) {
     if (bounds.contains(header.span().range())) {
       return this;
     }

@@ -16,14 +16,14 @@ import java.util.Map;
  *
  * @param records all that lie in {@code covered}, in order
  */
-record Testimony(Ranges covered, List<Computed> records) {
+public record Testimony(Ranges covered, List<Computed> records) {
   static final Testimony NONE = new Testimony(Ranges.NONE, List.of());
 
   /** It must fit into a message. */
   private static final int MAX_RECORDS = 16_384;
 
   /** Reads what a disk has of a range, or the start of that. It blocks, and passes over damage. */
-  static Testimony of(Catalog catalog, SeriesRules rules, Range range, long maxBytes)
+  public static Testimony of(Catalog catalog, SeriesRules rules, Range range, long maxBytes)
       throws IOException {
     Ranges left = catalog.coverage().local().within(range);
     List<Range> covered = new ArrayList<>();

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * That is usually another owner. If all copies come from one, an owner that has only copied the
  * record computes it again from the lanes. It belongs to the node's loop.
  */
-final class Witnesses {
+public final class Witnesses {
   private final Context context;
   private final SeriesRules rules;
   private final int number;
@@ -23,7 +23,7 @@ final class Witnesses {
   private volatile Ranges wanted = Ranges.NONE;
   private long uncomputableBefore = Micros.BEGINNING;
 
-  Witnesses(Context context, Catalog catalog, SeriesRules rules, Runnable onRecomputed) {
+  public Witnesses(Context context, Catalog catalog, SeriesRules rules, Runnable onRecomputed) {
     this.context = context;
     this.rules = rules;
     number = catalog.id().number();
@@ -47,24 +47,24 @@ final class Witnesses {
     return wanted;
   }
 
-  boolean hasRecomputed() {
+  public boolean hasRecomputed() {
     return !recomputed.isEmpty();
   }
 
   /** The lanes no longer have the events of earlier positions, so no second author will come. */
-  void giveUpBefore(long position) {
+  public void giveUpBefore(long position) {
     uncomputableBefore = Math.max(uncomputableBefore, position);
     wanted = wanted.within(position, Micros.NEVER);
   }
 
   /** No other positions are left to store. */
-  void keepOnly(Ranges unstored) {
+  public void keepOnly(Ranges unstored) {
     wanted = wanted.within(unstored).isEmpty() ? Ranges.NONE : wanted;
     recomputed.removeIf(one -> one.covered().within(unstored).isEmpty());
   }
 
   /** The part of this node's copy that may be stored. It asks for the rest to be computed. */
-  Ranges agreed(Testimony own, Collection<Testimony> others) {
+  public Ranges agreed(Testimony own, Collection<Testimony> others) {
     Ranges agreed =
         rules.properNodes(number).length == 1
             ? own.covered()

@@ -12,9 +12,5 @@
  * and its calls block. {@link io.tidemark.history.History} runs on the node's loop, and has for
  * each catalog a {@code SeriesPolicy} that decides, a {@code Copier} that fills gaps, and a turn of
  * the {@code Scrubber}. docs/internals/storage.md follows a repair from start to end.
- *
- * <p>The {@link io.tidemark.history.ColdStore} has the same two layers: a {@code ColdSeries} is one
- * series there, and a {@code ColdSync} keeps it in step with the catalog. See
- * docs/reference/cold-store.md.
  */
 package io.tidemark.history;

@@ -4,6 +4,7 @@ import io.tidemark.gossip.Gossip;
 import io.tidemark.host.Timing;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.read.QueryTransport;
 import io.tidemark.route.FeedRouting;
 import io.tidemark.time.Loop;
 

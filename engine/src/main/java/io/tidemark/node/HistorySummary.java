@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.history.SeriesId;
+import io.tidemark.recovery.identity.ClusterDescription;
 import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;

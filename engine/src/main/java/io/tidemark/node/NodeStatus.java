@@ -2,12 +2,13 @@ package io.tidemark.node;
 
 import io.tidemark.cluster.Survival;
 import io.tidemark.gossip.Trouble;
-import io.tidemark.history.ColdStatus;
 import io.tidemark.history.ScrubProgress;
+import io.tidemark.history.cold.ColdStatus;
 import io.tidemark.ingest.Holds;
 import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.lane.fenced.CopiedFolder;
 import io.tidemark.result.IncompleteSpan;
+import io.tidemark.survey.ReplicaStatus;
 import io.tidemark.time.Stamp;
 import java.util.List;
 import java.util.Map;

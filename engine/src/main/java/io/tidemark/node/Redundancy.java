@@ -6,6 +6,8 @@ import io.tidemark.clock.ClockVoters;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Survival;
+import io.tidemark.survey.PeerStatus;
+import io.tidemark.survey.ReplicaStatus;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -6,6 +6,8 @@ import io.tidemark.cluster.Schema;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.survey.ClusterSurvey;
+import io.tidemark.survey.PeerStatus;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;

@@ -35,8 +35,6 @@ final class RowMerge {
   /** How long the other holders get to offer entries that one holder has removed. */
   private static final long OTHER_HOLDERS_MICROS = 2 * Timing.RETRY_MICROS;
 
-  /** Never added to. */
-
   /** Where the batches go. */
   interface Sink extends StreamConsumer.FlowControl {
     void take(FeedBatch batch);

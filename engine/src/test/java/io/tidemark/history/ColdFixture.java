@@ -6,6 +6,9 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.history.HistoryCluster.TestNode;
+import io.tidemark.history.cold.ColdRef;
+import io.tidemark.history.cold.ColdStatus;
+import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.Counters;
 import io.tidemark.testkit.world.SimulatedStore;
 import java.io.IOException;

@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.history.HistoryCluster.TestNode;
+import io.tidemark.history.cold.ColdCopy;
+import io.tidemark.history.cold.ColdDescriptions;
+import io.tidemark.history.cold.ColdRef;
+import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
 import io.tidemark.testkit.world.SimulatedStore.Trouble;

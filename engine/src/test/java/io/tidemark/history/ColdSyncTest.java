@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.history.HistoryCluster.TestNode;
+import io.tidemark.history.cold.ColdStatus;
 import io.tidemark.testkit.world.SimulatedStore.Trouble;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;

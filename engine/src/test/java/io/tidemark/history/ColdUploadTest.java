@@ -5,6 +5,12 @@ import static io.tidemark.history.SampleSeries.boundary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.history.cold.ColdIndex;
+import io.tidemark.history.cold.ColdRef;
+import io.tidemark.history.cold.ColdSeries;
+import io.tidemark.history.cold.ColdStore;
+import io.tidemark.history.cold.ColdUpload;
+import io.tidemark.history.cold.Manifest;
 import io.tidemark.host.Counters;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.host.SizeLimit;

@@ -1,5 +1,6 @@
 package io.tidemark.history;
 
+import io.tidemark.history.cold.ColdStore;
 import io.tidemark.wire.WireWriter;
 
 /** Describes a cluster of which only the epoch matters. */

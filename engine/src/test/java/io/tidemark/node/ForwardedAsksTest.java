@@ -11,6 +11,7 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Follow;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
+import io.tidemark.read.QueryTransport;
 import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;

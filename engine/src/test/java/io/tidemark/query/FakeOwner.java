@@ -1,6 +1,6 @@
 package io.tidemark.query;
 
-import io.tidemark.node.QueryTransport;
+import io.tidemark.read.QueryTransport;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.PairCounts;
 import io.tidemark.result.Result;

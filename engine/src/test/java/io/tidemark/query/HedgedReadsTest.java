@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
-import io.tidemark.node.QueryTransport;
+import io.tidemark.read.QueryTransport;
 import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Pair;

@@ -12,7 +12,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.MemoryBudget;
-import io.tidemark.node.QueryTransport;
+import io.tidemark.read.QueryTransport;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;

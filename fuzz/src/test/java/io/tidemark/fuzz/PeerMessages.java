@@ -2,10 +2,10 @@ package io.tidemark.fuzz;
 
 import io.tidemark.event.Kind;
 import io.tidemark.host.MessageTopic;
-import io.tidemark.loss.LossRecords;
-import io.tidemark.loss.RecordsNotice;
-import io.tidemark.node.MessageTrailer;
+import io.tidemark.host.MessageTrailer;
 import io.tidemark.query.Query;
+import io.tidemark.recovery.loss.LossRecords;
+import io.tidemark.recovery.loss.RecordsNotice;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;

@@ -2,14 +2,14 @@ package io.tidemark.simulator;
 
 import io.tidemark.history.Catalog;
 import io.tidemark.history.Catalogs;
-import io.tidemark.history.ColdStore;
 import io.tidemark.history.HistoryReader;
 import io.tidemark.history.MissingHistoryException;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
+import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.Counters;
-import io.tidemark.node.ClusterDescription;
+import io.tidemark.recovery.identity.ClusterDescription;
 import io.tidemark.simulator.check.Promise;
 import io.tidemark.simulator.fault.RandomDraws;
 import io.tidemark.testkit.world.SimulatedMachine;

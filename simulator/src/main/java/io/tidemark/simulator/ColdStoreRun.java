@@ -2,9 +2,9 @@ package io.tidemark.simulator;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.Catalog;
-import io.tidemark.history.ColdStatus;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
+import io.tidemark.history.cold.ColdStatus;
 import io.tidemark.host.Disk;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.simulator.check.SimulatedCluster;

@@ -9,7 +9,7 @@ import io.tidemark.cluster.PartitionSet;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.host.MessageTopic;
-import io.tidemark.node.DiskLoss;
+import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.simulator.check.Inventory;
 import io.tidemark.simulator.fault.GoneCommand;
 import io.tidemark.testkit.world.SimulatedDisk;

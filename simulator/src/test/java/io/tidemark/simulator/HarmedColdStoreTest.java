@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.diagnosis.Incident;
 import io.tidemark.history.Catalog;
-import io.tidemark.history.ColdCopy;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
+import io.tidemark.history.cold.ColdCopy;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.store.Journal;
-import io.tidemark.node.ClusterDescription;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
+import io.tidemark.recovery.identity.ClusterDescription;
 import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedStore;

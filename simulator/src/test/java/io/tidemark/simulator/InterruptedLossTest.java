@@ -5,8 +5,8 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.host.MessageTopic;
-import io.tidemark.node.DiskLoss;
 import io.tidemark.node.NodeService;
+import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.simulator.check.FaultAllowances;
 import io.tidemark.simulator.fault.GoneCommand;
 import io.tidemark.simulator.fault.HeldMessages;

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
-import io.tidemark.history.ColdDescriptions;
+import io.tidemark.history.cold.ColdDescriptions;
 import io.tidemark.host.SizeLimit;
-import io.tidemark.node.ClusterDescription;
-import io.tidemark.node.DiskLoss;
-import io.tidemark.node.NamedStore;
+import io.tidemark.recovery.identity.ClusterDescription;
+import io.tidemark.recovery.identity.NamedStore;
+import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;

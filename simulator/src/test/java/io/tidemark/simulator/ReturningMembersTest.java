@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Proposal;
-import io.tidemark.node.DiskLoss.Declaration;
+import io.tidemark.recovery.loss.DiskLoss.Declaration;
 import io.tidemark.testkit.world.World;
 import java.util.List;
 import java.util.Set;

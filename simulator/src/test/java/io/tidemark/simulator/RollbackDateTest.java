@@ -8,7 +8,7 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Settings;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.store.JournalReader;
-import io.tidemark.node.DiskLoss;
+import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;

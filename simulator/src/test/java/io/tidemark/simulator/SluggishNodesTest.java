@@ -10,7 +10,7 @@ import io.tidemark.event.Refusal;
 import io.tidemark.gossip.Trouble;
 import io.tidemark.host.Counter;
 import io.tidemark.host.SizeLimit;
-import io.tidemark.node.ReplicaStatus;
+import io.tidemark.survey.ReplicaStatus;
 import io.tidemark.testkit.world.Hiccups;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;

@@ -35,8 +35,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,6 +50,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  * another owner's snapshot, without any relay reading the lanes again. Every answer is checked.
  */
 @Tag("slow")
+@Order(1)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Execution(ExecutionMode.CONCURRENT)
 class SnapshotTest {
   private static final long SECOND = Micros.SECOND;
   private static final int PARTITION = 0;
@@ -481,6 +489,8 @@ class SnapshotTest {
     checkResults();
   }
 
+  /** The longest story of all, so it starts first. */
+  @Order(1)
   @Test
   void anEmptiedNodeIsReadyAsSoonWithAnHourOfHistoryAsWithTwoMinutes() {
     long shortHistory = microsUntilEmptiedNodeIsReady(120 * SECOND);

@@ -5,9 +5,9 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
-import io.tidemark.node.DiskLoss;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.result.Status;
 import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;

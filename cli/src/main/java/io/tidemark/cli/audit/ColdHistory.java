@@ -2,13 +2,13 @@ package io.tidemark.cli.audit;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.history.Catalogs;
-import io.tidemark.history.ColdStore;
 import io.tidemark.history.MissingHistoryException;
 import io.tidemark.history.SeriesKind;
+import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.Counters;
 import io.tidemark.host.ObjectStore;
-import io.tidemark.loss.LossRecords;
 import io.tidemark.owner.archive.ArchiveReader;
+import io.tidemark.recovery.loss.LossRecords;
 import io.tidemark.server.cold.StoredCluster;
 import java.io.IOException;
 import java.util.List;

@@ -11,7 +11,7 @@ import io.tidemark.host.ObjectStore;
 import io.tidemark.host.RunResources;
 import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
-import io.tidemark.node.ClusterDescription;
+import io.tidemark.recovery.identity.ClusterDescription;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import java.io.IOException;

@@ -10,7 +10,7 @@ import io.tidemark.event.Names;
 import io.tidemark.input.EventReader;
 import io.tidemark.input.InputMapping;
 import io.tidemark.input.InputRow;
-import io.tidemark.loss.LossRecords;
+import io.tidemark.recovery.loss.LossRecords;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.sort.ExternalSorter;
 import io.tidemark.sort.SortKey;

@@ -1,10 +1,10 @@
 package io.tidemark.cli.use;
 
 import io.tidemark.cluster.ColdUrl;
-import io.tidemark.history.ColdMarks;
+import io.tidemark.history.cold.ColdMarks;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.host.SavedIdentity;
-import io.tidemark.node.ClusterDescription;
+import io.tidemark.recovery.identity.ClusterDescription;
 import io.tidemark.server.cold.ObjectStores;
 import io.tidemark.server.cold.StoredCluster;
 import io.tidemark.server.local.LocalCluster;

@@ -3,7 +3,7 @@ package io.tidemark.cli.audit;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.loss.LossRecords;
+import io.tidemark.recovery.loss.LossRecords;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.server.cold.StoredCluster;
 import io.tidemark.testkit.world.SimulatedMachine;

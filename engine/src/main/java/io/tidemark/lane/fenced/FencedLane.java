@@ -2,7 +2,7 @@ package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.MemberState;
-import io.tidemark.history.ColdWitness;
+import io.tidemark.history.cold.ColdWitness;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.CommitPoint;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
-import io.tidemark.history.ColdWitness;
+import io.tidemark.history.cold.ColdWitness;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;

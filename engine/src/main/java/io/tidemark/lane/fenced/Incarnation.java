@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
  *
  * @param nonce tells apart two processes that took the same number
  */
-record Incarnation(int number, int nonce) {
+public record Incarnation(int number, int nonce) {
   static final Incarnation NONE = new Incarnation(0, 0);
 
   /** The nonce that stands for an operator's word that the node's disk is lost. */
@@ -44,7 +44,7 @@ record Incarnation(int number, int nonce) {
     return new Incarnation(number, GONE);
   }
 
-  boolean isGone() {
+  public boolean isGone() {
     return nonce == GONE;
   }
 

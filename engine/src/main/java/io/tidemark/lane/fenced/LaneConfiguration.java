@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * @param sinceMicros as {@link LaneEnding#sinceMicros}, or {@code BEGINNING} in the first
  *     generation
  */
-record LaneConfiguration(
+public record LaneConfiguration(
     int generation,
     long term,
     long version,
@@ -35,7 +35,7 @@ record LaneConfiguration(
     LaneDoubt doubt) {
 
   /** What a node knows of a lane that it has never heard of. */
-  static final LaneConfiguration NONE =
+  public static final LaneConfiguration NONE =
       new LaneConfiguration(0, 0, 0, List.of(), List.of(), Micros.BEGINNING, LaneDoubt.NONE);
 
   private static final int FIRST_GENERATION = 0;
@@ -105,17 +105,17 @@ record LaneConfiguration(
     return AGE.compare(this, other) > 0;
   }
 
-  boolean exists() {
+  public boolean exists() {
     return !holders.isEmpty();
   }
 
   /** If no node has heard of the lane, it was with its usual holders, or will be. */
-  LaneConfiguration orFounding(int[] usualHolders) {
+  public LaneConfiguration orFounding(int[] usualHolders) {
     return exists() ? this : founding(listOf(usualHolders));
   }
 
   /** Whether it shows that the lane has had a leader. */
-  boolean hasRun() {
+  public boolean hasRun() {
     return term > 0 || generation > 0;
   }
 
@@ -149,15 +149,15 @@ record LaneConfiguration(
   }
 
   /** All whose votes count: the holders, and the next ones. */
-  List<Integer> voters() {
+  public List<Integer> voters() {
     return isJoint() ? Stream.concat(holders.stream(), next.stream()).distinct().toList() : holders;
   }
 
-  boolean hasVoter(int node) {
+  public boolean hasVoter(int node) {
     return holders.contains(node) || next.contains(node);
   }
 
-  boolean isQuorum(IntPredicate test) {
+  public boolean isQuorum(IntPredicate test) {
     return isMajority(holders, test) && (!isJoint() || isMajority(next, test));
   }
 
@@ -179,7 +179,7 @@ record LaneConfiguration(
    * holders are a quorum by themselves only once the change is finished, and the leader that
    * stamped this configuration would know of that, unless its own disk is among the lost.
    */
-  boolean mayHaveLostEntries(IntPredicate lost, int lane) {
+  public boolean mayHaveLostEntries(IntPredicate lost, int lane) {
     return isMajority(holders, lost)
         || (isMajority(next, lost)
             && (!hasVoter(Terms.ownerOf(term, lane)) || lost.test(Terms.ownerOf(term, lane))));

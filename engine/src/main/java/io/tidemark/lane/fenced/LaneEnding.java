@@ -95,7 +95,7 @@ public record LaneEnding(
     return log.termAt(log.committed()) >= configuration().term();
   }
 
-  LaneConfiguration configuration() {
+  public LaneConfiguration configuration() {
     if (holders.isEmpty()) {
       return LaneConfiguration.NONE;
     }

@@ -42,11 +42,11 @@ public record LaneMembership(
   }
 
   /** Whether the lane is known to lack committed entries, and no operator has accepted that. */
-  boolean isRolledBack() {
+  public boolean isRolledBack() {
     return rollback.generation() == configuration.generation();
   }
 
-  Incarnation incarnationOf(int node) {
+  public Incarnation incarnationOf(int node) {
     return incarnations.getOrDefault(node, Incarnation.NONE);
   }
 
@@ -61,7 +61,7 @@ public record LaneMembership(
   }
 
   /** This and the next three return the same object if they learn nothing. */
-  LaneMembership with(LaneConfiguration other) {
+  public LaneMembership with(LaneConfiguration other) {
     return other.isNewerThan(configuration)
         ? new LaneMembership(other, incarnations, rollback)
         : this;
@@ -77,12 +77,12 @@ public record LaneMembership(
     return new LaneMembership(configuration, newer, rollback);
   }
 
-  LaneMembership with(LaneRollback other) {
+  public LaneMembership with(LaneRollback other) {
     LaneRollback merged = rollback.merge(other);
     return merged.equals(rollback) ? this : new LaneMembership(configuration, incarnations, merged);
   }
 
-  LaneMembership merge(LaneMembership other) {
+  public LaneMembership merge(LaneMembership other) {
     LaneMembership merged = with(other.configuration).with(other.rollback);
     for (Map.Entry<Integer, Incarnation> entry : other.incarnations.entrySet()) {
       merged = merged.with(entry.getKey(), entry.getValue());

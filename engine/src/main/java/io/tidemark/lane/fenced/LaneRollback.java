@@ -13,7 +13,7 @@ import io.tidemark.wire.WireWriter;
  * @param keptEntries up to this number, the lane has the entries that it always had
  * @param fromMicros no lost event has an {@code earliest} before this
  */
-record LaneRollback(int generation, long keptEntries, long fromMicros) {
+public record LaneRollback(int generation, long keptEntries, long fromMicros) {
   static final LaneRollback NONE = new LaneRollback(-1, 0, Micros.NEVER);
 
   /**
@@ -21,7 +21,8 @@ record LaneRollback(int generation, long keptEntries, long fromMicros) {
    * leader's that was cut off, which took the place of lost ones. Such a leader gives up within
    * seconds, so the loss may begin that much earlier.
    */
-  static LaneRollback after(int generation, long kept, long frontierMicros, LaneDoubt doubt) {
+  public static LaneRollback after(
+      int generation, long kept, long frontierMicros, LaneDoubt doubt) {
     long soundMicros = Math.min(frontierMicros, doubt.frontierMicros());
     long fromMicros = Math.max(Micros.BEGINNING, soundMicros - Timing.GIVE_UP_MICROS);
     return new LaneRollback(

@@ -9,7 +9,7 @@ import io.tidemark.wire.WireWriter;
  * A log's end. Of two logs, the one with the greater end has every committed entry of the other.
  */
 public record LogPosition(long term, long number) {
-  static final LogPosition START = new LogPosition(0, 0);
+  public static final LogPosition START = new LogPosition(0, 0);
 
   static LogPosition read(WireReader in) {
     return new LogPosition(Terms.read(in), natural(in));
@@ -32,7 +32,7 @@ public record LogPosition(long term, long number) {
     return term == other.term ? number >= other.number : term > other.term;
   }
 
-  LogPosition max(LogPosition other) {
+  public LogPosition max(LogPosition other) {
     return covers(other) ? this : other;
   }
 }

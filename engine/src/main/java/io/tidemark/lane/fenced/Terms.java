@@ -9,7 +9,7 @@ import io.tidemark.wire.WireWriter;
  * Each term belongs to one node, which alone may lead in it, so votes can't be split. A term is a
  * round, and below it the owner's number, counted from the lane's home. Term 0 is the home's.
  */
-final class Terms {
+public final class Terms {
   private static final int OWNER_BITS = 20;
   private static final int OWNERS = 1 << OWNER_BITS;
 
@@ -34,7 +34,7 @@ final class Terms {
   }
 
   /** A time whose {@link #baseAt} is above that term. */
-  static long timeAbove(long term) {
+  public static long timeAbove(long term) {
     return (term / OWNERS + 1) * Timing.HEARTBEAT_MICROS;
   }
 

@@ -1,7 +1,7 @@
 package io.tidemark.server.cold;
 
 import io.tidemark.cluster.ColdUrl;
-import io.tidemark.history.ColdStore;
+import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;

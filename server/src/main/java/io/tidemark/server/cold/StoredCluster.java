@@ -1,9 +1,9 @@
 package io.tidemark.server.cold;
 
-import io.tidemark.history.ColdDescriptions;
-import io.tidemark.history.ColdStore;
+import io.tidemark.history.cold.ColdDescriptions;
+import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.ObjectStore;
-import io.tidemark.node.ClusterDescription;
+import io.tidemark.recovery.identity.ClusterDescription;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.MessageTopic;
-import io.tidemark.node.DiskLoss;
+import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.simulator.check.ChangeChecker;
 import io.tidemark.simulator.check.Inventory;
 import io.tidemark.simulator.check.Promise;

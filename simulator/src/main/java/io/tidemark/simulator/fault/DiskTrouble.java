@@ -2,9 +2,9 @@ package io.tidemark.simulator.fault;
 
 import io.tidemark.host.Host;
 import io.tidemark.node.NodeStatus;
-import io.tidemark.node.ReplicaStatus;
 import io.tidemark.simulator.check.Promise;
 import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.survey.ReplicaStatus;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;

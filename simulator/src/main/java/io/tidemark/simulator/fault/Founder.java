@@ -1,6 +1,6 @@
 package io.tidemark.simulator.fault;
 
-import io.tidemark.node.FoundOutcome;
+import io.tidemark.recovery.identity.FoundOutcome;
 import io.tidemark.simulator.check.Promise;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.testkit.world.World;

@@ -1,6 +1,6 @@
 package io.tidemark.simulator.fault;
 
-import io.tidemark.node.DiskLoss;
+import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.simulator.check.Promise;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.testkit.world.World;

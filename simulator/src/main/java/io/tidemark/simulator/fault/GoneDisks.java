@@ -1,7 +1,7 @@
 package io.tidemark.simulator.fault;
 
 import io.tidemark.event.Event;
-import io.tidemark.node.DiskLoss.Declaration;
+import io.tidemark.recovery.loss.DiskLoss.Declaration;
 import io.tidemark.simulator.check.Inventory;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.testkit.world.SimulatedDisk;

@@ -1,7 +1,7 @@
 package io.tidemark.simulator.fault;
 
 import io.tidemark.host.MessageTopic;
-import io.tidemark.node.MessageTrailer;
+import io.tidemark.host.MessageTrailer;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.wire.WireReader;
 

@@ -1,0 +1,277 @@
+package io.tidemark.history.cold;
+
+import io.tidemark.history.Boundary;
+import io.tidemark.history.Epoch;
+import io.tidemark.history.Hash;
+import io.tidemark.history.Range;
+import io.tidemark.history.Span;
+import io.tidemark.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Searches and changes the tree below one {@link Manifest}. Its calls block.
+ *
+ * <pre>
+ * the manifest   | piece | ... |  page of pages  | page | page | piece | piece |
+ *                                /      |      \
+ *                             page    page    page        each with 32 references
+ * </pre>
+ *
+ * A page covers an unbroken span, so every hole shows in the manifest. A page never changes: to
+ * change what it leads to, its references are taken back into the manifest. With a piece every
+ * three minutes, 13 months take three levels of pages.
+ */
+public final class ColdIndex {
+  /** One manifest gives up no more objects than these, so that it stays small. */
+  private static final int MAX_GARBAGE = 256;
+
+  private record Page(List<ColdRef> refs) {}
+
+  private final ColdStore store;
+  private final Manifest manifest;
+
+  public ColdIndex(ColdStore store, Manifest manifest) {
+    this.store = store;
+    this.manifest = manifest;
+  }
+
+  public Optional<ColdRef> pieceAt(long position) {
+    return firstPiece(ref -> ref.range().until() > position)
+        .filter(piece -> piece.range().contains(position));
+  }
+
+  /** For a position that the manifest has: its piece, or else the page above that can't be read. */
+  ColdRef lowestAt(long position) {
+    return lowest(ref -> ref.range().until() > position).orElseThrow();
+  }
+
+  /** As {@link #firstPiece}, but it ends at a page that can't be read. */
+  Optional<ColdRef> lowest(Predicate<ColdRef> test) {
+    Optional<ColdRef> found = Optional.empty();
+    for (List<ColdRef> refs = manifest.refs(); !refs.isEmpty(); ) {
+      found = refs.stream().filter(test).findFirst();
+      refs = found.map(this::readableChildren).orElse(List.of());
+    }
+    return found;
+  }
+
+  private static Optional<ColdRef> refAt(List<ColdRef> refs, long position) {
+    return refs.stream().filter(ref -> ref.range().contains(position)).findFirst();
+  }
+
+  /** The boundary at that position, if a piece begins or ends there. It reads the fewest pages. */
+  Optional<Boundary> edgeAt(long position) {
+    for (List<ColdRef> refs = manifest.refs(); !refs.isEmpty(); ) {
+      Optional<Boundary> edge =
+          refs.stream()
+              .flatMap(ref -> Stream.of(ref.span().start(), ref.span().end()))
+              .filter(one -> one.position() == position)
+              .findFirst();
+      if (edge.isPresent()) {
+        return edge;
+      }
+      refs = refAt(refs, position).map(this::readableChildren).orElse(List.of());
+    }
+    return Optional.empty();
+  }
+
+  /** The first piece that passes a test. All later pieces must pass it too, and their pages. */
+  Optional<ColdRef> firstPiece(Predicate<ColdRef> test) {
+    Optional<ColdRef> found = manifest.refs().stream().filter(test).findFirst();
+    while (found.isPresent() && found.get().level() > 0) {
+      found = children(found.get()).stream().filter(test).findFirst();
+    }
+    return found;
+  }
+
+  /** The last edge of a piece that lies wholly before a time, or else where the series starts. */
+  Boundary lastEdgeBefore(long micros) {
+    Boundary edge = manifest.removed();
+    for (List<ColdRef> refs = manifest.refs(); !refs.isEmpty(); ) {
+      List<ColdRef> below = List.of();
+      for (ColdRef ref : refs) {
+        if (!ref.span().end().isBefore(micros)) {
+          below = ref.span().start().isBefore(micros) ? readableChildren(ref) : below;
+          break;
+        }
+        edge = edge.orLater(ref.span().end());
+      }
+      refs = below;
+    }
+    return edge;
+  }
+
+  /** In a new epoch, in which all from that position on is superseded. */
+  Manifest cutAt(long position, Epoch epoch) {
+    List<ColdRef> kept = new ArrayList<>();
+    List<ColdRef> superseded = new ArrayList<>(manifest.superseded());
+    List<String> garbage = new ArrayList<>();
+    for (Deque<ColdRef> left = new ArrayDeque<>(manifest.refs()); !left.isEmpty(); ) {
+      ColdRef ref = left.remove();
+      if (ref.range().until() <= position) {
+        kept.add(ref);
+      } else if (ref.range().from() >= position) {
+        superseded.add(ref);
+      } else if (ref.level() > 0) {
+        unpack(ref, left, garbage);
+      } else {
+        kept.add(ref.upTo(new ColdReader(store, manifest).boundaryAt(position)));
+        superseded.add(ref);
+      }
+    }
+    superseded.removeIf(ColdRef::isIdle);
+    // Positions that were removed may be used again too.
+    Boundary removed = manifest.removed();
+    if (position < removed.position()) {
+      removed =
+          manifest.series().kind().positionsAreTimes()
+              ? Boundary.ofTime(position)
+              : new Boundary(position, removed.frontierMicros(), removed.reachMicros(), Hash.NONE);
+    }
+    return manifest.with(kept, superseded, garbage).with(epoch, removed);
+  }
+
+  /**
+   * With a hole for a piece that replaces what is lost. Whatever that touches is superseded, and so
+   * stays until {@code keep} has passed all of it. Its other positions are still read from it.
+   *
+   * @param lostPages the ranges of those that go whole if the span touches them
+   */
+  Manifest without(Span lost, List<Range> lostPages) {
+    List<ColdRef> kept = new ArrayList<>();
+    List<ColdRef> superseded = new ArrayList<>(manifest.superseded());
+    List<String> garbage = new ArrayList<>();
+    for (Deque<ColdRef> left = new ArrayDeque<>(manifest.refs()); !left.isEmpty(); ) {
+      ColdRef ref = left.remove();
+      if (!ref.range().overlaps(lost.range())) {
+        kept.add(ref);
+      } else if (ref.level() > 0 && lostPages.contains(ref.range())) {
+        superseded.add(ref);
+      } else if (ref.level() > 0) {
+        unpack(ref, left, garbage);
+      } else {
+        if (ref.range().from() < lost.range().from()) {
+          kept.add(ref.upTo(lost.start()));
+        }
+        if (ref.range().until() > lost.range().until()) {
+          kept.add(ref.from(lost.end()));
+        }
+        if (!ref.isIdle() && !isAmong(ref, superseded)) {
+          superseded.add(ref);
+        }
+      }
+    }
+    return manifest.with(kept, superseded, garbage);
+  }
+
+  /** Whether its objects serve one of those too. */
+  private static boolean isAmong(ColdRef ref, List<ColdRef> refs) {
+    return refs.stream().anyMatch(one -> one.name().equals(ref.name()));
+  }
+
+  /** Without the pieces that lie wholly before a boundary, or the oldest of them. */
+  public Manifest removeBefore(Boundary first) {
+    Boundary removed = manifest.removed().orLater(first);
+    List<String> garbage = new ArrayList<>();
+    List<ColdRef> refs =
+        dropOldest(
+            manifest.refs(),
+            edge -> edge.position() <= removed.position(),
+            ref -> isAmong(ref, manifest.superseded()),
+            garbage);
+    List<ColdRef> superseded =
+        dropOldest(
+            manifest.superseded().stream()
+                .sorted(Comparator.comparingLong(ref -> ref.span().end().latestMicros()))
+                .toList(),
+            edge -> edge.isBefore(removed.latestMicros()),
+            ref -> isAmong(ref, refs),
+            garbage);
+    return manifest.with(refs, superseded, garbage).with(manifest.epoch(), removed);
+  }
+
+  /** A page that is lost goes like a piece, and leaves behind the objects that it led to. */
+  private List<ColdRef> dropOldest(
+      List<ColdRef> refs,
+      Predicate<Boundary> isRemoved,
+      Predicate<ColdRef> isShared,
+      List<String> garbage) {
+    Deque<ColdRef> left = new ArrayDeque<>(refs);
+    while (!left.isEmpty() && manifest.garbage().size() + garbage.size() < MAX_GARBAGE) {
+      ColdRef ref = left.element();
+      if (isRemoved.test(ref.span().start()) && !readableChildren(ref).isEmpty()) {
+        unpack(left.remove(), left, garbage);
+      } else if (isRemoved.test(ref.span().end())) {
+        left.remove().objects().filter(unused -> !isShared.test(ref)).ifPresent(garbage::add);
+      } else {
+        break;
+      }
+    }
+    return List.copyOf(left);
+  }
+
+  /**
+   * With a page in the place of each unbroken run of so many references of one level. The oldest
+   * stay as they are, since {@code keep} would unpack them again.
+   *
+   * @param pages stores a page
+   */
+  public Manifest packed(int pageRefs, Function<byte[], String> pages) {
+    List<ColdRef> all = new ArrayList<>();
+    for (ColdRef ref : manifest.refs()) {
+      all.add(ref);
+      while (all.size() >= 2 * pageRefs && isRun(all.subList(all.size() - pageRefs, all.size()))) {
+        List<ColdRef> run = all.subList(all.size() - pageRefs, all.size());
+        byte[] bytes = new WireWriter().list(run, (to, one) -> one.writeTo(to)).toBytes();
+        Span span = new Span(run.get(0).span().start(), run.get(pageRefs - 1).span().end());
+        Hash hash = Hash.of(bytes, 0, bytes.length);
+        int level = run.get(0).level() + 1;
+        run.clear();
+        all.add(new ColdRef(level, span, pages.apply(bytes), 0, bytes.length, hash));
+      }
+    }
+    return manifest.with(all, manifest.superseded(), List.of());
+  }
+
+  private static boolean isRun(List<ColdRef> refs) {
+    return IntStream.range(1, refs.size())
+        .allMatch(
+            i ->
+                refs.get(i).level() == refs.get(0).level()
+                    && refs.get(i).range().from() == refs.get(i - 1).range().until());
+  }
+
+  private void unpack(ColdRef page, Deque<ColdRef> left, List<String> garbage) {
+    List<ColdRef> children = children(page);
+    for (int i = children.size() - 1; i >= 0; i--) {
+      left.addFirst(children.get(i));
+    }
+    page.objects().ifPresent(garbage::add);
+  }
+
+  /** None for a piece, and for a page that is missing or damaged. */
+  private List<ColdRef> readableChildren(ColdRef ref) {
+    return ref.level() == 0
+        ? List.of()
+        : ColdStore.unlessDamaged(() -> children(ref)).orElse(List.of());
+  }
+
+  private List<ColdRef> children(ColdRef page) {
+    return store
+        .cached(
+            manifest.folder() + page.name(),
+            Page.class,
+            4L * page.lengthBytes(),
+            () -> new Page(store.read(manifest.folder(), page).list(ColdRef::read)))
+        .refs();
+  }
+}

@@ -1,0 +1,80 @@
+package io.tidemark.history.cold;
+
+import io.tidemark.history.Boundary;
+import io.tidemark.history.Hash;
+import io.tidemark.history.Range;
+import io.tidemark.history.Span;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.Optional;
+
+/**
+ * Leads to an unbroken span of a series in the cold store, and vouches for it by a hash.
+ *
+ * @param level 0 for a {@link ColdPiece}. Above that, it leads to a page of references of the level
+ *     below
+ * @param name of the object that has the piece's index or the page, within the series' folder. It
+ *     is empty for a span without records, which needs no object
+ * @param hash of those bytes of the object
+ */
+public record ColdRef(int level, Span span, String name, int offset, int lengthBytes, Hash hash) {
+  /** In the names of a piece's objects, this follows what they have in common. */
+  public static final String PART = ".part";
+
+  public static final String PAGE = ".page";
+
+  static ColdRef idle(Span span) {
+    return new ColdRef(0, span, "", 0, 0, Hash.NONE);
+  }
+
+  static ColdRef read(WireReader in) {
+    return new ColdRef(
+        in.natural(), Span.read(in), in.string(), in.natural(), in.natural(), Hash.read(in));
+  }
+
+  WireWriter writeTo(WireWriter out) {
+    span.writeTo(out.varint(level)).string(name).varint(offset).varint(lengthBytes);
+    return hash.writeTo(out);
+  }
+
+  Range range() {
+    return span.range();
+  }
+
+  boolean isIdle() {
+    return name.isEmpty();
+  }
+
+  /** The same piece, of which only what lies before a boundary counts. */
+  ColdRef upTo(Boundary end) {
+    return new ColdRef(level, new Span(span.start(), end), name, offset, lengthBytes, hash);
+  }
+
+  /** The same piece, of which only what lies after a boundary counts. */
+  ColdRef from(Boundary start) {
+    return new ColdRef(level, new Span(start, span.end()), name, offset, lengthBytes, hash);
+  }
+
+  /** How many objects a piece has. They are numbered from 0, and it is named after the last. */
+  int parts() {
+    int from = name.indexOf(PART) + PART.length();
+    return Integer.parseInt(name, from, name.indexOf('.', from), 10) + 1;
+  }
+
+  /** The prefix that its objects share with those of the manifests with nearly the same number. */
+  String neighbours() {
+    return neighboursOf(name);
+  }
+
+  /** The same for any name within a series' folder that {@link ColdUpload#prefixOf} begins. */
+  static String neighboursOf(String name) {
+    return name.substring(0, name.indexOf('-') - 1);
+  }
+
+  /** The prefix of its own objects' names, and of no others. */
+  Optional<String> objects() {
+    return isIdle()
+        ? Optional.empty()
+        : Optional.of(level > 0 ? name : name.substring(0, name.indexOf(PART) + PART.length()));
+  }
+}

@@ -1,0 +1,2 @@
+/** Tells a new cluster from one without its disks, and two clusters apart. */
+package io.tidemark.recovery.identity;

@@ -1,0 +1,425 @@
+package io.tidemark.recovery.loss;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.history.cold.ColdMarks;
+import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
+import io.tidemark.lane.fenced.LaneEnding;
+import io.tidemark.lane.fenced.SoundEntry;
+import io.tidemark.lane.fenced.StoredLane;
+import io.tidemark.lane.store.SkipPoint;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A coordinator's work for one ballot: freeze all, agree on the cold store and read it, gather the
+ * salvage, have all save the record. It is one round of Paxos in which the only quorum is every
+ * remaining member. A refusal ends it.
+ */
+final class Attempt {
+  private static final Logger LOG = LoggerFactory.getLogger(Attempt.class);
+
+  private static final String NO_TRACE =
+      "The record waits, since the cold store has nothing of this cluster. Mend the mount or the setting cold, and restart the nodes. If the store is lost, or was never used, restart them without that setting until the restore is done.";
+
+  private enum Step {
+    FREEZING,
+    READING_STORE,
+    /** The cluster still runs elsewhere. Only another run of the command may try again. */
+    REFUSED,
+    GATHERING,
+    SAVING,
+    OVER
+  }
+
+  final Ballot ballot;
+
+  private final NodeParts node;
+  private final Host host;
+  private final LossRecords records;
+  private final Calls.Group calls;
+  private final ColdReads coldReads;
+  private final Consumer<RecordsNotice> inForce;
+  private final NavigableMap<Integer, Report> reports = new TreeMap<>();
+  private final Set<Integer> asked = new HashSet<>();
+  private Step step = Step.FREEZING;
+
+  /** What has come of the claim. Only a restore makes one. */
+  private Optional<ColdClaimant.Outcome> claim = Optional.empty();
+
+  /** Why it does not go on with the cold store yet, in words for an operator. */
+  private Optional<String> doubt = Optional.empty();
+
+  /** With all changes that were reported. A record that is adopted may have lost some of them. */
+  private Layout reported;
+
+  Attempt(
+      NodeParts node,
+      LossRecords records,
+      Calls calls,
+      Ballot ballot,
+      Consumer<RecordsNotice> inForce) {
+    this.node = node;
+    this.records = records;
+    this.ballot = ballot;
+    this.inForce = inForce;
+    host = node.host();
+    reported = host.layout();
+    this.calls = calls.group(this::end);
+    coldReads = new ColdReads(host);
+  }
+
+  /** The absent nodes are asked too. One that has just come back takes part, and loses nothing. */
+  void start() {
+    for (int member : host.layout().members()) {
+      if (asked.add(member)) {
+        calls.ask(
+            member,
+            Calls.Kind.FREEZE,
+            ballot::writeTo,
+            Report::read,
+            report -> take(member, report));
+      }
+    }
+  }
+
+  boolean isOver() {
+    return step == Step.OVER;
+  }
+
+  void end() {
+    step = Step.OVER;
+    calls.close();
+    coldReads.close();
+    doubt = Optional.empty();
+  }
+
+  boolean isRefused() {
+    return step == Step.REFUSED;
+  }
+
+  Optional<String> coldProblem() {
+    return coldReads.problem().or(() -> doubt);
+  }
+
+  /** The nodes without whose answers it can't go on. */
+  IntStream awaited() {
+    return step == Step.FREEZING
+        ? ballot
+            .word()
+            .participants(host.layout())
+            .filter(recordsLayout()::isMember)
+            .filter(member -> !reports.containsKey(member))
+        : calls.awaited().filter(reports::containsKey);
+  }
+
+  /** Whether it relies on a node that another word does without. */
+  boolean needsAnyOf(List<Integer> absent) {
+    return absent.stream()
+        .anyMatch(one -> reports.containsKey(one) || !ballot.word().absent().contains(one));
+  }
+
+  private void take(int member, Report report) {
+    if (step != Step.FREEZING) {
+      return;
+    }
+    List<Proposal> changes = report.changes().accepted();
+    if (!host.layout().fits(changes) || !reported.fits(changes)) {
+      LOG.error(
+          "No loss can be recorded while {} has another list of members.",
+          host.layout().cluster().name(member));
+      end();
+      return;
+    }
+    reports.put(member, report);
+    reported = reported.upTo(changes);
+    start();
+    planOnceAllAreFrozen();
+  }
+
+  /** A record that any node has saved may be in force on one that is lost now. */
+  private Optional<LossRecord> savedRecord() {
+    return reports.values().stream()
+        .flatMap(report -> report.vote().stream())
+        .max(Comparator.comparing(Ballot.Vote::ballot, Ballot.ORDER))
+        .map(Ballot.Vote::record);
+  }
+
+  /** The layout that the record will have, going by the reports so far. */
+  private Layout recordsLayout() {
+    List<Proposal> changes =
+        savedRecord().map(saved -> saved.changes().accepted()).orElse(reported.history());
+    return host.layout().fits(changes) ? host.layout().upTo(changes) : host.layout();
+  }
+
+  private void planOnceAllAreFrozen() {
+    if (step != Step.FREEZING || awaited().findAny().isPresent()) {
+      return;
+    }
+    // The changes may bring members that have not been asked.
+    node.changes().learn(recordsLayout().history(), Micros.BEGINNING);
+    reports.keySet().removeIf(member -> !host.layout().isMember(member));
+    start();
+    if (awaited().findAny().isPresent()) {
+      return;
+    }
+    Optional<LossRecord> saved = savedRecord();
+    long passedMicros = node.clock().passedMicros();
+    if (saved.isPresent()) {
+      save(saved.get());
+    } else if (passedMicros == Micros.BEGINNING
+        || 2 * reports.size() <= host.layout().holdersPerLane()) {
+      host.loop().schedule(Timing.RETRY_MICROS, this::planOnceAllAreFrozen);
+    } else {
+      step = Step.READING_STORE;
+      compareStores(() -> claimStoreIfRestore(() -> readStore(passedMicros)));
+    }
+  }
+
+  /**
+   * Goes on once all see the same store, or none has one. Uploads may end meanwhile, so this node
+   * looks before the others and after them, and what they see must lie between.
+   */
+  private void compareStores(Runnable agreed) {
+    ColdSight.take(
+        node,
+        coldReads,
+        before ->
+            askAll(
+                Calls.Kind.LIST_STORE,
+                out -> {},
+                ColdSight::read,
+                sights ->
+                    ColdSight.take(
+                        node,
+                        coldReads,
+                        after -> {
+                          doubt = doubtAbout(before, sights, after);
+                          if (doubt.isEmpty()) {
+                            agreed.run();
+                          } else {
+                            host.loop().schedule(Timing.REFRESH_MICROS, () -> compareAgain(agreed));
+                          }
+                        })));
+  }
+
+  private void compareAgain(Runnable agreed) {
+    if (!isOver()) {
+      compareStores(agreed);
+    }
+  }
+
+  private Optional<String> doubtAbout(
+      ColdSight before, Map<Integer, ColdSight> sights, ColdSight after) {
+    Cluster cluster = host.layout().cluster();
+    for (Map.Entry<Integer, ColdSight> theirs : sights.entrySet()) {
+      ColdSight sight = theirs.getValue();
+      if (!sight.follows(before) || !after.follows(sight)) {
+        return Optional.of(
+            ColdSight.describeConflict(
+                cluster.name(host.self()), after, cluster.name(theirs.getKey()), sight));
+      }
+    }
+    // A running cluster leaves objects within seconds, and restored nodes leave none.
+    return after
+        .marks()
+        .filter(ColdMarks.NONE::equals)
+        .filter(none -> isRestore())
+        .map(none -> NO_TRACE);
+  }
+
+  /** Whether all disks are backups, or empty. The cluster's real disks may then be in use. */
+  private boolean isRestore() {
+    return reports.values().stream()
+        .flatMap(report -> report.holdings().lanes().stream())
+        .noneMatch(StoredLane::isCurrent);
+  }
+
+  private void readStore(long passedMicros) {
+    int version = host.layout().version();
+    if (node.history().coldStore().isPresent()) {
+      var survey = new ColdSurvey(node, coldReads, records);
+      survey.start(
+          reports.values(), described -> planWith(survey, described, version, passedMicros));
+    } else {
+      plan(ColdReport.NONE, passedMicros, new TreeMap<>());
+    }
+  }
+
+  /**
+   * The store knows more than the nodes if all their disks are backups, or empty. They then install
+   * its records first, and a later ballot goes on from there.
+   *
+   * @param version that of the layout with which the survey began
+   */
+  private void planWith(
+      ColdSurvey survey, Optional<RecordsNotice> described, int version, long passedMicros) {
+    Optional<RecordsNotice> current =
+        described.filter(
+            notice ->
+                notice.records().fits(records)
+                    && notice.records().agreed().size() >= records.agreed().size()
+                    && host.layout().fits(notice.changes()));
+    if (current.isPresent() && !records.merge(current.get().records()).equals(records)) {
+      end();
+      inForce.accept(survey.withLaterChanges(current.get(), host.layout().history()));
+      return;
+    }
+    current.ifPresent(notice -> node.changes().learn(notice.changes(), Micros.BEGINNING));
+    if (host.layout().version() == version) {
+      ColdReport cold = survey.report(current.map(RecordsNotice::changes));
+      plan(cold, passedMicros, new TreeMap<>());
+    } else {
+      step = Step.FREEZING;
+      start();
+      planOnceAllAreFrozen();
+    }
+  }
+
+  /**
+   * Every node asks, since a fresh copy of a store can't be told from the store itself. What a full
+   * store leaves undecided is left to the {@link ColdTakeover}.
+   */
+  private void claimStoreIfRestore(Runnable unrefused) {
+    if (claim.isPresent() || !isRestore() || node.history().coldStore().isEmpty()) {
+      unrefused.run();
+      return;
+    }
+    doubt = Optional.of("Making sure that no running cluster uses the cold store.");
+    askAll(
+        Calls.Kind.CLAIM_STORE,
+        out -> {},
+        in -> in.oneOf(ColdClaimant.Outcome.values()),
+        outcomes -> {
+          doubt = Optional.empty();
+          claim = outcomes.values().stream().reduce(ColdClaimant.Outcome::and);
+          if (outcomes.containsValue(ColdClaimant.Outcome.REFUSED)) {
+            step = Step.REFUSED;
+          } else {
+            unrefused.run();
+          }
+        });
+  }
+
+  /** The reports may show that a lane has gone back, but only its entries show how far. */
+  private void plan(ColdReport cold, long passedMicros, Map<Integer, SoundEntry> sound) {
+    var plan = new LossPlan(host.layout(), records, ballot, reports, cold, passedMicros, sound);
+    if (plan.searches().isEmpty()) {
+      gather(plan);
+      return;
+    }
+    LaneRemains.Search search = plan.searches().get(0);
+    calls.ask(
+        search.node(),
+        Calls.Kind.SEARCH_LOG,
+        out ->
+            token(out, search.node())
+                .varint(search.lane())
+                .varint(search.atMost())
+                .int64(search.reachedMicros()),
+        SoundEntry::read,
+        found -> {
+          sound.put(search.lane(), found);
+          plan(cold, passedMicros, sound);
+        });
+  }
+
+  /** Each node must first know every lane and member that the plan names. */
+  private void gather(LossPlan plan) {
+    step = Step.GATHERING;
+    List<Proposal> changes = host.layout().history();
+    askAll(
+        Calls.Kind.LEARN,
+        out -> out.list(changes, (to, one) -> one.writeTo(to)),
+        () -> gatherEndings(plan));
+  }
+
+  private void gatherEndings(LossPlan plan) {
+    List<LaneEnding> gathered = new ArrayList<>();
+    Runnable saveIfComplete =
+        () -> {
+          if (gathered.size() == plan.endings().size()) {
+            LossRecord record = plan.record(gathered);
+            boolean isOpen = claim.equals(Optional.of(ColdClaimant.Outcome.UNDECIDED));
+            save(isOpen ? record.withOpenClaim() : record);
+          }
+        };
+    for (LossPlan.Ending ending : plan.endings()) {
+      int source = ending.holders().get(0);
+      calls.ask(
+          source,
+          Calls.Kind.GATHER,
+          out ->
+              ending
+                  .salvage()
+                  .writeTo(token(out, source))
+                  .list(reports.keySet(), (to, member) -> token(to.varint(member), member)),
+          SkipPoint::read,
+          last -> {
+            gathered.add(ending.at(last));
+            saveIfComplete.run();
+          });
+    }
+    saveIfComplete.run();
+  }
+
+  private void save(LossRecord record) {
+    step = Step.SAVING;
+    // Not this node's own changes: it may have come back since the record was made.
+    var notice = new RecordsNotice(records.with(record), record.changes().accepted());
+    askAll(
+        Calls.Kind.SAVE,
+        record::writeTo,
+        () -> {
+          end();
+          inForce.accept(notice);
+        });
+  }
+
+  private void askAll(Calls.Kind kind, Consumer<WireWriter> body, Runnable done) {
+    askAll(kind, body, nothing -> true, answers -> done.run());
+  }
+
+  private <T> void askAll(
+      Calls.Kind kind,
+      Consumer<WireWriter> body,
+      Function<WireReader, T> decoder,
+      Consumer<Map<Integer, T>> done) {
+    Map<Integer, T> answers = new TreeMap<>();
+    for (int member : reports.keySet()) {
+      calls.ask(
+          member,
+          kind,
+          out -> body.accept(token(out, member)),
+          decoder,
+          answer -> {
+            answers.put(member, answer);
+            if (answers.keySet().equals(reports.keySet())) {
+              done.accept(answers);
+            }
+          });
+    }
+  }
+
+  private WireWriter token(WireWriter out, int member) {
+    return out.int64(Objects.requireNonNull(reports.get(member)).token());
+  }
+}

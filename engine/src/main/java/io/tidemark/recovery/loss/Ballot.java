@@ -1,0 +1,49 @@
+package io.tidemark.recovery.loss;
+
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.Comparator;
+import java.util.Optional;
+
+/**
+ * One attempt to agree on the next record. A node works only for the highest that it has seen.
+ *
+ * @param id as {@link Word#ballotId} draws it. It orders the attempts of one round
+ */
+record Ballot(int round, long id, int coordinator, Word word) {
+  static final Comparator<Ballot> ORDER =
+      Comparator.comparingInt(Ballot::round).thenComparingLong(Ballot::id);
+
+  /** A record that a node has saved in some attempt. It may or may not be in force. */
+  record Vote(Ballot ballot, LossRecord record) {
+    static Optional<Vote> read(WireReader in) {
+      return in.bool()
+          ? Optional.of(new Vote(Ballot.read(in), LossRecord.read(in)))
+          : Optional.empty();
+    }
+
+    static WireWriter write(WireWriter out, Optional<Vote> vote) {
+      out.bool(vote.isPresent());
+      vote.ifPresent(one -> one.record.writeTo(one.ballot.writeTo(out)));
+      return out;
+    }
+  }
+
+  /** Its name in the cold store. A refusal there holds for all ballots of one run. */
+  long claim() {
+    return word.run() != 0 ? word.run() : id;
+  }
+
+  static Ballot read(WireReader in) {
+    return new Ballot(readRound(in), in.int64(), in.natural(), Word.read(in));
+  }
+
+  /** With room to count on. */
+  static int readRound(WireReader in) {
+    return in.below(Integer.MAX_VALUE / 2);
+  }
+
+  WireWriter writeTo(WireWriter out) {
+    return word.writeTo(out.varint(round).int64(id).varint(coordinator));
+  }
+}

@@ -1,0 +1,68 @@
+package io.tidemark.recovery.loss;
+
+import io.tidemark.history.cold.ColdMarks;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * What one participant sees of the cold store.
+ *
+ * @param marks empty if it does not have the setting {@code cold}
+ */
+record ColdSight(Optional<ColdMarks> marks) {
+  private static final ColdSight UNSET = new ColdSight(Optional.empty());
+
+  /** Calls back once this node's store has answered. */
+  static void take(NodeParts node, ColdReads reads, Consumer<ColdSight> done) {
+    node.history()
+        .coldStore()
+        .ifPresentOrElse(
+            store -> reads.read(() -> new ColdSight(Optional.of(ColdMarks.of(store))), done),
+            () -> done.accept(UNSET));
+  }
+
+  /** Whether both have no store, or this may be the same store at the same time or later. */
+  boolean follows(ColdSight earlier) {
+    return (marks.isPresent() && earlier.marks.isPresent())
+        ? marks.get().includes(earlier.marks.get())
+        : equals(earlier);
+  }
+
+  static ColdSight read(WireReader in) {
+    if (!in.bool()) {
+      return UNSET;
+    }
+    NavigableMap<String, Long> reached = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      reached.put(in.string(), in.varint());
+    }
+    return new ColdSight(Optional.of(new ColdMarks(reached)));
+  }
+
+  WireWriter writeTo(WireWriter out) {
+    out.bool(marks.isPresent());
+    marks.ifPresent(
+        seen ->
+            out.list(
+                seen.reached().entrySet(),
+                (to, mark) -> to.string(mark.getKey()).varint(mark.getValue())));
+    return out;
+  }
+
+  /** Why no record can be made, if these two nodes do not {@linkplain #follows agree}. */
+  static String describeConflict(String one, ColdSight ofOne, String other, ColdSight ofOther) {
+    String remedy = " If the store is lost, restart all nodes without the setting cold.";
+    if (ofOne.marks.isPresent() == ofOther.marks.isPresent()) {
+      return "The record waits, since %s and %s do not see the same cold store. Mend the mount or the setting cold of the one that is wrong, and restart it."
+              .formatted(one, other)
+          + remedy;
+    }
+    return "The record waits, since %s has a cold store and %s has none. Give that node the setting cold, and restart it."
+            .formatted(ofOne.marks.isPresent() ? one : other, ofOne.marks.isPresent() ? other : one)
+        + remedy;
+  }
+}

@@ -1,0 +1,295 @@
+package io.tidemark.recovery.loss;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
+import io.tidemark.history.Boundary;
+import io.tidemark.history.ClusterTimes;
+import io.tidemark.history.Coverage;
+import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
+import io.tidemark.history.SeriesId;
+import io.tidemark.history.cold.ColdClaims;
+import io.tidemark.history.cold.ColdCopy;
+import io.tidemark.history.cold.ColdDescriptions;
+import io.tidemark.history.cold.ColdDescriptions.Choice;
+import io.tidemark.history.cold.ColdStore;
+import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.fenced.LaneEnding;
+import io.tidemark.lane.fenced.StoredLane;
+import io.tidemark.membership.IncompleteWindows.Windows;
+import io.tidemark.membership.KnownChanges;
+import io.tidemark.survey.PartitionTimes;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.MalformedException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Makes the {@link ColdReport}, once all nodes have reported. It only reads, so a full store will
+ * do. An upload that ends later is superseded by the record.
+ */
+final class ColdSurvey {
+  private final NodeParts node;
+  private final Layout layout;
+  private final ColdReads reads;
+  private final LossRecords records;
+  private final NavigableMap<Integer, StoredLane> lanes = new TreeMap<>();
+  private final NavigableMap<Integer, Ranges> windows = new TreeMap<>();
+  private ClusterTimes times = ClusterTimes.UNKNOWN;
+  private long describedBeforeMicros = Micros.BEGINNING;
+
+  ColdSurvey(NodeParts node, ColdReads reads, LossRecords records) {
+    this.records = records;
+    this.node = node;
+    this.reads = reads;
+    layout = node.host().layout();
+  }
+
+  /** Calls back with the store's description of the cluster, if it has one. */
+  void start(Collection<Report> reports, Consumer<Optional<RecordsNotice>> done) {
+    for (int number = 0; number < layout.cluster().size(); number++) {
+      int lane = number;
+      List<Boundary> edges =
+          reports.stream().flatMap(report -> report.edgesOf(lane).stream()).distinct().toList();
+      Ranges suspects = onNoDisk(lane, reports);
+      read(
+          SeriesId.lane(lane),
+          copy -> asDisk(lane, copy.without(suspects), edges),
+          lanes,
+          () -> {
+            if (lanes.size() == layout.cluster().size()) {
+              readArchives(reports, done);
+            }
+          });
+    }
+  }
+
+  /**
+   * A window whose entries are lost depends on the store alone. If its owner runs, and has not been
+   * able to leave it to the store, it is read back.
+   */
+  private void readArchives(Collection<Report> reports, Consumer<Optional<RecordsNotice>> done) {
+    ColdStore store = node.history().coldStore().orElseThrow();
+    Ranges lostTimes =
+        lanes.values().stream()
+            .map(lane -> MissingEntries.times(lane.missing()))
+            .reduce(records.missingFromLanes(), Ranges::with);
+    Ranges dependent = Windows.affectedBy(lostTimes, layout.settings()).pairs();
+    var archived = PartitionTimes.union(reports.stream().map(one -> one.holdings().archived()));
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      Ranges held = archived.of(partition);
+      Ranges suspects = dependent.within(Micros.BEGINNING, held.end()).without(held);
+      read(
+          SeriesId.archive(partition),
+          copy -> windowsOf(copy, suspects),
+          windows,
+          () -> {
+            // A description is written before the manifests that vouch for it, so it comes last.
+            if (windows.size() == layout.partitions()) {
+              readDescription(store, reports, done);
+            }
+          });
+    }
+  }
+
+  private void readDescription(
+      ColdStore store, Collection<Report> reports, Consumer<Optional<RecordsNotice>> done) {
+    var descriptions = new ColdDescriptions(store);
+    List<Report> frozen = List.copyOf(reports);
+    Runnable choose =
+        () ->
+            reads.read(
+                () -> chooseAmong(descriptions, new ColdClaims(store), frozen),
+                choice -> {
+                  choice.ifPresent(one -> describedBeforeMicros = one.describedBeforeMicros());
+                  done.accept(choice.map(Choice::description));
+                });
+    reads.read(
+        descriptions::series,
+        all -> {
+          Set<SeriesId> unread = new HashSet<>(all);
+          for (SeriesId id : all) {
+            reads.read(
+                () -> descriptions.note(id),
+                noted -> {
+                  if (unread.remove(id) && unread.isEmpty()) {
+                    choose.run();
+                  }
+                });
+          }
+          if (all.isEmpty()) {
+            choose.run();
+          }
+        });
+  }
+
+  /**
+   * It blocks. There are two histories if these nodes have run on after a record that they do not
+   * know, or have the very disks that an unknown restore took for lost. A record gives up one of
+   * them, and only an operator knows which is a rehearsal's.
+   */
+  private Optional<Choice<RecordsNotice>> chooseAmong(
+      ColdDescriptions descriptions, ColdClaims claims, List<Report> reports) {
+    long cutMicros = records.endings().mapToLong(LaneEnding::sinceMicros).max().orElse(0);
+    Optional<Choice<RecordsNotice>> newest =
+        descriptions.newest(node.description(), cutMicros, this::layoutWith);
+    List<LossRecord> unknown =
+        newest.stream()
+            .map(choice -> choice.description().records())
+            .filter(records::fits)
+            .flatMap(stored -> stored.agreed().stream().skip(records.agreed().size()))
+            .toList();
+    boolean ranOn =
+        unknown.stream().flatMap(one -> copiesEndedBy(one, reports)).anyMatch(EndedCopy::ranOn);
+    boolean outlivedRestore =
+        unknown.stream()
+            .filter(one -> copiesEndedBy(one, reports).anyMatch(EndedCopy::isCurrent))
+            .anyMatch(one -> claims.wasPlaced(one.claim()));
+    if (!ranOn && !outlivedRestore) {
+      return newest;
+    } else if (ranOn && descriptions.listsNone()) {
+      return Optional.empty();
+    }
+    throw new MalformedException(
+        "That store has a restore or a loss that these nodes have outlived, so there are two histories. If the other is a rehearsal's, stop that for good, and %s. To keep the other instead, use empty folders and 'restore --cold'."
+            .formatted(descriptions.howToGiveUp()));
+  }
+
+  private Layout layoutWith(RecordsNotice described) {
+    return layout.fits(described.changes()) ? layout.upTo(described.changes()) : layout;
+  }
+
+  /** A copy of a generation that a record has ended. It ran on if it has committed a later time. */
+  private record EndedCopy(boolean isCurrent, boolean ranOn) {}
+
+  private static Stream<EndedCopy> copiesEndedBy(LossRecord record, List<Report> reports) {
+    return record.endings().stream()
+        .flatMap(ending -> reports.stream().flatMap(report -> copiesEndedBy(ending, report)));
+  }
+
+  /** Grace and holds keep the frontier back, so the events' times count too. */
+  private static Stream<EndedCopy> copiesEndedBy(LaneEnding ending, Report report) {
+    long term = LaneEnding.firstTerm(ending.lane(), ending.sinceMicros(), ending.holders().get(0));
+    var later = new Range(ending.sinceMicros(), Micros.NEVER);
+    Optional<Boundary> end = report.edgesOf(ending.lane()).stream().reduce((first, last) -> last);
+    boolean hasLaterEvent = end.filter(edge -> later.contains(edge.reachMicros())).isPresent();
+    return report.holdings().lanes().stream()
+        .filter(copy -> copy.lane() == ending.lane() && copy.last().term() < term)
+        .map(
+            copy ->
+                new EndedCopy(
+                    copy.isCurrent(), hasLaterEvent || later.contains(copy.frontierMicros())));
+  }
+
+  /** {@code changes} are those of the description, unless they are not this cluster's any more. */
+  ColdReport report(Optional<List<Proposal>> changes) {
+    return new ColdReport(
+        List.copyOf(lanes.values()),
+        new ColdWindows(new PartitionTimes(windows), times.startedMicros()),
+        changes
+            .map(accepted -> new KnownChanges(accepted, describedBeforeMicros, List.of()))
+            .orElse(KnownChanges.NONE));
+  }
+
+  /**
+   * A description, with the changes that a node knows of from after the last upload. An earlier one
+   * that the store lacks was lost, and is not added. The two lists must fit.
+   */
+  RecordsNotice withLaterChanges(RecordsNotice described, List<Proposal> known) {
+    int stored = described.changes().size();
+    return known.size() > stored && known.get(stored).timeMicros() >= describedBeforeMicros
+        ? new RecordsNotice(described.records(), known)
+        : described;
+  }
+
+  private <T> void read(
+      SeriesId id, Function<ColdCopy, T> summary, Map<Integer, T> into, Runnable next) {
+    Supplier<ColdCopy> newest = node.history().coldCopy(id);
+    reads.read(
+        () -> {
+          ColdCopy copy = newest.get();
+          return Map.entry(copy.clusterTimes(), summary.apply(copy));
+        },
+        found -> {
+          times = times.and(found.getKey());
+          into.put(id.number(), found.getValue());
+          next.run();
+        });
+  }
+
+  /**
+   * What a current holder lacks, and no node has. The store may have lost it, so it is read back.
+   */
+  private static Ranges onNoDisk(int lane, Collection<Report> reports) {
+    List<StoredLane> copies =
+        reports.stream()
+            .flatMap(report -> report.holdings().lanes().stream())
+            .filter(copy -> copy.lane() == lane)
+            .toList();
+    Ranges lacking =
+        MissingEntries.ranges(
+            copies.stream()
+                .filter(StoredLane::isCurrent)
+                .flatMap(copy -> copy.missing().stream())
+                .toList());
+    return copies.stream().map(StoredLane::present).reduce(lacking, Ranges::without);
+  }
+
+  /** The owners want the {@code suspects}, even if a shorter {@code keep} once removed them. */
+  private static Ranges windowsOf(ColdCopy archive, Ranges suspects) {
+    Coverage coverage = archive.without(suspects).coverage();
+    Ranges removed = Ranges.of(Micros.BEGINNING, coverage.removed().position());
+    return coverage.present().with(removed.without(suspects));
+  }
+
+  /** Entries that may be of another chain than the disks' count as if they were not committed. */
+  private static StoredLane asDisk(int lane, ColdCopy copy, List<Boundary> edges) {
+    Coverage coverage = copy.coverage();
+    Boundary end = endOfSharedChain(copy, edges);
+    List<MissingEntries> holes =
+        coverage.gapSpans().stream()
+            .filter(hole -> hole.end().position() <= end.position())
+            .map(
+                hole ->
+                    new MissingEntries(
+                        hole.start().position(),
+                        hole.end().position(),
+                        hole.start().frontierMicros(),
+                        hole.end().reachMicros()))
+            .toList();
+    return StoredLane.inColdStore(
+        lane, coverage.removed().position(), end, coverage.end().position(), holes);
+  }
+
+  /**
+   * The store has another chain if all of the lane's disks once went back unnoticed. It then counts
+   * only up to the last place at which it has the hash that a disk has.
+   */
+  private static Boundary endOfSharedChain(ColdCopy copy, List<Boundary> edges) {
+    Coverage coverage = copy.coverage();
+    List<Boundary> newestFirst =
+        edges.stream()
+            .filter(edge -> edge.hash().isKnown() && coverage.has(edge.position() - 1))
+            .sorted(Comparator.comparingLong(Boundary::position).reversed())
+            .toList();
+    boolean hasParted = false;
+    for (Boundary edge : newestFirst) {
+      if (!copy.boundaryAt(edge.position()).hash().contradicts(edge.hash())) {
+        return hasParted ? edge : coverage.end();
+      }
+      hasParted = true;
+    }
+    return hasParted ? coverage.removed() : coverage.end();
+  }
+}

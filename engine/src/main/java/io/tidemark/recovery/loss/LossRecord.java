@@ -1,0 +1,137 @@
+package io.tidemark.recovery.loss;
+
+import io.tidemark.history.Ranges;
+import io.tidemark.lane.fenced.LaneEnding;
+import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.membership.KnownChanges;
+import io.tidemark.time.Micros;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * One accepted loss. Every remaining member saves it before any acts on it.
+ *
+ * @param id a random number, which also names the files of its salvage
+ * @param run as {@link Word#run}, plus {@link #OPEN_CLAIM} if that applies
+ * @param participants the nodes from whose disks it was made, each with its {@link
+ *     LossState.Frozen#disk}
+ * @param endings the lanes that go on in a new generation
+ * @param lost the entries that no node waits for any more
+ * @param unknownFromMicros from this window on, a disk that took no part may have stored events
+ *     that the cluster has gone on without
+ * @param storedBeforeMicros every partition had stored the earlier windows. The salvage reaches
+ *     back only as far as an owner needs that goes on from here
+ * @param changes all that any participant knew of changes to the members
+ * @param lostStatements as {@link io.tidemark.membership.LostStatements}
+ */
+public record LossRecord(
+    long id,
+    long run,
+    NavigableMap<Integer, Long> participants,
+    List<LaneEnding> endings,
+    List<LostEntries> lost,
+    IncompleteWindows incomplete,
+    long unknownFromMicros,
+    long storedBeforeMicros,
+    KnownChanges changes,
+    Ranges lostStatements,
+    ColdWindows cold) {
+
+  /** It marks a restore that may not have the cold store yet. No word's run comes near it. */
+  private static final long OPEN_CLAIM = 1L << 40;
+
+  static final LossRecord NOTHING = inherited(Stream.of(), Stream.of(), IncompleteWindows.NONE);
+
+  /** Equal losses give equal records, in whatever order a node has learnt of them. */
+  static LossRecord inherited(
+      Stream<LaneEnding> endings, Stream<LostEntries> lost, IncompleteWindows incomplete) {
+    Comparator<LaneEnding> order =
+        Comparator.comparingInt(LaneEnding::lane)
+            .thenComparingInt(LaneEnding::generation)
+            .thenComparingLong(LaneEnding::kept);
+    return new LossRecord(
+        0,
+        0,
+        Collections.emptyNavigableMap(),
+        endings.distinct().sorted(order).toList(),
+        lost.distinct().sorted(LostEntries.ORDER).toList(),
+        incomplete,
+        Micros.NEVER,
+        Micros.BEGINNING,
+        KnownChanges.NONE,
+        Ranges.NONE,
+        ColdWindows.NONE);
+  }
+
+  static LossRecord read(WireReader in) {
+    return new LossRecord(
+        in.int64(),
+        in.int64(),
+        readParticipants(in),
+        in.list(LaneEnding::read),
+        in.list(LostEntries::read),
+        IncompleteWindows.read(in),
+        Micros.read(in),
+        Micros.read(in),
+        KnownChanges.read(in),
+        Ranges.read(in),
+        ColdWindows.read(in));
+  }
+
+  private static NavigableMap<Integer, Long> readParticipants(WireReader in) {
+    NavigableMap<Integer, Long> disks = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      disks.put(in.natural(), in.int64());
+    }
+    return disks;
+  }
+
+  LossRecord withOpenClaim() {
+    return new LossRecord(
+        id,
+        runOfWord() + OPEN_CLAIM,
+        participants,
+        endings,
+        lost,
+        incomplete,
+        unknownFromMicros,
+        storedBeforeMicros,
+        changes,
+        lostStatements,
+        cold);
+  }
+
+  /** Whether it was made while the store took no writes, so that no cluster could refuse it. */
+  boolean hasOpenClaim() {
+    return run > OPEN_CLAIM / 2;
+  }
+
+  long runOfWord() {
+    return hasOpenClaim() ? run - OPEN_CLAIM : run;
+  }
+
+  /** As {@link Ballot#claim}. */
+  long claim() {
+    return runOfWord() != 0 ? runOfWord() : id;
+  }
+
+  boolean wasMadeFrom(int node, long disk) {
+    return Long.valueOf(disk).equals(participants.get(node));
+  }
+
+  WireWriter writeTo(WireWriter out) {
+    out.int64(id)
+        .int64(run)
+        .list(participants.entrySet(), (to, one) -> to.varint(one.getKey()).int64(one.getValue()))
+        .list(endings, (to, ending) -> ending.writeTo(to))
+        .list(lost, (to, entries) -> entries.writeTo(to));
+    incomplete.writeTo(out).int64(unknownFromMicros).int64(storedBeforeMicros);
+    return cold.writeTo(lostStatements.writeTo(changes.writeTo(out)));
+  }
+}

@@ -1,0 +1,137 @@
+package io.tidemark.recovery.loss;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.history.Ranges;
+import io.tidemark.lane.fenced.StoredLane;
+import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.membership.IncompleteWindows.Windows;
+import io.tidemark.survey.Holdings;
+import io.tidemark.survey.PartitionTimes;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What is left of the cluster's data on the nodes that have answered. */
+public final class Remains {
+  private final Layout layout;
+  private final LossRecords records;
+  private final List<LaneRemains> lanes = new ArrayList<>();
+  private final PartitionTimes archived;
+  private final PartitionTimes cold;
+
+  /** {@code named} are the nodes whose disks an operator calls lost. */
+  Remains(
+      Layout layout,
+      LossRecords records,
+      Map<Integer, Holdings> byNode,
+      ColdReport store,
+      Set<Integer> named) {
+    this.layout = layout;
+    this.records = records;
+    cold = store.archives().windows();
+    archived =
+        PartitionTimes.union(
+            Stream.concat(Stream.of(cold), byNode.values().stream().map(Holdings::archived)));
+    Map<Integer, Map<Integer, StoredLane>> byLane = new HashMap<>();
+    for (StoredLane copy : store.lanes()) {
+      byLane.put(copy.lane(), new HashMap<>(Map.of(LaneRemains.COLD_STORE, copy)));
+    }
+    byNode.forEach(
+        (node, holdings) -> {
+          for (StoredLane copy : holdings.lanes()) {
+            byLane.computeIfAbsent(copy.lane(), first -> new HashMap<>()).put(node, copy);
+          }
+        });
+    for (int lane = 0; lane < layout.cluster().size(); lane++) {
+      if (layout.holders(lane).length > 0) {
+        Map<Integer, StoredLane> copies = byLane.getOrDefault(lane, Map.of());
+        lanes.add(
+            new LaneRemains(
+                layout, lane, copies, records.lastEnding(lane), byNode.keySet(), named));
+      }
+    }
+  }
+
+  public List<LaneRemains> lanes() {
+    return lanes;
+  }
+
+  /**
+   * The older entries that no disk has, unless their loss has been accepted. Even then they count
+   * if a window that needs them is neither in an archive any more, nor incomplete.
+   */
+  public List<LostEntries> lostHistory() {
+
+    return Stream.concat(
+            lanes.stream().flatMap(lane -> onNoDisk(lane).stream()),
+            records.lostEntries().stream().filter(this::isMissedByAFinal))
+        .toList();
+  }
+
+  private boolean isMissedByAFinal(LostEntries lost) {
+    IncompleteWindows named = records.incomplete();
+    return IntStream.range(0, layout.partitions())
+        .anyMatch(
+            partition ->
+                !named
+                    .of(partition)
+                    .with(unarchivedWithout(List.of(lost), archived.of(partition)))
+                    .equals(named.of(partition)));
+  }
+
+  List<LostEntries> onNoDisk(LaneRemains lane) {
+    return lane.onNoDisk(records.lostEntries(lane.lane())).stream()
+        .map(entries -> new LostEntries(lane.lane(), entries))
+        .toList();
+  }
+
+  PartitionTimes archived() {
+    return archived;
+  }
+
+  /** The end of the last window that the cold store has of any partition. */
+  long coldEndMicros() {
+    return cold.ends().max().orElse(Micros.BEGINNING);
+  }
+
+  /** The windows that can do without their entries: every partition has them, or the store does. */
+  PartitionTimes standingAlone() {
+    Ranges everywhere = archived.inAll(layout.partitions());
+    NavigableMap<Integer, Ranges> windows = new TreeMap<>();
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      windows.put(partition, everywhere.with(cold.of(partition)));
+    }
+    return new PartitionTimes(windows);
+  }
+
+  /** The windows that are incomplete without those entries. */
+  IncompleteWindows incompleteWithout(List<LostEntries> lost) {
+    Map<Integer, Ranges> stored = standingAlone().byPartition();
+    Windows everywhere =
+        unarchivedWithout(lost, stored.values().stream().reduce(Ranges.NONE, Ranges::with));
+    Map<Integer, Windows> further = new TreeMap<>();
+    stored.forEach(
+        (partition, windows) -> further.put(partition, unarchivedWithout(lost, windows)));
+    further.values().removeIf(everywhere::equals);
+    return new IncompleteWindows(everywhere, further);
+  }
+
+  /**
+   * The windows that need those entries, and are not among the stored ones. Their stored neighbours
+   * are among them, since lists of events and pairs are made from the events around.
+   */
+  private Windows unarchivedWithout(List<LostEntries> lost, Ranges stored) {
+    Windows affected = Windows.affectedBy(LostEntries.times(lost), layout.settings());
+    Windows around = Windows.listing(affected.totals().without(stored), layout.settings());
+    return new Windows(
+        affected.totals().within(around.totals()),
+        affected.pairs().without(stored.without(around.pairs())));
+  }
+}
