@@ -347,8 +347,11 @@ public final class FencedLanes {
    * False for a node that has started empty or on a backup, until it has caught up in some lane.
    */
   public boolean hasCurrentCopy() {
-    return IntStream.of(store.lanes())
-        .anyMatch(lane -> !isBlank(lane) && store.log(lane).committed() > 0);
+    return isCurrent(host.self()) || IntStream.of(store.lanes()).anyMatch(this::isCurrent);
+  }
+
+  private boolean isCurrent(int lane) {
+    return !isBlank(lane) && store.log(lane).committed() > 0;
   }
 
   /** What the lanes make of a data folder that is not known to be current. */

@@ -224,6 +224,9 @@ public final class ClusterIdentity {
 
   /** Names a member that has another cluster's folder, in words for an operator. */
   public Optional<String> conflict() {
+    if (others.isEmpty()) {
+      return Optional.empty();
+    }
     return others.keySet().stream()
         .filter(peer -> host.layout().isMember(host.layout().cluster().numberOf(peer)))
         .findFirst()

@@ -123,10 +123,14 @@ public final class LossAgreement {
         .map(notice -> notice.includes(host.layout().history()) ? REPLACED : LOST_CHANGE);
   }
 
-  /** Why the node stands still, in words for an operator. */
   public Optional<String> blocker() {
-    if (!store.isFrozen() || store.missed().isPresent()) {
-      return givenUp();
+    return givenUp().or(this::unfinished);
+  }
+
+  /** Why the node stands still for a record, in words for an operator. */
+  public Optional<String> unfinished() {
+    if (!store.isInstalling() && store.frozen().isEmpty()) {
+      return Optional.empty();
     } else if (attempt.filter(Attempt::isRefused).isPresent()) {
       return Optional.of(STILL_RUNS);
     }

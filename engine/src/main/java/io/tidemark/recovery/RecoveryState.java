@@ -1,0 +1,176 @@
+package io.tidemark.recovery;
+
+import static io.tidemark.host.Permits.Action.ACT_AS_MEMBER;
+import static io.tidemark.host.Permits.Action.ANSWER_READS;
+import static io.tidemark.host.Permits.Action.DECIDE_CHANGES;
+import static io.tidemark.host.Permits.Action.LEARN_CHANGES;
+import static io.tidemark.host.Permits.Action.READ_COLD_STORE;
+import static io.tidemark.host.Permits.Action.SERVE_HISTORY;
+import static io.tidemark.host.Permits.Action.TAKE_EVENTS;
+import static io.tidemark.host.Permits.Action.WRITE_COLD_STORE;
+
+import io.tidemark.host.Permits;
+import io.tidemark.host.Permits.Action;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Something that keeps a node from normal work. {@link RecoveryTable} says which hold, and several
+ * may. Each names all that it allows, and a node may do what all of them allow.
+ *
+ * <pre>
+ * state           ends
+ * Unfounded       as Joining, when it hears of a cluster; or by `found`, or `recover cold-store`
+ * Joining         once it has saved the identity; as Unconfirmed, if that is only borrowed
+ * Unconfirmed     when a peer confirms the identity. Every start of a member begins here
+ * Disputed        when its own lane has caught up, or the other folder is gone
+ * GivenUp         by a restart into the record, or with an empty folder
+ * Frozen          by a restart into the record
+ * MaybeGivenUp    when the silent members answer, or are declared gone
+ * AwaitsOperator  as CatchingUp, when most holders are current; or by `recover`
+ * CatchingUp      when it has caught up in all the lanes that it holds
+ * StoreInDoubt    when no other cluster turns out to use the store
+ * Blank           when it has caught up in some lane
+ * </pre>
+ */
+public sealed interface RecoveryState {
+  /** In words for an operator. */
+  String reason();
+
+  Set<Action> allows();
+
+  default Permits permits() {
+    return Permits.only(allows(), action -> reason());
+  }
+
+  /** A node without a cluster, whose reason is of no use to a producer. */
+  sealed interface Waiting extends RecoveryState {
+    @Override
+    default Set<Action> allows() {
+      return EnumSet.of(DECIDE_CHANGES, LEARN_CHANGES);
+    }
+
+    @Override
+    default Permits permits() {
+      return Permits.only(
+          allows(),
+          action ->
+              action == ACT_AS_MEMBER || action == TAKE_EVENTS
+                  ? "This node waits to join a cluster, or for 'tidemark found'. Send to another node."
+                  : reason());
+    }
+  }
+
+  record Unfounded(String reason, String code) implements Waiting {}
+
+  record Joining(String reason) implements Waiting {}
+
+  /** Its folder may be from another cluster. Its lane takes nothing that the holders don't. */
+  record Unconfirmed(Optional<String> conflict) implements RecoveryState {
+    @Override
+    public String reason() {
+      return conflict.orElse(
+          "No peer has confirmed, since this node started, that its data folder is this cluster's. Start the other nodes.");
+    }
+
+    @Override
+    public Set<Action> allows() {
+      return EnumSet.of(ACT_AS_MEMBER, TAKE_EVENTS, DECIDE_CHANGES, LEARN_CHANGES);
+    }
+  }
+
+  /** Of two nodes from different clusters, either may have the wrong folder. */
+  record Disputed(String reason) implements RecoveryState {
+    @Override
+    public Set<Action> allows() {
+      return EnumSet.of(
+          ACT_AS_MEMBER,
+          TAKE_EVENTS,
+          DECIDE_CHANGES,
+          LEARN_CHANGES,
+          READ_COLD_STORE,
+          WRITE_COLD_STORE);
+    }
+  }
+
+  /** The cluster has gone on without its folder. */
+  record GivenUp(String reason) implements RecoveryState {
+    @Override
+    public Set<Action> allows() {
+      return EnumSet.of(
+          ACT_AS_MEMBER, SERVE_HISTORY, LEARN_CHANGES, READ_COLD_STORE, WRITE_COLD_STORE);
+    }
+  }
+
+  /**
+   * It takes part in the record of a loss, which may lack a change or make it void. So it takes
+   * changes only from its coordinator's request.
+   */
+  record Frozen(String reason) implements RecoveryState {
+    @Override
+    public Set<Action> allows() {
+      return EnumSet.of(
+          ACT_AS_MEMBER, ANSWER_READS, SERVE_HISTORY, READ_COLD_STORE, WRITE_COLD_STORE);
+    }
+  }
+
+  record MaybeGivenUp(String reason) implements RecoveryState {
+    @Override
+    public Set<Action> allows() {
+      return EnumSet.of(
+          ACT_AS_MEMBER,
+          ANSWER_READS,
+          SERVE_HISTORY,
+          DECIDE_CHANGES,
+          LEARN_CHANGES,
+          READ_COLD_STORE,
+          WRITE_COLD_STORE);
+    }
+  }
+
+  /** The lane protocol keeps such a folder from voting, lane by lane, so it needs no permit. */
+  sealed interface OnCopy extends RecoveryState {
+    @Override
+    default Set<Action> allows() {
+      return EnumSet.of(
+          ACT_AS_MEMBER,
+          TAKE_EVENTS,
+          ANSWER_READS,
+          SERVE_HISTORY,
+          DECIDE_CHANGES,
+          LEARN_CHANGES,
+          READ_COLD_STORE,
+          WRITE_COLD_STORE);
+    }
+  }
+
+  /** {@code code} is present if the folder may only have been moved. */
+  record AwaitsOperator(String reason, Optional<String> code) implements OnCopy {}
+
+  record CatchingUp(String reason) implements OnCopy {}
+
+  sealed interface OnlyReadsStore extends RecoveryState {
+    @Override
+    default Set<Action> allows() {
+      return EnumSet.of(
+          ACT_AS_MEMBER,
+          TAKE_EVENTS,
+          ANSWER_READS,
+          SERVE_HISTORY,
+          DECIDE_CHANGES,
+          LEARN_CHANGES,
+          READ_COLD_STORE);
+    }
+  }
+
+  record StoreInDoubt(String reason) implements OnlyReadsStore {}
+
+  /** Such nodes may be a rehearsal, and their objects would hide that a mount is missing. */
+  record Blank() implements OnlyReadsStore {
+    @Override
+    public String reason() {
+      return "It has started empty or on a backup, and has not caught up in any lane.";
+    }
+  }
+}
