@@ -17,6 +17,7 @@ import io.tidemark.history.cold.ColdWitness;
 import io.tidemark.host.Counter;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
+import io.tidemark.host.Permits;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
@@ -30,7 +31,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -57,7 +57,6 @@ public final class History {
 
   private final Host host;
   private final Context context;
-  private Supplier<Optional<String>> whyColdIsOnlyRead = Optional::empty;
   private final Worker reader;
   private final Scrubber scrubber;
   private final SortedMap<SeriesId, Catalog> catalogs = new TreeMap<>();
@@ -106,9 +105,11 @@ public final class History {
    * The same with the host's cold store, if it has one. No call goes there before {@link #enter}.
    * If it has none, all that was left to a store is a gap.
    */
-  public static History open(Host host, Supplier<ColdStore.Description> cluster)
+  public static History open(
+      Host host, Supplier<ColdStore.Description> cluster, Supplier<Permits> permits)
       throws IOException {
-    return load(new History(host, ColdContext.of(host, cluster), host.coldStore().isEmpty()));
+    return load(
+        new History(host, ColdContext.of(host, cluster, permits), host.coldStore().isEmpty()));
   }
 
   private static History load(History history) throws IOException {
@@ -295,17 +296,6 @@ public final class History {
     context.cold().ifPresent(cold -> cold.store().enter(identity));
   }
 
-  /** At other times the node only reads the cold store, and leaves no file to it. */
-  public void writeColdOnlyWhile(BooleanSupplier condition) {
-    BooleanSupplier both = () -> condition.getAsBoolean() && whyColdIsOnlyRead.get().isEmpty();
-    context.cold().ifPresent(cold -> cold.mayWrite().set(both));
-  }
-
-  /** The same while there is a reason that an operator should know. */
-  public void onlyReadColdWhile(Supplier<Optional<String>> reason) {
-    whyColdIsOnlyRead = reason;
-  }
-
   public Optional<ColdStore> coldStore() {
     return context.cold().map(ColdContext::store);
   }
@@ -350,9 +340,9 @@ public final class History {
         .orElse(Micros.BEGINNING);
   }
 
-  /** Empty without a cold store. */
-  public Optional<ColdStatus> coldStatus() {
-    var own = new ColdStatus(latestMicros(), 0, whyColdIsOnlyRead.get().stream().toList());
+  /** Empty without a cold store. It lists the given problem first. */
+  public Optional<ColdStatus> coldStatus(Optional<String> problem) {
+    var own = new ColdStatus(latestMicros(), 0, problem.stream().toList());
     return context
         .cold()
         .map(cold -> coldSyncs().map(ColdSync::status).reduce(own, ColdStatus::and));

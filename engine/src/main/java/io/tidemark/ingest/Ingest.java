@@ -17,6 +17,8 @@ import io.tidemark.event.Refusal;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.PacedHost;
+import io.tidemark.host.Permits;
+import io.tidemark.host.Permits.Action;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Lane;
@@ -28,7 +30,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -57,10 +58,6 @@ public final class Ingest {
           Refusal.OVERLOADED,
           "This node is being sent more than the cluster can take. Slow down, and send it again.");
 
-  private static final Receipt.Refused NO_CLUSTER =
-      new Receipt.Refused(
-          Refusal.UNAVAILABLE,
-          "This node waits to join a cluster, or for 'tidemark found'. Send to another node.");
   private static final Receipt.Refused SHUTTING_DOWN =
       new Receipt.Refused(Refusal.UNAVAILABLE, "This node is shutting down. Send to another node.");
 
@@ -72,6 +69,7 @@ public final class Ingest {
   private final FencedLanes lanes;
   private final Lane home;
   private final Supplier<Congestion> downstream;
+  private final Supplier<Permits> permits;
   private final Holds holds;
   private final HoldNotices notices;
   private final EntryBuilder entryBuilder;
@@ -83,8 +81,6 @@ public final class Ingest {
   private final IngestThrottle throttle;
   private boolean shuttingDown;
   private LongSupplier allLanesPassed = () -> Micros.BEGINNING;
-  private BooleanSupplier hasNoCluster = () -> false;
-  private Supplier<Optional<String>> standstill = Optional::empty;
 
   /** See {@link #limitByOtherHolders}. */
   private boolean heedsNotices;
@@ -94,12 +90,14 @@ public final class Ingest {
       Clock clock,
       FencedLanes lanes,
       EventActivity activity,
-      Supplier<Congestion> downstream) {
+      Supplier<Congestion> downstream,
+      Supplier<Permits> permits) {
     this.host = host;
     this.clock = clock;
     this.lanes = lanes;
     this.home = requireNonNull(lanes.get(host.self()));
     this.downstream = downstream;
+    this.permits = permits;
     Settings settings = host.layout().settings();
     holds =
         new Holds(host.layout().cluster().name(host.self()), host.loop(), settings.horizonMicros());
@@ -277,11 +275,6 @@ public final class Ingest {
     return blocker(clock.read());
   }
 
-  /** Gives a better reason than the clock, which no peer checks while the node has no cluster. */
-  public void refuseWhile(BooleanSupplier hasNoCluster) {
-    this.hasNoCluster = hasNoCluster;
-  }
-
   /** Gives a time that every lane's frontier has passed. Restored holds are judged by it. */
   public void takeClusterFrontier(LongSupplier micros) {
     allLanesPassed = micros;
@@ -290,11 +283,6 @@ public final class Ingest {
   /** Takes no more events or holds. Those that were taken still get their receipts. */
   public void shutDown() {
     shuttingDown = true;
-  }
-
-  /** Takes no event, hold or proposal while that gives a reason. */
-  public void standStillWhile(Supplier<Optional<String>> reason) {
-    standstill = reason;
   }
 
   /** Whether some event that was taken has no receipt yet. */
@@ -306,8 +294,10 @@ public final class Ingest {
     if (shuttingDown) {
       return SHUTTING_DOWN;
     }
-    if (hasNoCluster.getAsBoolean()) {
-      return NO_CLUSTER;
+    // This is a better reason than the clock, which no peer checks then.
+    Receipt.Refused noMember = refusal(Action.ACT_AS_MEMBER);
+    if (noMember != null) {
+      return noMember;
     }
     if (now == null) {
       return new Receipt.Refused(
@@ -343,9 +333,9 @@ public final class Ingest {
    * Why this node's lane takes nothing now, or null. Finals would miss what an uncounted one took.
    */
   private Receipt.@Nullable Refused laneBlocker() {
-    Optional<String> whyStill = standstill.get();
-    if (whyStill.isPresent()) {
-      return new Receipt.Refused(Refusal.UNAVAILABLE, whyStill.get());
+    Receipt.Refused forbidden = refusal(Action.TAKE_EVENTS);
+    if (forbidden != null) {
+      return forbidden;
     }
     if (isLeaving(host.self()) || (home.leads() && home.promisedMicros() == Micros.NEVER)) {
       return LEAVING;
@@ -353,6 +343,14 @@ public final class Ingest {
       return LaneWriter.NOT_LEADING;
     }
     return home.promisedMicros() < host.layout().countedFrom(host.self()) ? JOINING : null;
+  }
+
+  private Receipt.@Nullable Refused refusal(Action action) {
+    return permits
+        .get()
+        .refusal(action)
+        .map(why -> new Receipt.Refused(Refusal.UNAVAILABLE, why))
+        .orElse(null);
   }
 
   /** The lane of a node that leaves is closed, by a frontier of {@code NEVER}. */

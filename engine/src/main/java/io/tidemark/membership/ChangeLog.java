@@ -5,6 +5,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.Permits;
 import io.tidemark.host.StateSaver;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
@@ -18,8 +19,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,6 +71,8 @@ public final class ChangeLog {
   }
 
   private final Host host;
+  private final LostStatements lost;
+  private final Supplier<Permits> permits;
   private final StateSaver<SavedChanges> saver;
 
   private final TreeSet<Proposal> undecided = new TreeSet<>(Proposal.ORDER);
@@ -77,16 +80,15 @@ public final class ChangeLog {
   private long knownBeforeMicros = Micros.BEGINNING;
   private SavedChanges saved;
   private Runnable onAdoption = () -> {};
-  private LostStatements lost = LostStatements.NONE;
-  private BooleanSupplier isFrozen = () -> false;
 
   /** The peers whose lists of changes neither extend this node's nor are extended by it. */
   private final Set<Integer> differing = new TreeSet<>();
 
   /** Blocks while it reads the disk, and gives the host the newest layout that it finds there. */
-  public ChangeLog(Host host) throws IOException {
-
+  public ChangeLog(Host host, LostStatements lost, Supplier<Permits> permits) throws IOException {
     this.host = host;
+    this.lost = lost;
+    this.permits = permits;
     saver = new StateSaver<>(host, SavedChanges.FILE, written -> saved = written);
     saved =
         SavedChanges.read(host.disk())
@@ -101,12 +103,6 @@ public final class ChangeLog {
   /** The listener is called when the host has a new layout, before its changes count as known. */
   public void onAdoption(Runnable listener) {
     onAdoption = listener;
-  }
-
-  /** A frozen node accepts no change, since the coming record may lack it or make it void. */
-  public void heedLosses(LostStatements recorded, BooleanSupplier frozen) {
-    lost = recorded;
-    isFrozen = frozen;
   }
 
   /** The host's layout has every accepted change that is earlier than this. */
@@ -151,7 +147,7 @@ public final class ChangeLog {
       return;
     }
     while (!undecided.isEmpty() && undecided.first().timeMicros() < untilMicros) {
-      if (isFrozen.getAsBoolean()) {
+      if (!permits.get().allows(Permits.Action.DECIDE_CHANGES)) {
         return;
       }
       Proposal next = undecided.pollFirst();

@@ -15,6 +15,7 @@ import io.tidemark.gossip.SelfCheck;
 import io.tidemark.gossip.Trouble;
 import io.tidemark.history.History;
 import io.tidemark.history.SeriesKind;
+import io.tidemark.history.cold.ColdStatus;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
@@ -24,13 +25,18 @@ import io.tidemark.lane.Frontier;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.UnavailableEntries;
-import io.tidemark.lane.fenced.CopiedFolder;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.membership.ChangeLog;
 import io.tidemark.owner.Owner;
+import io.tidemark.recovery.Recovery;
+import io.tidemark.recovery.RecoveryState.AwaitsOperator;
+import io.tidemark.recovery.RecoveryState.StandingStill;
+import io.tidemark.recovery.RecoveryState.StoreInDoubt;
+import io.tidemark.recovery.RecoveryState.Unfounded;
+import io.tidemark.recovery.RecoveryState.Waiting;
+import io.tidemark.recovery.RecoveryTable.Verdict;
 import io.tidemark.recovery.identity.ClusterIdentity;
-import io.tidemark.recovery.identity.FoundingPoll;
 import io.tidemark.recovery.loss.LossAgreement;
 import io.tidemark.route.Feeds;
 import io.tidemark.survey.PeerStatus;
@@ -56,13 +62,10 @@ final class NodeHealth {
   /** Longer, since an owner that is in touch may only be slow to read its history. */
   private static final long OVERDUE_MICROS = Timing.GIVE_UP_MICROS;
 
-  private static final String UNCONFIRMED =
-      "No peer has confirmed, since this node started, that its data folder is this cluster's. Start the other nodes.";
-
   private final Host host;
   private final long startedAtMicros;
+  private final Recovery recovery;
   private final ClusterIdentity identity;
-  private final FoundingPoll founding;
   private final CheckedClock checkedClock;
   private final NarrowedClock clock;
   private final ChangeLog changes;
@@ -81,8 +84,8 @@ final class NodeHealth {
   NodeHealth(
       Host host,
       long startedAtMicros,
+      Recovery recovery,
       ClusterIdentity identity,
-      FoundingPoll founding,
       CheckedClock checkedClock,
       NarrowedClock clock,
       ChangeLog changes,
@@ -97,8 +100,8 @@ final class NodeHealth {
       Owner owner) {
     this.host = host;
     this.startedAtMicros = startedAtMicros;
+    this.recovery = recovery;
     this.identity = identity;
-    this.founding = founding;
     this.checkedClock = checkedClock;
     this.clock = clock;
     this.changes = changes;
@@ -117,11 +120,12 @@ final class NodeHealth {
     Optional<Feeds> feeds = owner.feeds();
     int[] heldBackBy = feeds.map(Feeds::heldBackBy).orElse(new int[0]);
     Clock.Reading now = clock.read();
+    Verdict verdict = recovery.verdict();
     return new NodeStatus(
         name(host.self()),
         copies(List.of()),
         lanes.folder().state(),
-        lanes.folder().code().orElse(null),
+        verdict.find(AwaitsOperator.class).flatMap(AwaitsOperator::code).orElse(null),
         feeds.map(Feeds::frontier).orElse(Frontier.UNKNOWN).micros(),
         changes.knownBeforeMicros(),
         IntStream.of(heldBackBy).mapToObj(this::name).toList(),
@@ -130,17 +134,22 @@ final class NodeHealth {
         checkedClock.jumpMicros(),
         checkedClock.estimateMicros(),
         owner.caughtUp(),
-        founding.code().orElse(null),
+        verdict.find(Unfounded.class).map(Unfounded::code).orElse(null),
         store.unavailableEntries(),
         history.scrubProgress(SeriesKind.LANE),
         history.scrubProgress(SeriesKind.ARCHIVE),
-        history.coldStatus(),
+        coldStatus(),
         ingest.holds().byName(ingest.promisedMicros()),
         owner.incomplete().anywhere().spans(),
         survival(heldBackBy),
         selfCheck.usualWaitMicros(),
         selfCheck.trouble(),
         impaired());
+  }
+
+  Optional<ColdStatus> coldStatus() {
+    return history.coldStatus(
+        recovery.verdict().find(StoreInDoubt.class).map(StoreInDoubt::reason));
   }
 
   private Map<String, Trouble> impaired() {
@@ -206,19 +215,6 @@ final class NodeHealth {
         : null;
   }
 
-  /**
-   * Why this node must answer no query. Of two nodes from different clusters, either may have the
-   * wrong folder. One that has caught up in its own lane has heard from that lane's other holders,
-   * so it goes on.
-   */
-  Optional<String> doubtAboutFolder() {
-    if (!identity.isConfirmed()) {
-      return founding.whyWaiting().or(identity::conflict).or(() -> Optional.of(UNCONFIRMED));
-    }
-    Lane own = lanes.get(host.self());
-    return own != null && own.caughtUp() ? Optional.empty() : identity.conflict();
-  }
-
   private ReplicaStatus copies(List<Symptom> warnings) {
     Layout layout = host.layout();
     // While its disk hangs it counts as away: it hears no lane, and others take over its keys.
@@ -242,22 +238,17 @@ final class NodeHealth {
   }
 
   private List<Symptom> notReady() {
-    Optional<String> waiting = founding.whyWaiting();
+    Verdict verdict = recovery.verdict();
+    Optional<Symptom> waiting = verdict.find(Waiting.class).flatMap(Waiting::symptom);
     if (waiting.isPresent()) {
-      Kind kind = founding.code().isPresent() ? Kind.UNFOUNDED : Kind.CATCHING_UP;
-      return List.of(kind.of(waiting.get(), founding.code().orElse("")));
+      return List.of(waiting.get());
     }
     List<Symptom> reasons = new ArrayList<>();
-    Kind doubt = identity.conflict().isPresent() ? Kind.CONFLICT : Kind.CATCHING_UP;
-    doubtAboutFolder().map(doubt::of).ifPresent(reasons::add);
-    CopiedFolder folder = lanes.folder();
-    Kind copy =
-        folder.state() == CopiedFolder.State.CATCHING_UP ? Kind.CATCHING_UP : Kind.COPIED_FOLDER;
-    folder.describe().ifPresent(text -> reasons.add(copy.of(text, folder.code().orElse(""))));
+    verdict.states().forEach(state -> state.symptom().ifPresent(reasons::add));
     changes.disagreement().map(Kind.CONFLICT::of).ifPresent(reasons::add);
     Receipt.Refused blocker = ingest.blocker();
     if (blocker != null) {
-      reasons.add(kindOf(blocker).of(blocker.detail()));
+      reasons.add(kindOf(blocker, verdict).of(blocker.detail()));
     }
     addTroubles(reasons);
     addLanes(reasons);
@@ -274,9 +265,11 @@ final class NodeHealth {
   }
 
   /** A refusal for a full disk may be for another node's, so it counts as mere waiting. */
-  private Kind kindOf(Receipt.Refused blocker) {
+  private Kind kindOf(Receipt.Refused blocker, Verdict verdict) {
     if (blocker.refusal() != Refusal.CLOCK_UNTRUSTED) {
-      return losses.blocker().isPresent() ? Kind.LOSS_UNFINISHED : Kind.CATCHING_UP;
+      return verdict.find(StandingStill.class).isPresent()
+          ? Kind.LOSS_UNFINISHED
+          : Kind.CATCHING_UP;
     } else if (checkedClock.jumpMicros() != 0) {
       return Kind.CLOCKS_JUMPED;
     }

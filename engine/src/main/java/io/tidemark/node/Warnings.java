@@ -2,7 +2,6 @@ package io.tidemark.node;
 
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.cluster.Settings;
-import io.tidemark.history.History;
 import io.tidemark.history.cold.ColdStatus;
 import io.tidemark.host.Host;
 import io.tidemark.host.LinkHealth;
@@ -21,11 +20,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The symptoms that leave a node ready. Only a survey asks for them. */
 record Warnings(
-    Host host, CheckedClock clock, Ingest ingest, Owner owner, ViewOwner views, History history) {
+    Host host,
+    CheckedClock clock,
+    Ingest ingest,
+    Owner owner,
+    ViewOwner views,
+    Supplier<Optional<ColdStatus>> cold) {
   private static final long DAY_MICROS = 86_400 * Micros.SECOND;
   private static final int MAX_LANES_NAMED = 8;
 
@@ -43,7 +48,7 @@ record Warnings(
       oldestHold().ifPresent(found::add);
     }
     ingest.overload().ifPresent(cause -> found.add(Kind.OVERLOADED.of(cause + ".")));
-    history.coldStatus().flatMap(Warnings::describe).map(Kind.COLD_STORE::of).ifPresent(found::add);
+    cold.get().flatMap(Warnings::describe).map(Kind.COLD_STORE::of).ifPresent(found::add);
     slowestView().ifPresent(found::add);
     addLinks(host.linkHealth(), found);
     return found;

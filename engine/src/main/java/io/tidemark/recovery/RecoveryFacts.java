@@ -6,6 +6,8 @@ import java.util.Optional;
 /** All that decides what a node may do, at one moment. Each text is for an operator. */
 public record RecoveryFacts(Identity identity, Folder folder, Loss loss) {
   /**
+   * Which cluster the node belongs to.
+   *
    * @param whyWaiting present while the node belongs to no cluster
    * @param foundCode present while it has not even heard of one
    * @param isConfirmed whether a peer has confirmed its identity since it started
@@ -24,6 +26,8 @@ public record RecoveryFacts(Identity identity, Folder folder, Loss loss) {
   }
 
   /**
+   * How far its data folder can be trusted.
+   *
    * @param finding says what is wrong with a folder that is not current, and is else empty
    * @param adoptCode present if the folder may only have been moved
    * @param hasCurrentLane false for a node that has started empty or on a backup, until it has
@@ -38,6 +42,8 @@ public record RecoveryFacts(Identity identity, Folder folder, Loss loss) {
       boolean isOwnLaneCaughtUp) {}
 
   /**
+   * What it knows of accepted losses.
+   *
    * @param givenUp present if the node knows that the cluster has gone on without its folder
    * @param unfinished present from when it freezes for a record until it has installed that
    * @param unknown present while the cold store shows a loss that silent members may have accepted

@@ -11,6 +11,8 @@ import static io.tidemark.host.Permits.Action.WRITE_COLD_STORE;
 
 import io.tidemark.host.Permits;
 import io.tidemark.host.Permits.Action;
+import io.tidemark.survey.Symptom;
+import io.tidemark.survey.Symptom.Kind;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
@@ -44,6 +46,11 @@ public sealed interface RecoveryState {
     return Permits.only(allows(), action -> reason());
   }
 
+  /** Empty if the node is ready all the same, or status shows it as the refusal of events. */
+  default Optional<Symptom> symptom() {
+    return Optional.empty();
+  }
+
   /** A node without a cluster, whose reason is of no use to a producer. */
   sealed interface Waiting extends RecoveryState {
     @Override
@@ -62,12 +69,27 @@ public sealed interface RecoveryState {
     }
   }
 
-  record Unfounded(String reason, String code) implements Waiting {}
+  record Unfounded(String reason, String code) implements Waiting {
+    @Override
+    public Optional<Symptom> symptom() {
+      return Optional.of(Kind.UNFOUNDED.of(reason, code));
+    }
+  }
 
-  record Joining(String reason) implements Waiting {}
+  record Joining(String reason) implements Waiting {
+    @Override
+    public Optional<Symptom> symptom() {
+      return Optional.of(Kind.CATCHING_UP.of(reason));
+    }
+  }
 
   /** Its folder may be from another cluster. Its lane takes nothing that the holders don't. */
   record Unconfirmed(Optional<String> conflict) implements RecoveryState {
+    @Override
+    public Optional<Symptom> symptom() {
+      return Optional.of((conflict.isPresent() ? Kind.CONFLICT : Kind.CATCHING_UP).of(reason()));
+    }
+
     @Override
     public String reason() {
       return conflict.orElse(
@@ -83,6 +105,11 @@ public sealed interface RecoveryState {
   /** Of two nodes from different clusters, either may have the wrong folder. */
   record Disputed(String reason) implements RecoveryState {
     @Override
+    public Optional<Symptom> symptom() {
+      return Optional.of(Kind.CONFLICT.of(reason));
+    }
+
+    @Override
     public Set<Action> allows() {
       return EnumSet.of(
           ACT_AS_MEMBER,
@@ -94,8 +121,11 @@ public sealed interface RecoveryState {
     }
   }
 
+  /** Its lanes and feeds stand still, for an accepted loss. */
+  sealed interface StandingStill extends RecoveryState {}
+
   /** The cluster has gone on without its folder. */
-  record GivenUp(String reason) implements RecoveryState {
+  record GivenUp(String reason) implements StandingStill {
     @Override
     public Set<Action> allows() {
       return EnumSet.of(
@@ -107,7 +137,7 @@ public sealed interface RecoveryState {
    * It takes part in the record of a loss, which may lack a change or make it void. So it takes
    * changes only from its coordinator's request.
    */
-  record Frozen(String reason) implements RecoveryState {
+  record Frozen(String reason) implements StandingStill {
     @Override
     public Set<Action> allows() {
       return EnumSet.of(
@@ -146,9 +176,19 @@ public sealed interface RecoveryState {
   }
 
   /** {@code code} is present if the folder may only have been moved. */
-  record AwaitsOperator(String reason, Optional<String> code) implements OnCopy {}
+  record AwaitsOperator(String reason, Optional<String> code) implements OnCopy {
+    @Override
+    public Optional<Symptom> symptom() {
+      return Optional.of(Kind.COPIED_FOLDER.of(reason, code.orElse("")));
+    }
+  }
 
-  record CatchingUp(String reason) implements OnCopy {}
+  record CatchingUp(String reason) implements OnCopy {
+    @Override
+    public Optional<Symptom> symptom() {
+      return Optional.of(Kind.CATCHING_UP.of(reason));
+    }
+  }
 
   sealed interface OnlyReadsStore extends RecoveryState {
     @Override

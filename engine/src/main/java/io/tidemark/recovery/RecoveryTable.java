@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 /** The one place that turns facts into what a node may do. It is a pure function. */
 public final class RecoveryTable {
   /**
+   * What follows from some facts.
+   *
    * @param states all that hold, the gravest first. A node in normal work has none
    * @param permits what all of them allow. A refusal has the reason of the first that refuses
    */

@@ -8,7 +8,9 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.Gossip;
+import io.tidemark.host.Permits;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.membership.LostStatements;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
@@ -43,7 +45,7 @@ class CheckedClockTest {
                   host,
                   clocks[host.self()],
                   new ClusterProgress(host.layout()),
-                  new ChangeLog(host));
+                  new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL));
           gossips[host.self()] = gossip;
           return (from, message) ->
               gossip.receive(from, new WireReader(message, 1, message.length - 1));

@@ -12,7 +12,9 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.Gossip;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.Permits;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.membership.LostStatements;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Stamp;
@@ -50,7 +52,11 @@ class NarrowedClockTest {
           NarrowedClock clock = new NarrowedClock(host, checked);
           clocks[host.self()] = clock;
           Gossip gossip =
-              new Gossip(host, checked, new ClusterProgress(host.layout()), new ChangeLog(host));
+              new Gossip(
+                  host,
+                  checked,
+                  new ClusterProgress(host.layout()),
+                  new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL));
           return (from, message) -> {
             WireReader in = new WireReader(message);
             if (in.int8() == MessageTopic.CLOCK.code()) {

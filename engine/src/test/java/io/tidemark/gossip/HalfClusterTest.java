@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Permits;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.membership.LostStatements;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.wire.WireReader;
@@ -27,7 +29,12 @@ class HalfClusterTest {
     world.boot(
         host -> {
           var own = new ClusterProgress(host.layout());
-          var gossip = new Gossip(host, new CheckedClock(host), own, new ChangeLog(host));
+          var gossip =
+              new Gossip(
+                  host,
+                  new CheckedClock(host),
+                  own,
+                  new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL));
           progress[host.self()] = own;
           gossips[host.self()] = gossip;
           return (from, bytes) -> gossip.receive(from, new WireReader(bytes, 1, bytes.length - 1));

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Permits;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.membership.LostStatements;
 import io.tidemark.testkit.world.World;
 import io.tidemark.wire.WireReader;
 import java.util.Set;
@@ -24,7 +26,12 @@ class OldNewsTest {
     world.boot(
         host -> {
           var progress = new ClusterProgress(host.layout());
-          var gossip = new Gossip(host, new CheckedClock(host), progress, new ChangeLog(host));
+          var gossip =
+              new Gossip(
+                  host,
+                  new CheckedClock(host),
+                  progress,
+                  new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL));
           gossips[host.self()] = gossip;
           return (from, bytes) -> gossip.receive(from, new WireReader(bytes, 1, bytes.length - 1));
         });

@@ -14,6 +14,7 @@ import io.tidemark.testkit.world.SimulatedStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Three nodes of a series, and a cold store. Uploads come every six seconds. */
@@ -74,6 +75,6 @@ abstract class ColdFixture {
   }
 
   static ColdStatus status(TestNode node) {
-    return node.history.coldStatus().orElseThrow();
+    return node.history.coldStatus(Optional.empty()).orElseThrow();
   }
 }

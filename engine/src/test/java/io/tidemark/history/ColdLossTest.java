@@ -14,6 +14,7 @@ import io.tidemark.history.cold.ColdRef;
 import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
+import io.tidemark.host.Permits;
 import io.tidemark.testkit.world.SimulatedStore.Trouble;
 import io.tidemark.wire.Checksums;
 import java.io.IOException;
@@ -406,7 +407,7 @@ class ColdLossTest extends ColdFixture {
                     method.getName().equals("coldStore")
                         ? Optional.empty()
                         : method.invoke(host, arguments));
-    History history = History.open(unset, () -> new SampleCluster(Epoch.FIRST));
+    History history = History.open(unset, () -> new SampleCluster(Epoch.FIRST), () -> Permits.ALL);
     history.register(SeriesKind.LANE, cluster.node(0));
     Catalog lane = history.catalog(LANE);
     assertThat(history.doubts()).singleElement().asString().contains("cold is not set");

@@ -3,6 +3,7 @@ package io.tidemark.history;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
+import io.tidemark.host.Permits;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
@@ -106,7 +107,7 @@ final class HistoryCluster {
       this.host = host;
       disk = world.machine(host.self()).disk();
       SampleCluster cluster = new SampleCluster(epoch);
-      history = History.open(host, () -> cluster);
+      history = History.open(host, () -> cluster, () -> Permits.ALL);
       history.enter(SampleCluster.IDENTITY);
       history.restoreRemoved(Micros.NEVER);
       history.register(SeriesKind.LANE, this);

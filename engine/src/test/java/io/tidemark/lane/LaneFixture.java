@@ -9,6 +9,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.lane.fenced.LaneFounding;
 import io.tidemark.lane.store.JournalFixture;
 import io.tidemark.testkit.world.NodeProgram;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -207,7 +208,8 @@ final class LaneFixture {
             store.journal(),
             () -> timeless.contains(host.self()) ? Micros.BEGINNING : world.nowMicros(),
             node -> !away.contains(node),
-            lane -> false);
+            lane -> false,
+            new LaneFounding(() -> true, () -> false));
     lanes[host.self()] = opened;
     long[] checkedHere = new long[lanes.length];
     checked[host.self()] = checkedHere;

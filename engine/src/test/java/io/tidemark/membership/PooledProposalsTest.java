@@ -7,6 +7,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Permits;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
@@ -30,7 +31,7 @@ class PooledProposalsTest {
   void aPowerCutRightAfterPoolingLeavesAllWithTheSameList(boolean judgedByOne) {
     world.boot(
         host -> {
-          ChangeLog log = new ChangeLog(host);
+          ChangeLog log = new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL);
           log.recall(recorded);
           logs[host.self()] = log;
           return (from, bytes) -> log.receive(from, new WireReader(bytes, 1, bytes.length - 1));

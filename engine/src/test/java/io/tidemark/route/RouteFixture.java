@@ -12,14 +12,17 @@ import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.Gossip;
 import io.tidemark.gossip.SlowStart;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.Permits;
 import io.tidemark.host.Timing;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.lane.fenced.LaneFounding;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.JournalFixture;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.membership.LostStatements;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
@@ -53,7 +56,7 @@ final class RouteFixture {
         host -> {
           ClusterProgress progress = new ClusterProgress(host.layout());
           CheckedClock clock = new CheckedClock(host);
-          ChangeLog changes = new ChangeLog(host);
+          ChangeLog changes = new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL);
           Gossip gossip = new Gossip(host, clock, progress, changes);
           SlowStart slowStart =
               new SlowStart(
@@ -65,14 +68,16 @@ final class RouteFixture {
                   store.journal(),
                   () -> World.EPOCH_MICROS,
                   gossip.failureDetector(),
-                  slowStart::defers);
+                  slowStart::defers,
+                  new LaneFounding(() -> true, () -> false));
           lanesOf[host.self()] = lanes;
           EventActivity activity = gossip.activity();
           FeedRouting routing =
               new FeedRouting(
                   host, clock, lanes, progress, gossip.failureDetector(), activity, changes);
           routingOf[host.self()] = routing;
-          ingests[host.self()] = new Ingest(host, clock, lanes, activity, routing::congestion);
+          ingests[host.self()] =
+              new Ingest(host, clock, lanes, activity, routing::congestion, () -> Permits.ALL);
           open(host.self(), Micros.BEGINNING);
           return (from, message) -> {
             WireReader in = new WireReader(message);

@@ -11,9 +11,11 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
+import io.tidemark.host.Permits;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Frontier;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.membership.LostStatements;
 import io.tidemark.route.stream.StreamMark;
 import io.tidemark.route.stream.StreamMultiplexer;
 import io.tidemark.testkit.world.NodeProgram;
@@ -37,7 +39,13 @@ class RowFeedsTest {
   void aRowIsCaughtUpOnceItsLanesAreClosedEvenIfItsLastMarkIsNotCurrent() {
     World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
     StreamMark closed = StreamMark.NOTHING_YET.at(Frontier.CLOSED, 0, 0, false);
-    world.boot(host -> open(host, new ChangeLog(host), Micros.BEGINNING, closed));
+    world.boot(
+        host ->
+            open(
+                host,
+                new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL),
+                Micros.BEGINNING,
+                closed));
     assertThat(world.runUntil(() -> feeds != null && feeds.caughtUp(), SECOND)).isTrue();
   }
 
@@ -50,7 +58,7 @@ class RowFeedsTest {
     World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
     world.boot(
         host -> {
-          changes[0] = new ChangeLog(host);
+          changes[0] = new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL);
           changes[0].learn(List.of(), known);
           return open(host, changes[0], known + SECOND, held);
         });
@@ -75,7 +83,7 @@ class RowFeedsTest {
     World world = new World(1, Cluster.standard(3, Settings.DEFAULTS));
     world.boot(
         host -> {
-          changes[0] = new ChangeLog(host);
+          changes[0] = new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL);
           changes[0].learn(List.of(), known);
           return open(host, changes[0], known + SECOND, held);
         });

@@ -13,6 +13,7 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.lane.fenced.LaneFounding;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.testkit.world.NodeProgram;
 import io.tidemark.testkit.world.World;
@@ -66,7 +67,8 @@ class NeedlessTakeoverTest {
             Journal.open(host, History.open(host), Journal.SEGMENT_BYTES),
             () -> World.EPOCH_MICROS,
             node -> true,
-            lane -> false);
+            lane -> false,
+            new LaneFounding(() -> true, () -> false));
     lanes.onOpen(lane -> host.loop().every(appendPeriodMicros, () -> append(lane)));
     return (from, message) -> {
       WireReader in = new WireReader(message);

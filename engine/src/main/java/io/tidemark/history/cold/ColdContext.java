@@ -1,16 +1,13 @@
 package io.tidemark.history.cold;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.Host;
+import io.tidemark.host.Permits;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Worker;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -20,7 +17,6 @@ import java.util.function.Supplier;
  * @param uploads runs those that write to the store, which may take long
  * @param uncheckedLanes those of this node that have not been seen to fit the store. It belongs to
  *     the loop
- * @param mayWrite as {@link History#writeColdOnlyWhile}
  * @param periodMicros how long history waits so that more can be stored with it
  */
 public record ColdContext(
@@ -30,10 +26,11 @@ public record ColdContext(
     Worker uploads,
     ColdUsers users,
     Set<SeriesId> uncheckedLanes,
-    AtomicReference<BooleanSupplier> mayWrite,
+    Supplier<Permits> permits,
     long periodMicros) {
 
-  public static Optional<ColdContext> of(Host host, Supplier<ColdStore.Description> cluster) {
+  public static Optional<ColdContext> of(
+      Host host, Supplier<ColdStore.Description> cluster, Supplier<Permits> permits) {
     int cacheBytes = host.tuning().get(SizeLimit.COLD_CACHE_BYTES);
     long periodMicros = ColdStore.periodMicros(host.layout().settings());
     return host.coldStore()
@@ -47,12 +44,12 @@ public record ColdContext(
                     host.worker("cold-uploads", host.loop()),
                     new ColdUsers(store, host.self(), periodMicros),
                     new HashSet<>(),
-                    new AtomicReference<>(() -> true),
+                    permits,
                     periodMicros));
   }
 
   boolean isWritable() {
-    return requireNonNull(mayWrite.get()).getAsBoolean();
+    return permits.get().allows(Permits.Action.WRITE_COLD_STORE);
   }
 
   /** How long each node of a series waits for the one before it. */

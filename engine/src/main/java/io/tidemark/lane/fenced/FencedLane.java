@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -47,8 +46,7 @@ final class FencedLane implements Lane {
       IntPredicate defers,
       IntPredicate declaredGone,
       IntPredicate stillGone,
-      BooleanSupplier askToBegin,
-      BooleanSupplier sawFounding,
+      LaneFounding founding,
       MembershipPolls polls,
       LaneDirectory directory,
       LongSupplier archivedBeforeMicros,

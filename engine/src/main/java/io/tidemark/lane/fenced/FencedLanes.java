@@ -55,8 +55,6 @@ public final class FencedLanes {
   private Map<Integer, CommitPoint> seenBeforeStart = Map.of();
   private int lastToldLane = -1;
   private IntPredicate stillGone = declaredGone::contains;
-  private BooleanSupplier askToBegin = () -> true;
-  private BooleanSupplier sawFounding = () -> false;
   private BooleanSupplier tooManyDisksAreFull = () -> false;
 
   private LongSupplier archivedBeforeMicros = () -> Micros.BEGINNING;
@@ -76,7 +74,8 @@ public final class FencedLanes {
       Journal store,
       LongSupplier passedMicros,
       Availability available,
-      IntPredicate defers)
+      IntPredicate defers,
+      LaneFounding founding)
       throws IOException {
     this.host = host;
     this.store = store;
@@ -93,8 +92,7 @@ public final class FencedLanes {
             defers,
             declaredGone::contains,
             node -> stillGone.test(node),
-            () -> askToBegin.getAsBoolean(),
-            () -> sawFounding.getAsBoolean(),
+            founding,
             polls,
             directory,
             () -> archivedBeforeMicros.getAsLong(),
@@ -110,18 +108,6 @@ public final class FencedLanes {
   /** Gives the nodes that were declared gone, even before this start, and have not run since. */
   public void leaveOut(IntPredicate stillGone) {
     this.stillGone = stillGone;
-  }
-
-  /**
-   * Says when this node may found its lane.
-   *
-   * @param askToBegin a founder's own lane asks this last, once nobody has known of such a lane
-   * @param sawFounding whether this process is older than the cluster. Then only the lane's holders
-   *     are asked, and otherwise every member
-   */
-  public void beginOnlyIf(BooleanSupplier askToBegin, BooleanSupplier sawFounding) {
-    this.sawFounding = sawFounding;
-    this.askToBegin = askToBegin;
   }
 
   /** Says where this node's stored finals end, for a lane that may have gone back. */

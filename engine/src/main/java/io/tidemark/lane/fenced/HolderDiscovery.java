@@ -125,7 +125,7 @@ final class HolderDiscovery {
   }
 
   private boolean askToBegin() {
-    refusedToBegin = !shared.askToBegin().getAsBoolean();
+    refusedToBegin = !shared.founding().askToBegin().getAsBoolean();
     return !refusedToBegin;
   }
 
@@ -170,7 +170,7 @@ final class HolderDiscovery {
   }
 
   private Stream<Integer> unheardFounders() {
-    if (host.layout().version() == 0 && shared.sawFounding().getAsBoolean()) {
+    if (host.layout().version() == 0 && shared.founding().sawFounding().getAsBoolean()) {
       return holders.usual().stream().filter(node -> !hasAnswered(node));
     }
     return IntStream.of(host.layout().members())

@@ -84,14 +84,6 @@ public final class LossAgreement {
     return store.missed().isPresent() ? -1 : store.newestCount();
   }
 
-  /**
-   * A frozen node takes changes only from its coordinator's request. A peer may have one that is
-   * lost according to a record which some participant has saved already.
-   */
-  public boolean takesChangesFromPeers() {
-    return !store.isInstalling() && store.frozen().isEmpty();
-  }
-
   /** For a survey. */
   public Holdings holdings() {
     List<StoredLane> lanes =
@@ -121,10 +113,6 @@ public final class LossAgreement {
     return store
         .missed()
         .map(notice -> notice.includes(host.layout().history()) ? REPLACED : LOST_CHANGE);
-  }
-
-  public Optional<String> blocker() {
-    return givenUp().or(this::unfinished);
   }
 
   /** Why the node stands still for a record, in words for an operator. */
