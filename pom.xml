@@ -9,6 +9,7 @@
 
   <modules>
     <module>protocol</module>
+    <module>json</module>
     <module>client</module>
     <module>host</module>
     <module>testkit</module>

@@ -57,6 +57,13 @@ public final class Names {
         : null;
   }
 
+  /** Enough of a name from a client to recognize it in an error. */
+  public static String shortened(String name) {
+    return name.length() <= Event.MAX_NAME_LENGTH
+        ? name
+        : name.substring(0, Event.MAX_NAME_LENGTH) + "...";
+  }
+
   static boolean isBroken(int codePoint) {
     return codePoint == REPLACEMENT || Character.getType(codePoint) == Character.SURROGATE;
   }

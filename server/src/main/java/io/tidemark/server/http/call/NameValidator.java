@@ -1,6 +1,5 @@
 package io.tidemark.server.http.call;
 
-import io.tidemark.event.Event;
 import io.tidemark.event.Names;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +25,6 @@ public final class NameValidator {
 
   /** Enough of a name from a client to recognize it in an error. */
   public static String shortened(String name) {
-    return name.length() <= Event.MAX_NAME_LENGTH
-        ? name
-        : name.substring(0, Event.MAX_NAME_LENGTH) + "...";
+    return Names.shortened(name);
   }
 }

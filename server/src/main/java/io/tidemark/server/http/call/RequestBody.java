@@ -1,6 +1,7 @@
 package io.tidemark.server.http.call;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.json.JsonInput;
 import io.tidemark.server.limits.Lease;
 import io.tidemark.server.limits.Resource;
 import java.nio.charset.StandardCharsets;
@@ -8,7 +9,7 @@ import java.util.Arrays;
 
 /** A request's body as it arrives, counted against what its caller may hold. */
 public final class RequestBody {
-  public static final int MAX_BYTES = 32 << 20;
+  public static final int MAX_BYTES = JsonInput.MAX_BYTES;
 
   private final int limitBytes;
   private final int expectedBytes;

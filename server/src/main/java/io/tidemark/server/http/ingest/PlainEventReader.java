@@ -7,6 +7,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Field;
 import io.tidemark.event.Names;
 import io.tidemark.event.RowParts;
+import io.tidemark.json.EventFields;
 import io.tidemark.wire.LittleEndian;
 import io.tidemark.wire.WireWriter;
 import java.util.Arrays;

@@ -12,6 +12,7 @@ import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.event.RowParts;
 import io.tidemark.host.Counters;
+import io.tidemark.json.EventFields;
 import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Json;
 import io.tidemark.server.http.call.NameValidator;

@@ -1,4 +1,4 @@
-package io.tidemark.server.http.ingest;
+package io.tidemark.json;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -9,18 +9,15 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventDraft;
 import io.tidemark.event.Field;
 import io.tidemark.event.Names;
-import io.tidemark.server.http.call.NameValidator;
 import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One element of a batch, as it was written. A member that is unknown, or comes twice, is a fault.
- * One that is null is absent.
+ * One event, as it was written. A member that is unknown, or comes twice, is a fault. One that is
+ * null is absent.
  */
-final class EventFields {
-  private static final int MAX_NUMBER_LENGTH = String.valueOf(Long.MIN_VALUE).length();
-
+public final class EventFields {
   private final Settings settings;
   private final Schema schema;
   private final @Nullable Object[] added;
@@ -42,14 +39,15 @@ final class EventFields {
 
   private boolean faultIsUnknownMember;
 
-  private EventFields(Settings settings, Schema schema) {
+  public EventFields(Settings settings, Schema schema) {
     this.schema = schema;
     added = new Object[schema.fields().size()];
     this.settings = settings;
   }
 
   /** Reads the value that the parser is at, to its end, whatever it is. */
-  static EventFields read(JsonParser in, Settings settings, Schema schema) throws IOException {
+  public static EventFields read(JsonParser in, Settings settings, Schema schema)
+      throws IOException {
     EventFields fields = new EventFields(settings, schema);
     if (in.currentToken() != JsonToken.START_OBJECT) {
       fields.fault = "An event must be a JSON object with 'id', 'key' and 'kind'.";
@@ -58,30 +56,30 @@ final class EventFields {
     }
     for (String field; (field = in.nextFieldName()) != null; in.skipChildren()) {
       in.nextToken();
-      fields.readField(in, field);
+      fields.add(field, JsonInput.valueAt(in));
     }
     return fields;
   }
 
   /** Null if it has none that is a string. */
-  @Nullable String id() {
+  public @Nullable String id() {
     return id;
   }
 
   /** Why this is no event, or null. The engine judges amounts and times. */
-  @Nullable String fault() {
+  public @Nullable String fault() {
     return fault != null
         ? fault
         : draft().fault(settings.authorizationKind(), settings.signalKind());
   }
 
   /** Whether a newer schema might find no fault. */
-  boolean faultIsUnknownMember() {
+  public boolean faultIsUnknownMember() {
     return faultIsUnknownMember;
   }
 
   /** Only for fields without a {@link #fault}. */
-  Event toEvent() {
+  public Event toEvent() {
     return draft().toEvent(settings.signalKind()).withFields(Arrays.asList(added));
   }
 
@@ -89,79 +87,81 @@ final class EventFields {
     return new EventDraft(id, key, kind, amount, device, sent, earliest, latest);
   }
 
-  private void readField(JsonParser in, String field) throws IOException {
+  /** Takes the next member. Its value is one that {@link JsonInput#valueAt} can give. */
+  public void add(String field, @Nullable Object value) {
     int index = Event.MEMBERS.indexOf(field);
     if (index < 0) {
-      readAdded(in, field);
+      readAdded(field, value);
       return;
     } else if ((seen & 1 << index) != 0) {
       note("'" + field + "' is given more than once.");
     }
     seen |= 1 << index;
-    if (in.currentToken() == JsonToken.VALUE_NULL) {
+    if (value == null) {
       return;
     }
     switch (field) {
-      case "id" -> id = name(in, field);
-      case "key" -> key = name(in, field);
-      case "device" -> device = name(in, field);
-      case "kind" -> kind = string(in, field);
-      case "amount" -> amount = number(in, field, "cents");
-      case "sent" -> sent = number(in, field, "microseconds");
-      case "earliest" -> earliest = number(in, field, "microseconds");
-      case "latest" -> latest = number(in, field, "microseconds");
+      case "id" -> id = name(value, field);
+      case "key" -> key = name(value, field);
+      case "device" -> device = name(value, field);
+      case "kind" -> kind = string(value, field);
+      case "amount" -> amount = number(value, field, "cents");
+      case "sent" -> sent = number(value, field, "microseconds");
+      case "earliest" -> earliest = number(value, field, "microseconds");
+      case "latest" -> latest = number(value, field, "microseconds");
       default -> throw new IllegalStateException("No reader for the member " + field + ".");
     }
   }
 
-  private void readAdded(JsonParser in, String name) throws IOException {
+  private void readAdded(String name, @Nullable Object given) {
     AddedField known = schema.field(name).orElse(null);
     if (known == null) {
       if (fault == null) {
         faultIsUnknownMember = true;
         fault =
             "An event has no member '%s'. Leave it out; the members are %s, and those that ALTER TABLE has added."
-                .formatted(NameValidator.shortened(name), String.join(", ", Event.MEMBERS));
+                .formatted(Names.shortened(name), String.join(", ", Event.MEMBERS));
       }
       return;
     } else if ((seenAdded & 1L << known.position()) != 0) {
       note("'" + name + "' is given more than once.");
     }
     seenAdded |= 1L << known.position();
-    if (in.currentToken() != JsonToken.VALUE_NULL) {
+    if (given != null) {
       Object value =
-          known.field().type() == Field.Type.STRING ? string(in, name) : number(in, name, "units");
+          known.field().type() == Field.Type.STRING
+              ? string(given, name)
+              : number(given, name, "units");
       note(known.field().fault(value));
       added[known.position()] = value;
     }
   }
 
   /** Checked here, where the refusal can still name the character. */
-  private @Nullable String name(JsonParser in, String field) throws IOException {
-    String name = string(in, field);
+  private @Nullable String name(Object value, String field) {
+    String name = string(value, field);
     if (name != null) {
       note(field.equals("id") ? Names.idFault(field, name) : Names.keyFault(field, name));
     }
     return name;
   }
 
-  private @Nullable String string(JsonParser in, String field) throws IOException {
-    if (in.currentToken() == JsonToken.VALUE_STRING) {
-      return in.getText();
+  private @Nullable String string(Object value, String field) {
+    if (value instanceof String text) {
+      return text;
     }
     note("'" + field + "' must be a string.");
     return null;
   }
 
-  private @Nullable Long number(JsonParser in, String field, String unit) throws IOException {
-    if (in.currentToken() != JsonToken.VALUE_NUMBER_INT) {
-      note("'" + field + "' must be whole " + unit + ", with no quotes, point or exponent.");
-    } else if (in.getTextLength() > MAX_NUMBER_LENGTH
-        || in.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
-      note("'" + field + "' is out of range: it does not fit in 64 bits.");
-    } else {
-      return in.getLongValue();
+  private @Nullable Long number(Object value, String field, String unit) {
+    if (value instanceof Long number) {
+      return number;
     }
+    note(
+        value == JsonInput.Unfit.TOO_LARGE
+            ? "'" + field + "' is out of range: it does not fit in 64 bits."
+            : "'" + field + "' must be whole " + unit + ", with no quotes, point or exponent.");
     return null;
   }
 

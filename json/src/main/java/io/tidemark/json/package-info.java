@@ -1,0 +1,2 @@
+/** The reading of an event's JSON, which nodes and the intake from Kafka share. */
+package io.tidemark.json;
