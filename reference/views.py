@@ -67,7 +67,7 @@ def results(statement: str, events: list[Event]) -> Iterator[tuple[str, Event]]:
     name, select, source, where, group, having = re.findall(VIEW, statement, re.I)[0]
     intervals = re.findall(r"INTERVAL :(\w+) (SECOND|MINUTE|HOUR|DAY)", source, re.I)
     lengths = [round(float(STRINGS[n]) * SECONDS[unit.upper()] * 1_000_000) for n, unit in intervals]
-    step, size = lengths[0], lengths[-1]
+    step, size, offset = [*lengths[: 1 if "TUMBLE" in source.upper() else 0], *lengths, 0][:3]
     aggregates = {match["name"]: match[0] for match in re.finditer(AGGREGATE + r" AS (?P<name>\w+)", select, re.I)}
     grouping = [column for column in re.findall(r"\w+", group) if column not in ("window_start", "window_end")]
     by_key: dict[tuple[Any, ...], list[Event]] = {}
@@ -78,7 +78,7 @@ def results(statement: str, events: list[Event]) -> Iterator[tuple[str, Event]]:
     for key, own in by_key.items():
         before = "none"
         first, last = min(e["earliest"] for e in own), max(e["latest"] for e in own)
-        for end in range(first // step * step, last + size + 2 * step, step):
+        for end in range(first - (first - offset) % step, last + size + 2 * step, step):
             start = end - size
             touching = [e for e in own if e["earliest"] < end and e["latest"] >= start]
             values = {alias: bounds(aggregate, touching, start, end) for alias, aggregate in aggregates.items()}

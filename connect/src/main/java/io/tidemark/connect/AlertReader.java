@@ -95,7 +95,7 @@ final class AlertReader implements AlertStream.Listener {
   @Override
   public void onCompleteBefore(long endMicros) {
     // A window that was cut short lies after the previous edge.
-    AlertPosition complete = AlertPosition.before(endMicros).earliest(view.stepMicros());
+    AlertPosition complete = AlertPosition.before(endMicros).earliest(view);
     if (complete.compareTo(reached) > 0) {
       reached = complete;
     }

@@ -19,7 +19,7 @@ class AlertRecordsTest {
   void anAlertWithMixedKeysAndAHugeSumIsStillWritten() {
     List<Field> columns =
         List.of(new Field("card", Field.Type.STRING), new Field("till", Field.Type.BIGINT));
-    var view = new ViewOutline("spend", 1, 0, 1, 10, columns, List.of("n", "total"));
+    var view = new ViewOutline("spend", 1, 0, 1, 10, 0, columns, List.of("n", "total"));
     BigInteger huge = BigInteger.ONE.shiftLeft(63);
     var alert =
         new ViewResult(

@@ -152,7 +152,7 @@ public final class ViewOwner {
     return end >= view.firstEndMicros() && end < Micros.NEVER && end == view.endFrom(end)
         ? null
         : new Answer.Invalid(
-            "No window of the view ends at %d. Give a multiple of %d, from %d on."
+            "No window of the view ends at %d. One ends every %d microseconds, from %d on."
                 .formatted(end, view.stepMicros(), view.firstEndMicros()));
   }
 

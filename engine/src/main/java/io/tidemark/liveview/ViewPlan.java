@@ -19,8 +19,8 @@ import java.util.List;
 /**
  * How owners compute one version of a view. It is immutable.
  *
- * <p>Steps are numbered from the epoch. Each is gathered in <em>rounds</em> of about a second, so
- * that the end of a long step finds little work left.
+ * <p>Steps are numbered from the epoch, plus the offset. Each is gathered in <em>rounds</em> of
+ * about a second, so that the end of a long step finds little work left.
  */
 public final class ViewPlan {
   final ViewOutline outline;
@@ -58,9 +58,9 @@ public final class ViewPlan {
     view = merged.view();
     outline = newest.shape().outline(newest.name(), live.id(), live.sinceMicros(), fields);
     this.lastEndMicros = lastEndMicros;
-    cutMicros = lastEndMicros % outline.stepMicros() == 0 ? Micros.NEVER : lastEndMicros;
+    cutMicros = outline.endFrom(lastEndMicros) == lastEndMicros ? Micros.NEVER : lastEndMicros;
     long round = Math.max(settings.windowMicros(), settings.windowOf(Micros.SECOND));
-    while (outline.stepMicros() % round != 0) {
+    while (outline.stepMicros() % round != 0 || outline.offsetMicros() % round != 0) {
       round -= settings.windowMicros();
     }
     roundMicros = round;
@@ -130,7 +130,7 @@ public final class ViewPlan {
   /** Gives a window that was cut short its true end. */
   Answer.ViewResults fromLog(Answer.ViewResults page) {
     AlertPosition next = page.next();
-    if (next.earliest(outline.stepMicros()).endMicros() <= cutMicros) {
+    if (next.earliest(outline).endMicros() <= cutMicros) {
       return page;
     }
     return new Answer.ViewResults(
@@ -141,11 +141,11 @@ public final class ViewPlan {
   }
 
   long stepOf(long timeMicros) {
-    return Math.floorDiv(timeMicros, outline.stepMicros());
+    return Math.floorDiv(timeMicros - outline.offsetMicros(), outline.stepMicros());
   }
 
   long startOf(long step) {
-    return step * outline.stepMicros();
+    return step * outline.stepMicros() + outline.offsetMicros();
   }
 
   long stepsInWindow() {

@@ -18,6 +18,7 @@ final class RandomCase {
       String name,
       int stepSeconds,
       int sizeSeconds,
+      int offsetSeconds,
       String where,
       List<String> key,
       List<String> aggregates,
@@ -29,7 +30,11 @@ final class RandomCase {
     }
 
     String sql() {
-      String lengths = "INTERVAL '" + sizeSeconds + "' SECONDS";
+      String lengths =
+          "INTERVAL '"
+              + sizeSeconds
+              + "' SECONDS"
+              + (offsetSeconds == 0 ? "" : ", INTERVAL '" + offsetSeconds + "' SECONDS");
       String windows =
           stepSeconds == sizeSeconds
               ? "TUMBLE(TABLE events, DESCRIPTOR(event_time), %s)".formatted(lengths)
@@ -127,6 +132,7 @@ final class RandomCase {
         name,
         step,
         step * pick(1, 2, 3, 7),
+        pick(0, 0, 1, -1, 5),
         pick("1 = 1", "(" + condition(3) + " OR " + condition(1) + ")"),
         key.subList(0, pick(1, 1, 1, 2, 4)),
         aggregates,

@@ -119,7 +119,7 @@ class RandomViewsTest {
     String query =
         """
         WITH own AS (SELECT * FROM events WHERE (%4$s) AND %7$s IS NOT NULL),
-          ends AS (SELECT DISTINCT %2$s, event_time - (event_time %% %5$s + %5$s) %% %5$s + %5$s
+          ends AS (SELECT DISTINCT %2$s, event_time - ((event_time - (%8$s)) %% %5$s + %5$s) %% %5$s + %5$s
                    AS window_end FROM own)
         SELECT '%1$s', window_end, %2$s, %3$s FROM ends JOIN own USING (%2$s)
         WHERE event_time >= window_end - %6$s AND event_time < window_end
@@ -132,7 +132,8 @@ class RandomViewsTest {
                 view.where(),
                 view.stepSeconds() * 1_000_000,
                 view.sizeSeconds() * 1_000_000,
-                String.join(" IS NOT NULL AND ", view.key()));
+                String.join(" IS NOT NULL AND ", view.key()),
+                view.offsetSeconds() * 1_000_000);
     List<List<String>> rows = new ArrayList<>();
     try (ResultSet result = sql.executeQuery(query)) {
       while (result.next()) {

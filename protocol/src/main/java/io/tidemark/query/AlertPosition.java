@@ -102,11 +102,11 @@ public record AlertPosition(long endMicros, @Nullable ViewKey after, long view)
   }
 
   /**
-   * The same place for a view with those steps, but just after the previous end. So it skips
-   * nothing if a view with shorter steps takes the name, and cuts that window short.
+   * The same place for that view, but just after the previous end. So it skips nothing if a view
+   * with shorter steps takes the name, and cuts that window short.
    */
-  public AlertPosition earliest(long stepMicros) {
-    return after != null ? this : before(Math.floorDiv(endMicros - 1, stepMicros) * stepMicros + 1);
+  public AlertPosition earliest(ViewOutline outline) {
+    return after != null ? this : before(outline.endFrom(endMicros) - outline.stepMicros() + 1);
   }
 
   public String format() {

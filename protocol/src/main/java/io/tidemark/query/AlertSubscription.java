@@ -188,7 +188,7 @@ public final class AlertSubscription implements Cancellable {
         // The next window may yet be cut short, so it asks for all after the last one.
         long endMicros = page.next().endMicros();
         boolean isAtNextStep = endMicros > next.endMicros() && endMicros == view.endFrom(endMicros);
-        next = isAtNextStep ? page.next().earliest(view.stepMicros()) : page.next();
+        next = isAtNextStep ? page.next().earliest(view) : page.next();
       } else {
         end = answer;
       }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
  * All that a reader must know of a view on a cluster: how to spell its results, and whom to ask.
  *
  * @param id tells it from an earlier or later view of the same name
+ * @param offsetMicros windows end this long after each multiple of the step. It is below the step
  * @param keyColumns the grouping columns, in order
  */
 public record ViewOutline(
@@ -22,6 +23,7 @@ public record ViewOutline(
     long sinceMicros,
     long stepMicros,
     long sizeMicros,
+    long offsetMicros,
     List<Field> keyColumns,
     List<String> valueNames) {
   /** Every partition sends to each that has keys of the view, so the pairs are limited. */
@@ -80,9 +82,9 @@ public record ViewOutline(
     return endFrom(sinceMicros + 1);
   }
 
-  /** The first multiple of the step at or after that time. */
+  /** The first edge of a step at or after that time. */
   public long endFrom(long timeMicros) {
-    return timeMicros + Math.floorMod(-timeMicros, stepMicros);
+    return timeMicros + Math.floorMod(offsetMicros - timeMicros, stepMicros);
   }
 
   /** A result's aggregates, each under its name, in the order of SELECT. */

@@ -13,16 +13,33 @@ import java.util.List;
  * @param keyColumns indexes into {@link Field#columnsWith}
  */
 public record ViewShape(
-    long stepMicros, long sizeMicros, List<Integer> keyColumns, List<String> valueNames) {
+    long stepMicros,
+    long sizeMicros,
+    long offsetMicros,
+    List<Integer> keyColumns,
+    List<String> valueNames) {
+
+  /** The plans of {@code VIEW_PLAN} 1 begin with their step, which is never this. */
+  private static final int VERSION_MARK = 0;
 
   public static ViewShape read(WireReader in) {
-    return new ViewShape(
-        in.varint(), in.varint(), in.list(WireReader::natural), in.list(WireReader::string));
+    long first = in.varint();
+    return first == VERSION_MARK
+        ? new ViewShape(
+            in.varint(),
+            in.varint(),
+            in.varint(),
+            in.list(WireReader::natural),
+            in.list(WireReader::string))
+        : new ViewShape(
+            first, in.varint(), 0, in.list(WireReader::natural), in.list(WireReader::string));
   }
 
   public WireWriter writeTo(WireWriter out) {
-    return out.varint(stepMicros)
+    return out.varint(VERSION_MARK)
+        .varint(stepMicros)
         .varint(sizeMicros)
+        .varint(offsetMicros)
         .list(keyColumns, (to, column) -> to.varint(column))
         .list(valueNames, WireWriter::string);
   }
@@ -33,6 +50,7 @@ public record ViewShape(
       throw new MalformedException("A saved view has a key column that the events lack.");
     }
     List<Field> key = keyColumns.stream().map(columns::get).toList();
-    return new ViewOutline(name, id, sinceMicros, stepMicros, sizeMicros, key, valueNames);
+    return new ViewOutline(
+        name, id, sinceMicros, stepMicros, sizeMicros, offsetMicros, key, valueNames);
   }
 }

@@ -43,7 +43,7 @@ public enum Format {
   /** Saved events in columns, within entries and feeds. */
   BATCH(Scope.REPLICATED, 1, 1),
   /** What a view is compiled to. */
-  VIEW_PLAN(Scope.REPLICATED, 1, 1),
+  VIEW_PLAN(Scope.REPLICATED, 1, 2),
   HISTORY_FILE(Scope.REPLICATED, 1, 1),
   ARCHIVE_RECORD(Scope.REPLICATED, 1, 2),
 

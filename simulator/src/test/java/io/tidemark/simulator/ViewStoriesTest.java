@@ -474,6 +474,7 @@ class ViewStoriesTest {
         name,
         SECOND,
         seconds * SECOND,
+        0,
         new ModelView.Filter("amount > 0", event -> event.amount() > 0),
         List.of(group),
         List.of(distinct, new ModelView.Sum(null, false, null)),

@@ -3,7 +3,7 @@ package io.tidemark.views;
 import io.tidemark.time.Stamp;
 
 /**
- * Windows {@code [end - size, end)}, for each end that is a multiple of the step.
+ * Windows {@code [end - size, end)}, for each end that is a multiple of the step, plus the offset.
  *
  * <p>An event matters to at most three steps, however many windows hold it: the ones in which its
  * stamp begins, has its midpoint, and ends. Those are its roles there.
@@ -16,7 +16,7 @@ import io.tidemark.time.Stamp;
  *   wholly in the window     ENDS, if it FITS         BEGINS, if it FITS
  * </pre>
  */
-public record Hop(long stepMicros, long sizeMicros) {
+public record Hop(long stepMicros, long sizeMicros, long offsetMicros) {
   static final int BEGINS = 1;
   static final int FILED = 2;
   static final int ENDS = 4;
@@ -30,12 +30,15 @@ public record Hop(long stepMicros, long sizeMicros) {
     if (stepMicros <= 0 || sizeMicros < stepMicros || sizeMicros % stepMicros != 0) {
       throw new IllegalArgumentException(
           "The size, %s, is no multiple of the step, %s.".formatted(sizeMicros, stepMicros));
+    } else if (offsetMicros < 0 || offsetMicros >= stepMicros) {
+      throw new IllegalArgumentException(
+          "The offset, %s, is not within the step, %s.".formatted(offsetMicros, stepMicros));
     }
   }
 
   /** The start of the step that holds the time. */
   public long stepOf(long timeMicros) {
-    return timeMicros - Math.floorMod(timeMicros, stepMicros);
+    return timeMicros - Math.floorMod(timeMicros - offsetMicros, stepMicros);
   }
 
   /** The start of the window with that end. One that was cut short starts where it would have. */

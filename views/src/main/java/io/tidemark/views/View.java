@@ -25,7 +25,8 @@ public record View(
     Set<Integer> usedColumns) {
 
   public ViewShape shape() {
-    return new ViewShape(hop.stepMicros(), hop.sizeMicros(), keyColumns, valueNames);
+    return new ViewShape(
+        hop.stepMicros(), hop.sizeMicros(), hop.offsetMicros(), keyColumns, valueNames);
   }
 
   /** Whether the row is one of this view's events: it passes WHERE, and has a whole key. */

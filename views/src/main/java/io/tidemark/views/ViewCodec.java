@@ -57,7 +57,7 @@ public final class ViewCodec {
       return new View(
           saved.name(),
           saved.sql(),
-          new Hop(shape.stepMicros(), shape.sizeMicros()),
+          new Hop(shape.stepMicros(), shape.sizeMicros(), shape.offsetMicros()),
           where,
           shape.keyColumns(),
           aggregates,

@@ -96,7 +96,7 @@ final class KeyAlerts {
     for (Row row : rows) {
       LongStream.of(row.earliest, row.midpoint(), row.latest)
           .flatMap(time -> LongStream.of(time, time + sizeMicros))
-          .map(time -> (Math.floorDiv(Math.max(time, sinceMicros), stepMicros) + 1) * stepMicros)
+          .map(time -> view.hop().stepOf(Math.max(time, sinceMicros)) + stepMicros)
           .distinct()
           .forEach(end -> byEnd.computeIfAbsent(end, first -> new ArrayList<>()).add(row));
     }

@@ -42,7 +42,7 @@ class AlertsCheckTest {
       new View(
           "spend",
           "",
-          new Hop(STEP, SIZE),
+          new Hop(STEP, SIZE, 0),
           Condition.always(),
           List.of(ViewCatalog.KEY),
           List.of(

@@ -31,6 +31,7 @@ public record ModelView(
     String name,
     long stepMicros,
     long sizeMicros,
+    long offsetMicros,
     Filter where,
     List<Column> groups,
     List<Sum> aggregates,
@@ -85,7 +86,7 @@ public record ModelView(
 
   public String sql() {
     String keys = groups.stream().map(Column::sql).collect(Collectors.joining(", "));
-    return ("CREATE OR REPLACE VIEW %s AS SELECT %s, %s FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), %s, %s))"
+    return ("CREATE OR REPLACE VIEW %s AS SELECT %s, %s FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), %s, %s, %s))"
             + " WHERE %s GROUP BY %s, window_start, window_end%s")
         .formatted(
             name,
@@ -95,6 +96,7 @@ public record ModelView(
                 .collect(Collectors.joining(", ")),
             interval(stepMicros),
             interval(sizeMicros),
+            interval(offsetMicros),
             where.sql(),
             keys,
             having.isEmpty()
@@ -110,7 +112,8 @@ public record ModelView(
   }
 
   public ModelView with(List<List<Limit>> otherHaving) {
-    return new ModelView(name, stepMicros, sizeMicros, where, groups, aggregates, otherHaving);
+    return new ModelView(
+        name, stepMicros, sizeMicros, offsetMicros, where, groups, aggregates, otherHaving);
   }
 
   /** Empty if the event is not one of the view's. */
@@ -124,7 +127,12 @@ public record ModelView(
 
   /** A window that was cut short starts where it would have. */
   long startOf(long end) {
-    return end + Math.floorMod(-end, stepMicros) - sizeMicros;
+    return endFrom(end) - sizeMicros;
+  }
+
+  /** The first edge of a step at or after that time. */
+  long endFrom(long time) {
+    return time + Math.floorMod(offsetMicros - time, stepMicros);
   }
 
   /** The final, from all of the key's events. */

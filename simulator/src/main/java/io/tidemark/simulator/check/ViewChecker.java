@@ -56,7 +56,7 @@ public final class ViewChecker {
 
     /** Those of a last window that ends there, within a step. */
     List<ViewResult> alertsOfCut(long end) {
-      long previous = end - end % first().stepMicros();
+      long previous = first().endFrom(end + 1) - first().stepMicros();
       return events.keySet().stream()
           .filter(
               key ->
@@ -78,8 +78,7 @@ public final class ViewChecker {
           (key, own) -> {
             Set<Long> ends = new TreeSet<>();
             for (Event event : own) {
-              long end =
-                  Math.floorDiv(Math.max(since, event.savedStamp().earliest()), step) * step + step;
+              long end = first().endFrom(Math.max(since, event.savedStamp().earliest()) + 1);
               for (;
                   end <= event.savedStamp().latest() + first().sizeMicros() + step;
                   end += step) {
@@ -178,12 +177,12 @@ public final class ViewChecker {
 
   /** The end of the last window that an answer covers. */
   private long lastEndOf(Query.OfView query, Answer.ViewResults answer) {
-    return lastEndBefore(answer.next(), requireNonNull(outlines.get(query.view())).stepMicros());
+    return lastEndBefore(answer.next(), requireNonNull(outlines.get(query.view())));
   }
 
-  private static long lastEndBefore(AlertPosition place, long stepMicros) {
+  private static long lastEndBefore(AlertPosition place, ViewOutline view) {
     long end = place.endMicros();
-    return place.after() != null ? end : end - (end % stepMicros == 0 ? stepMicros : 1);
+    return place.after() != null ? end : end - (view.endFrom(end) == end ? view.stepMicros() : 1);
   }
 
   /** Whether its view exists, or has been replaced and has those alerts among its last. */
@@ -461,8 +460,8 @@ public final class ViewChecker {
         got.stream().collect(Collectors.groupingBy(ViewResult::endMicros));
     Set<Long> ends = new TreeSet<>(byEnd.keySet());
     ends.addAll(truth.alerts().subMap(from.endMicros(), true, to.endMicros(), true).keySet());
-    long last = lastEndBefore(to, view.stepMicros());
-    if (last % view.stepMicros() != 0
+    long last = lastEndBefore(to, requireNonNull(outlines.get(id)));
+    if (view.endFrom(last) != last
         && from.endMicros() <= last
         && world.layout().settings().windowOf(last) == last) {
       promise.require(
@@ -475,7 +474,7 @@ public final class ViewChecker {
     for (long end : ends) {
       long start = view.startOf(end);
       List<ViewResult> all =
-          end == last && end % view.stepMicros() != 0
+          end == last && view.endFrom(end) != end
               ? truth.alertsOfCut(end)
               : truth.alerts().getOrDefault(end, List.of());
       List<ViewResult> given = byEnd.getOrDefault(end, List.of());

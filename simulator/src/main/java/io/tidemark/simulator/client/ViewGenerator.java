@@ -32,7 +32,8 @@ public final class ViewGenerator {
   }
 
   public ModelView view(String name) {
-    long step = world.layout().settings().windowMicros() * draws.pick(1, 1, 1, 2, 3, 5);
+    long window = world.layout().settings().windowMicros();
+    long step = window * draws.pick(1, 1, 1, 2, 3, 5);
     List<ModelView.Column> groups =
         draws.oneIn(3)
             ? List.of(KEY)
@@ -44,6 +45,7 @@ public final class ViewGenerator {
             name,
             step,
             step * draws.pick(1, 1, 2, 3, 7, 70),
+            window * draws.pick(0, 0, 1, 2, 4),
             draws.oneIn(2) ? filters().get(0) : draws.pick(filters()),
             groups,
             aggregates,

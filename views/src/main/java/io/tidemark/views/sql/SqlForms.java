@@ -18,7 +18,9 @@ final class SqlForms {
   static final String FROM =
       "Write FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), size)) or FROM"
           + " TABLE(HOP(TABLE events, DESCRIPTOR(event_time), step, size)), with lengths such as"
-          + " INTERVAL '10' MINUTES.";
+          + " INTERVAL '10' MINUTES. An offset may follow the size.";
+  static final String OFFSET =
+      "An offset is INTERVAL 'n' SECONDS, MINUTES, HOURS or DAYS, where n may be negative.";
   static final String INTERVAL =
       "A length is INTERVAL 'n' SECONDS, MINUTES, HOURS or DAYS, where n is above 0.";
   static final String GROUP_BY =

@@ -4,6 +4,8 @@ import io.tidemark.time.Micros;
 import io.tidemark.views.Hop;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.calcite.avatica.util.TimeUnitRange;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlFunction;
@@ -20,13 +22,17 @@ final class WindowBinder {
           TimeUnitRange.HOUR, "h",
           TimeUnitRange.DAY, "d");
 
+  private static final Pattern NUMBER = Pattern.compile("([-+]?)(\\d+(\\.\\d{1,6})?)");
+
   private WindowBinder() {}
 
   static Hop bind(SqlNode from, ViewLimits limits) {
     SqlNode function = soleOperand(from, SqlKind.COLLECTION_TABLE);
-    if (!(function instanceof SqlCall call)
-        || call.getFunctionQuantifier() != null
-        || !(isCall(call, "TUMBLE", 3) || isCall(call, "HOP", 4))) {
+    if (!(function instanceof SqlCall call) || call.getFunctionQuantifier() != null) {
+      throw new SqlFault(function, SqlForms.FROM);
+    }
+    boolean hasOffset = isCall(call, "TUMBLE", 4) || isCall(call, "HOP", 5);
+    if (!(hasOffset || isCall(call, "TUMBLE", 3) || isCall(call, "HOP", 4))) {
       throw new SqlFault(function, SqlForms.FROM);
     }
     List<SqlNode> operands = call.getOperandList();
@@ -36,9 +42,9 @@ final class WindowBinder {
     }
     requireName(time.operand(0), "event_time");
     SqlNode step = operands.get(2);
-    SqlNode size = operands.get(operands.size() - 1);
-    long stepMicros = micros(step, limits);
-    long sizeMicros = micros(size, limits);
+    SqlNode size = operands.get(operands.size() - (hasOffset ? 2 : 1));
+    long stepMicros = length(step, limits);
+    long sizeMicros = length(size, limits);
     if (stepMicros % limits.windowMicros() != 0) {
       throw new SqlFault(
           step,
@@ -50,7 +56,8 @@ final class WindowBinder {
           "The size must be a multiple of the step, which comes first and is %s."
               .formatted(Micros.format(stepMicros)));
     }
-    return new Hop(stepMicros, sizeMicros);
+    long offsetMicros = hasOffset ? offset(operands.get(operands.size() - 1), limits) : 0;
+    return new Hop(stepMicros, sizeMicros, Math.floorMod(offsetMicros, stepMicros));
   }
 
   static boolean isCall(SqlCall call, String function, int operands) {
@@ -59,29 +66,46 @@ final class WindowBinder {
         && call.operandCount() == operands;
   }
 
-  private static long micros(SqlNode node, ViewLimits limits) {
-    if (!(node instanceof SqlIntervalLiteral literal)) {
+  private static long length(SqlNode node, ViewLimits limits) {
+    long micros = micros(node, SqlForms.INTERVAL);
+    if (micros <= 0) {
       throw new SqlFault(node, SqlForms.INTERVAL);
-    }
-    var interval = literal.getValueAs(SqlIntervalLiteral.IntervalValue.class);
-    String unit = UNITS.get(interval.getIntervalQualifier().timeUnitRange);
-    String number = interval.getIntervalLiteral();
-    if (unit == null
-        || interval.getSign() < 0
-        || !number.matches("(?=.*[1-9])\\d+(\\.\\d{1,6})?")) {
-      throw new SqlFault(node, SqlForms.INTERVAL);
-    }
-    long micros;
-    try {
-      micros = Micros.parse(number + unit);
-    } catch (IllegalArgumentException tooLong) {
-      micros = Long.MAX_VALUE;
-    }
-    if (micros > limits.maxSizeMicros()) {
+    } else if (micros > limits.maxSizeMicros()) {
       throw new SqlFault(
           node, "A window may be at most " + Micros.format(limits.maxSizeMicros()) + " long.");
     }
     return micros;
+  }
+
+  private static long offset(SqlNode node, ViewLimits limits) {
+    long micros = micros(node, SqlForms.OFFSET);
+    if (Math.abs(micros) > limits.maxSizeMicros() || micros % limits.windowMicros() != 0) {
+      throw new SqlFault(
+          node,
+          "The offset must be a multiple of the setting 'window', which is %s, and at most %s either way."
+              .formatted(
+                  Micros.format(limits.windowMicros()), Micros.format(limits.maxSizeMicros())));
+    }
+    return micros;
+  }
+
+  /** One that is too long for a long gives the longest of its sign. */
+  private static long micros(SqlNode node, String allowed) {
+    if (!(node instanceof SqlIntervalLiteral literal)) {
+      throw new SqlFault(node, allowed);
+    }
+    var interval = literal.getValueAs(SqlIntervalLiteral.IntervalValue.class);
+    String unit = UNITS.get(interval.getIntervalQualifier().timeUnitRange);
+    Matcher number = NUMBER.matcher(interval.getIntervalLiteral());
+    if (unit == null || !number.matches()) {
+      throw new SqlFault(node, allowed);
+    }
+    int sign = number.group(1).equals("-") ? -interval.getSign() : interval.getSign();
+    try {
+      return sign * Micros.parse(number.group(2) + unit);
+    } catch (IllegalArgumentException tooLong) {
+      return sign * Long.MAX_VALUE;
+    }
   }
 
   private static SqlNode soleOperand(SqlNode node, SqlKind kind) {

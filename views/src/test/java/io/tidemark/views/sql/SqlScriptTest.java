@@ -49,7 +49,7 @@ class SqlScriptTest {
         .containsExactly(
             new Field("card", Field.Type.STRING), new Field("items", Field.Type.BIGINT));
     assertThat(catalog.views()).map(View::sql).containsExactly(replaced);
-    assertThat(catalog.views().get(0).hop()).isEqualTo(new Hop(2_000_000, 3_600_000_000L));
+    assertThat(catalog.views().get(0).hop()).isEqualTo(new Hop(2_000_000, 3_600_000_000L, 0));
   }
 
   @ParameterizedTest
@@ -59,6 +59,21 @@ class SqlScriptTest {
 
     assertThat(apply(sql).views().get(0).possibleAmounts()).isEqualTo(amountsOf("amount > 0"));
     assertThat(apply(VIEW + ";" + comment + "DROP VIEW v; /* none */").views()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '~',
+      value = {"'5' HOUR, 5h", "'-8' HOURS, 16h", "-'330' MINUTE, 1110m", "'1' DAY, 0s"})
+  void anOffsetMovesMidnight(String offset, String afterUtc) {
+    String sql =
+        VIEW.replace("HOP", "TUMBLE").replace("'2' SECOND", "'1' DAY").replace("'1' HOUR", offset);
+
+    Hop hop = apply(sql).views().get(0).hop();
+
+    long midnight = Micros.parse("10d") + Micros.parse(afterUtc);
+    assertThat(hop.stepOf(midnight)).isEqualTo(midnight);
+    assertThat(hop.stepOf(midnight - 1)).isEqualTo(midnight - Micros.parse("1d"));
   }
 
   @Test
@@ -158,6 +173,9 @@ class SqlScriptTest {
           INTERVAL '1' HOUR | ^INTERVAL '25' HOURS | at most 1d
           INTERVAL '1' HOUR | ^INTERVAL '99999999999999999999' DAYS | at most 1d
           INTERVAL '1' HOUR | ^INTERVAL '1' MONTH | DAYS
+          '1' HOUR | '1' HOUR, ^INTERVAL '0.5' SECOND | offset must be a multiple
+          '1' HOUR | '1' HOUR, ^INTERVAL '-25' HOURS | at most 1d either way
+          '1' HOUR | '1' HOUR, ^8 | may be negative
           amount > 0 | ^card = 'x' | ADD COLUMN
           amount > 0 | amount > ^'5' | BIGINT is compared with a STRING
           amount > 0 | key IN ('a', ^5) | STRING is compared with a BIGINT

@@ -229,7 +229,8 @@ public final class SqlCalls {
               .put("sql", view.newest().view().sql())
               .put("since", view.sinceMicros())
               .put("step", outline.stepMicros())
-              .put("size", outline.sizeMicros());
+              .put("size", outline.sizeMicros())
+              .put("offset", outline.offsetMicros());
       outline.keyColumns().stream().map(Field::name).forEach(json.putArray("key")::add);
       outline.valueNames().forEach(json.putArray("values")::add);
     }

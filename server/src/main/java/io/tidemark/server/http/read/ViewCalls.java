@@ -152,7 +152,7 @@ public final class ViewCalls {
     if (view.endFrom(endMicros) != endMicros) {
       throw Problem.malformed(
           "window_end",
-          "%d is no multiple of the view's step, %s. The next window ends at %d."
+          "No window ends at %d: the view's step is %s. The next window ends at %d."
               .formatted(endMicros, Micros.format(view.stepMicros()), view.endFrom(endMicros)));
     } else if (endMicros < view.firstEndMicros()) {
       throw Problem.notFound(
