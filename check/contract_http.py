@@ -167,7 +167,8 @@ def calls(v):
         yield problem(target, v.cluster.call(v.node, target), 404)
     for method, target in (("GET", "/v1/events"), ("POST", "/v1/status"), ("DELETE", result)):
         yield problem((method, target), v.cluster.call(v.node, target, method), 405)
-    for window, wait, status in ((past, "60s", "final"), (past - 20 * SECOND, None, "final"), (soon, "0s", "provisional"), (soon, None, "provisional")):
+    first = v.rules.start(int(v.get("windows", 0).body["detail"].split("started, at ")[1].split(".")[0]))
+    for window, wait, status in ((past, "60s", "final"), (max(first, past - 20 * SECOND), None, "final"), (soon, "0s", "provisional"), (soon, None, "provisional")):
         idle = v.result("idle", window, wait=wait)
         yield same(f"an idle key in {window}", [idle.get("totals"), values(idle.get("pairs", {}))], [
             {"status": status, "count": 0, "sum": 0, "sum_low": 0, "sum_high": 0, "signals": 0}, {"certain": 0, "likely": 0, "possible": 0}])
@@ -175,11 +176,11 @@ def calls(v):
         if status == "provisional":
             yield same("how far its pairs are complete", past < page.pop("complete_before", 0) <= now(), True)
         yield same("its pairs", page, {"status": status, "pairs": [], "next": None})
-    for window in (0, past - 86_400 * SECOND):
+    for window in (0, past - 86_400 * SECOND, v.rules.start(first - 5 * SECOND)):
         for rest in ((), ("keys", "idle"), ("keys", "idle", "pairs")):
             yield problem(("before the cluster's start", window, rest), v.get("windows", window, *rest), 404)
     oldest = v.finals(1, from_=0)[0][1]["window"]
-    for window in (oldest - 5 * SECOND, soon):
+    for window in (*(one for one in [max(first, oldest - 5 * SECOND)] if one < oldest), soon):
         yield same("an empty window", ((reply := v.get("windows", window)).status, reply.body), (200, []))
     for window, allowed in ((2**63 - 1, (200, 400)), (-(2**63) + SECOND, (400, 404))):
         yield same("a window at the end of time", v.get("windows", v.rules.start(window), "keys", "k").status in allowed, True)

@@ -280,7 +280,9 @@ def read_stream(cluster: Cluster, path: str, window: int, last_id: str = "") -> 
         for line in reply:
             name, _, value = line.decode().strip().partition(":")
             if line == b"\n" and "data" in fields:
-                break
+                if fields.pop("event", "") != "position":
+                    break
+                fields.clear()
             fields[name] = value.strip()
     body = json_lines(fields["data"])
     return {"stream": path, "window": window, "last_id": last_id, "id": fields["id"], "body": body}

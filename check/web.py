@@ -88,7 +88,8 @@ def stream(url, target, last_id=None, timeout=10, stall=None):
                 name, _, value = line.rstrip("\r\n").partition(":")
                 fields[name] = value.removeprefix(" ")
             else:
-                yield fields.get("id"), json.loads(fields.get("data", "null"))
+                is_result = fields.get("event") not in ("position", "end")
+                yield fields.get("id"), json.loads(fields.get("data", "null")) if is_result else None
                 fields = {}
     except BROKEN:
         return

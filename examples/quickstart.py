@@ -64,9 +64,9 @@ def finals(nodes, key, since):
                         if not problem["retry"]:
                             raise ValueError(problem["detail"])
                         break
-                    if "id" in event:  # It comes without data after a window that has no final.
+                    if "id" in event:
                         headers = {"Last-Event-ID": event["id"]}
-                    if "data" in event:
+                    if "data" in event and event.get("event") != "position":
                         yield json.loads(event["data"])
                     event = {}
         except urllib.error.HTTPError as error:

@@ -40,7 +40,7 @@ export async function getEvents(path) {
   if (!events.some(({ type }) => type === "end")) {
     throw new Error(events.find(({ type }) => type === "problem")?.data.detail ?? "The answer broke off.");
   }
-  return events.filter(({ data }) => data);
+  return events.filter(({ type, data }) => data && type !== "position" && type !== "end");
 }
 
 export function post(path, body) {

@@ -200,6 +200,7 @@ paths:
       parameters:
         - {name: key, in: query, required: true, description: Repeat it for several., schema: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}}
         - {name: last, in: query, description: "How many windows: at most a horizon's worth, and 100,000 results in all.", schema: {type: integer, minimum: 1, default: 1}}
+        - {name: allow_stale, in: query, description: "Also take the totals of an owner that has not heard from most lanes for 2 s, in place of a 503.", schema: {type: boolean, default: false}}
       responses:
         "200":
           description: A line for each key, in the order given, and for each window, the oldest first. All keys have the same windows. An idle one has zeros.
@@ -225,14 +226,14 @@ paths:
       description: |
         Each key and window is sent once, with an `id`, when neither its totals nor its pairs are provisional.
         The order is the same on every node, so any node resumes from that `id` with nothing missed
-        or repeated. An event with an `id` and no `data` says how far the stream has come: it is sent
+        or repeated. An event of type `position`, with an `id` and the `data` `{}`, says how far the stream has come: it is sent
         after windows without finals, and first of all if there is no `from`. Resume from the last `id`
         of either kind. Comments keep a quiet stream alive. If `keep` has removed what is asked for,
         the stream ends with an event of type `problem`. So it does if this node has fallen behind
         the rest of the cluster; the code is then `behind`, and the reader should resume elsewhere.
         The stream goes on through the windows that an accepted loss has left incomplete. An event of type
         `incomplete` names them before their results, and also if they have none. Its `data` is an IncompleteSpan.
-        With `to`, its last event has the type `end`, an `id` and no `data`. A stream that stops without it is not whole.
+        With `to`, its last event has the type `end`, an `id` and the `data` `{}`. A stream that stops without it is not whole.
       parameters:
         - {name: from, in: query, description: "A time in the first window; by default, the oldest window that is still open.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: to, in: query, description: "Only windows that start before this time; by default, no end. It may not be before `from`.", schema: {$ref: "#/components/schemas/Time"}}
@@ -272,7 +273,7 @@ paths:
       x-right: read
       summary: A view's alerts as server-sent events, ordered by `window_end` and then by key.
       description: |
-        Ids, and events of the types `problem` and `end`, are as in `/v1/results`. If the view is dropped, the problem is `not-found`. So it is after the last alerts of a view that is replaced.
+        Ids, and events of the types `position`, `problem` and `end`, are as in `/v1/results`. If the view is dropped, the problem is `not-found`. So it is after the last alerts of a view that is replaced.
         An event of type `incomplete` names the window ends, `from` up to `until`, whose alerts may be missing or wrong after an accepted loss.
       parameters:
         - $ref: "#/components/parameters/view"

@@ -396,13 +396,23 @@ public final class TidemarkClient implements AutoCloseable {
    * The totals of up to 1,000 keys in the {@code last} windows, the open one included, as they
    * stand. They come by key, and then by window, the oldest first. Each has its own status, and an
    * idle key has zeros. Calls that are under way together share their queries, so a call for each
-   * key costs the cluster little more than one for all.
+   * key costs the cluster little more than one for all. The call fails if no owner in reach has
+   * heard from most lanes for 2 s.
    *
    * @throws IllegalArgumentException if a key is malformed, or the windows span more than a horizon
    */
   public CompletableFuture<List<KeyTotals>> totals(Collection<String> keys, int last) {
     require(nodes.rights().mayRead(), "read");
     return totals.start(new TotalsRead(layout(), keys, last));
+  }
+
+  /**
+   * As {@link #totals}, but it also takes the answer of an owner that is cut off. Compare each
+   * {@code completeBeforeMicros} with your clock before you trust a zero.
+   */
+  public CompletableFuture<List<KeyTotals>> totalsEvenIfStale(Collection<String> keys, int last) {
+    require(nodes.rights().mayRead(), "read");
+    return totals.start(new TotalsRead(layout(), keys, last).allowStale());
   }
 
   /**

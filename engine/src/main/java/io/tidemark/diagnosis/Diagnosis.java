@@ -104,7 +104,10 @@ public record Diagnosis(String summary, boolean stalled, List<Incident> incident
     return new Incident(
         "behind",
         lanes,
-        lanes.isEmpty() ? "the owners are behind" : "late lanes: " + evidence.some(lanes),
+        lanes.isEmpty()
+            ? "the owners of %d of %d partitions are behind"
+                .formatted(evidence.latePartitions(), evidence.layout.partitions())
+            : "late lanes: " + evidence.some(lanes),
         "Every node answers, so a processor, a disk or a link can't keep up, or a backlog is being cleared.",
         Risk.NONE,
         List.of(

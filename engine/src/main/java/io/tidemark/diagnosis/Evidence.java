@@ -11,9 +11,11 @@ import io.tidemark.survey.PeerStatus;
 import io.tidemark.survey.Symptom;
 import io.tidemark.survey.Symptom.Kind;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -56,7 +58,19 @@ final class Evidence {
   }
 
   boolean isStalled() {
-    return !redundancy.stalls().isEmpty() || with(Kind.FINALS_WAIT).size() == seen.size();
+    return !redundancy.stalls().isEmpty() || latePartitions() > 0;
+  }
+
+  /** How many partitions have no owner that gives their finals on time. */
+  int latePartitions() {
+    Set<Integer> punctual = new HashSet<>();
+    seen.forEach(
+        (node, status) -> {
+          Set<Integer> own = new HashSet<>(status.copies().partitions());
+          symptoms(node, Kind.FINALS_LATE).forEach(late -> late.nodes().forEach(own::remove));
+          punctual.addAll(own);
+        });
+    return layout.partitions() - punctual.size();
   }
 
   List<Integer> with(Kind kind) {

@@ -38,6 +38,9 @@ public interface NodeService {
   /** This node's own frontier: the furthest back that a hold can be placed now. */
   long promisedMicros();
 
+  /** When the cluster first started, or {@code Micros.NEVER} while this node does not know. */
+  long startMicros();
+
   /** A time that has surely passed. Empty while this node knows none. */
   OptionalLong readClock();
 

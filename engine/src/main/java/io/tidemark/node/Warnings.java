@@ -47,6 +47,13 @@ record Warnings(
           Kind.FINALS_WAIT.of("", IntStream.of(lanes).limit(MAX_LANES_NAMED).boxed().toList()));
       oldestHold().ifPresent(found::add);
     }
+    List<Integer> late =
+        owner.caughtUpPartitions().stream()
+            .filter(partition -> isOverdue(owner.workedBeforeMicros(partition)))
+            .toList();
+    if (!late.isEmpty()) {
+      found.add(Kind.FINALS_LATE.of("", late));
+    }
     ingest.overload().ifPresent(cause -> found.add(Kind.OVERLOADED.of(cause + ".")));
     cold.get().flatMap(Warnings::describe).map(Kind.COLD_STORE::of).ifPresent(found::add);
     slowestView().ifPresent(found::add);

@@ -203,6 +203,11 @@ public final class Owner {
         .toList();
   }
 
+  /** How far a partition's windows are counted here: its frontier, unless that work lags. */
+  public long workedBeforeMicros(int partition) {
+    return groupOf(partition).orElseThrow().shard(partition).workedBeforeMicros();
+  }
+
   /** Takes a message of {@link Topic#ARCHIVE}, after its topic byte. */
   public void receive(int from, WireReader in) {
     ArchiveMessage type = in.oneOf(ArchiveMessage.values());

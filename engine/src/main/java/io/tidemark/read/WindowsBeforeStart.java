@@ -2,17 +2,22 @@ package io.tidemark.read;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.query.Answer;
+import io.tidemark.query.CompleteBefore;
 import io.tidemark.query.Query;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Says that there is no such window, where the owner would give zeros for one that ended over a
- * horizon before the cluster first started. No node can have taken an event that old. The owner is
- * still asked, so that a start that some clock got wrong can never hide a result.
+ * Says that there is no such window, where the owner would give zeros for one that ended before the
+ * cluster first started. An earlier cluster may have had events then. The owner is still asked, so
+ * that neither an event's own stamp nor a start that some clock got wrong can hide a result.
  */
 public final class WindowsBeforeStart implements QueryTransport.Local {
   private static final Answer START_UNKNOWN =
@@ -38,12 +43,35 @@ public final class WindowsBeforeStart implements QueryTransport.Local {
 
   private Answer checked(Query query, Answer answer) {
     long time = startMicros.getAsLong();
-    if (!(query instanceof Query.OfWindow one)
-        || one.window() >= time - settings.horizonMicros() - settings.windowMicros()
-        || !isEmpty(answer)) {
+    if (!(query instanceof Query.OfWindow one)) {
       return answer;
+    } else if (endsBy(one.window(), time) && isEmpty(answer)) {
+      return time == Micros.NEVER ? START_UNKNOWN : new Answer.BeforeStart(time);
     }
-    return time == Micros.NEVER ? START_UNKNOWN : new Answer.BeforeStart(time);
+    return query instanceof Query.RecentTotals totals
+            && answer instanceof Answer.Blocks blocks
+            && endsBy(totals.firstWindow(settings), time)
+        ? withoutFinalZeros(blocks, time)
+        : answer;
+  }
+
+  private boolean endsBy(long window, long timeMicros) {
+    return window <= timeMicros - settings.windowMicros();
+  }
+
+  /** A new cluster's scorers are served at once, so the windows that it lacks stay provisional. */
+  private Answer withoutFinalZeros(Answer.Blocks answer, long startMicros) {
+    long frontier = Math.min(CompleteBefore.of(answer), answer.nextMicros());
+    List<ResultBlock> blocks = new ArrayList<>();
+    for (ResultBlock block : answer.blocks()) {
+      blocks.add(
+          endsBy(block.window(), startMicros) && block.bytes().length == 0
+              ? new ResultBlock(
+                      block.partition(), block.window(), Stage.PROVISIONAL, false, block.bytes())
+                  .completeBefore(frontier)
+              : block);
+    }
+    return new Answer.Blocks(answer.owner(), blocks, answer.nextMicros(), answer.incomplete());
   }
 
   private static boolean isEmpty(Answer answer) {

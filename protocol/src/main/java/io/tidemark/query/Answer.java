@@ -185,7 +185,7 @@ public sealed interface Answer {
   /** The window ended over a horizon before {@code clusterStartMicros}, so it can hold no event. */
   record BeforeStart(long clusterStartMicros) implements Answer {
     public String detail() {
-      return "There is no such window: it ended over a horizon before the cluster first started, at %d. Times are in microseconds."
+      return "There is no such window: it ended before the cluster first started, at %d. Times are in microseconds."
           .formatted(clusterStartMicros);
     }
   }

@@ -180,7 +180,13 @@ public sealed interface Query {
    * {@link #OPEN}. Answered at once by {@link Answer.Blocks}, with a block without pairs for each
    * window. A key that a block lacks was idle.
    */
-  record RecentTotals(int partition, List<String> keys, long window, int last) implements OfWindow {
+  record RecentTotals(int partition, List<String> keys, long window, int last, boolean allowsStale)
+      implements OfWindow {
+    /** The answer of a node that hears few lanes, unless the query {@code allowsStale}. */
+    public static final Answer STALE =
+        new Answer.Unavailable(
+            "It has not heard from most lanes lately, so its totals may lack most events. Ask in another region, or allow stale totals.");
+
     /** Stands for the window that holds the present, by the clock of the node that answers. */
     public static final long OPEN = Micros.NEVER;
 
@@ -188,6 +194,10 @@ public sealed interface Query {
 
     /** The most that the number of keys times {@code last} may be. */
     public static final int MAX_RESULTS = 100_000;
+
+    public RecentTotals(int partition, List<String> keys, long window, int last) {
+      this(partition, keys, window, last, false);
+    }
 
     /** What is wrong with a read of so many keys, or null. */
     public static @Nullable String keysFault(int keys) {
@@ -213,7 +223,7 @@ public sealed interface Query {
     }
 
     public RecentTotals upTo(long newestWindow) {
-      return new RecentTotals(partition, keys, newestWindow, last);
+      return new RecentTotals(partition, keys, newestWindow, last, allowsStale);
     }
   }
 

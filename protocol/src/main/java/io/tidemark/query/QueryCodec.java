@@ -39,6 +39,7 @@ public final class QueryCodec {
   private static final int BUSIEST_UNTIL = 11;
   private static final int VANISHED = 12;
   private static final int RECENT_TOTALS = 20;
+  private static final int STALE_TOTALS = 13;
 
   private static final int KEY_OF_VIEW = 30;
   private static final int ALERTS = 31;
@@ -66,7 +67,8 @@ public final class QueryCodec {
     } else if (query instanceof Query.KeyResult result) {
       out.int8(KEY_RESULT).string(result.key()).int64(result.window());
     } else if (query instanceof Query.RecentTotals totals) {
-      out.int8(RECENT_TOTALS).list(totals.keys(), WireWriter::string);
+      out.int8(totals.allowsStale() ? STALE_TOTALS : RECENT_TOTALS);
+      out.list(totals.keys(), WireWriter::string);
       out.int64(totals.window()).varint(totals.last());
     } else if (query instanceof Query.Pairs pairs) {
       out.int8(PAIRS).string(pairs.key()).int64(pairs.window()).varint(pairs.grade().ordinal());
@@ -111,6 +113,8 @@ public final class QueryCodec {
       case KEY_RESULT -> new Query.KeyResult(partition, in.string(), in.int64());
       case RECENT_TOTALS ->
           new Query.RecentTotals(partition, readKeys(in), in.int64(), in.natural());
+      case STALE_TOTALS ->
+          new Query.RecentTotals(partition, readKeys(in), in.int64(), in.natural(), true);
       case PAIRS ->
           new Query.Pairs(
               partition,

@@ -71,6 +71,7 @@ public final class TotalsRead {
   private static final long RESULT_BYTES = 160;
 
   final int last;
+  boolean allowsStale;
   final Collection<Part> parts;
   long startedAtMicros;
   int unansweredParts;
@@ -104,6 +105,12 @@ public final class TotalsRead {
     }
     this.last = last;
     this.parts = List.copyOf(byPartition.values());
+  }
+
+  /** Takes totals even from an owner that is cut off. Their {@code completeBeforeMicros} is old. */
+  public TotalsRead allowStale() {
+    allowsStale = true;
+    return this;
   }
 
   private static void refuseIf(@Nullable String fault) {

@@ -25,7 +25,7 @@ public final class TotalsReader {
   /** Reads are not gathered beyond so many results, which an owner finds in about 0.2 ms. */
   private static final int GATHERED_RESULTS = 4_096;
 
-  private record Target(int partition, long window, int last) {}
+  private record Target(int partition, long window, int last, boolean allowsStale) {}
 
   private static final class Batch {
     final Set<String> keys = new LinkedHashSet<>();
@@ -58,7 +58,7 @@ public final class TotalsReader {
 
   private void gather(Part part, long window) {
     part.read.unansweredParts++;
-    Target target = new Target(part.partition, window, part.read.last);
+    Target target = new Target(part.partition, window, part.read.last, part.read.allowsStale);
     Batch batch = gathered.get(target);
     int mostKeys = Math.min(Query.RecentTotals.MAX_KEYS, GATHERED_RESULTS / target.last());
     if (batch == null || batch.keys.size() + part.keys.size() > mostKeys) {
@@ -88,7 +88,11 @@ public final class TotalsReader {
     openQueries++;
     reads.ask(
         new Query.RecentTotals(
-            target.partition(), List.copyOf(batch.keys), target.window(), target.last()),
+            target.partition(),
+            List.copyOf(batch.keys),
+            target.window(),
+            target.last(),
+            target.allowsStale()),
         0,
         answer -> {
           if (answer instanceof Answer.Blocks blocks) {

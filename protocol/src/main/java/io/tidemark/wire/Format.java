@@ -57,8 +57,8 @@ public enum Format {
 
   /** Nodes talk only if they share it. Builds that do can replace each other node by node. */
   PEER_MESSAGES(Scope.PEERS, 11, 11),
-  /** Version 3 only has a further query. */
-  CLIENT_PROTOCOL(Scope.CLIENTS, 2, 3),
+  /** Versions 3 and 4 only have further queries. */
+  CLIENT_PROTOCOL(Scope.CLIENTS, 2, 4),
 
   /** The answers under {@code /v1/history}. It rises with each stored format that they contain. */
   SERVED_HISTORY(Scope.CLIENTS, 1, 1),

@@ -17,6 +17,7 @@ import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedStore;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
 import io.tidemark.views.sql.SqlChange;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -47,6 +48,24 @@ class DiagnosisTest {
     startWhomItNames();
     expect("unfounded", true, Risk.UNKNOWN);
     run("found");
+    awaitHealth();
+  }
+
+  @Test
+  void theOwnersOfOnePartitionAreBehindWhileOtherNodesAreNot() {
+    boot(6);
+    int[] owners = world.layout().owners(0);
+    Cancellable loss =
+        world
+            .network()
+            .drop(
+                (from, to, message) ->
+                    message[0] == MessageTopic.ROUTE.code()
+                        && IntStream.of(owners).anyMatch(owner -> owner == to));
+    world.runFor(5 * SECOND);
+
+    assertThat(cluster.diagnose(0).summary()).startsWith("finals are waiting");
+    loss.cancel();
     awaitHealth();
   }
 

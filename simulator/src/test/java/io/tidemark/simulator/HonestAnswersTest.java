@@ -103,7 +103,7 @@ class HonestAnswersTest {
     Query ancient = new Query.KeyResult(partition(), KEY, World.EPOCH_MICROS - 3 * SECOND);
     Answer first = read(0, ancient);
     assertThat(first).isInstanceOf(Answer.BeforeStart.class);
-    assertThat(read(0, new Query.KeyResult(partition(), KEY, World.EPOCH_MICROS - SECOND)))
+    assertThat(read(0, new Query.KeyResult(partition(), KEY, window - SECOND)))
         .isInstanceOf(Answer.OneResult.class);
 
     for (SimulatedMachine machine : world.machines()) {

@@ -1,6 +1,7 @@
 package io.tidemark.simulator;
 
 import static io.tidemark.time.Micros.SECOND;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.event.Event;
@@ -8,10 +9,12 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
-import io.tidemark.testkit.KnownBug;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Status;
 import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
@@ -38,8 +41,25 @@ class ScriptedFoundTest {
     cluster.on(0, node -> node.found(code, outcome -> {}));
     world.runFor(15 * SECOND);
 
-    String answer = read(window);
-    KnownBug.expectFailure("scripted-found", () -> assertThat(answer).isNotEqualTo("FINAL 0"));
+    assertThat(read(window)).startsWith("BeforeStart");
+    long later = window + 20 * SECOND;
+    assertThat(statusesUpTo(later))
+        .containsEntry(window, Status.PROVISIONAL)
+        .containsEntry(later, Status.FINAL);
+  }
+
+  private Map<Long, Status> statusesUpTo(long window) {
+    Query query =
+        new Query.RecentTotals(world.layout().partitionOf("shop"), List.of("shop"), window, 30);
+    return ((Answer.Blocks) ask(query))
+        .blocks().stream().collect(toMap(ResultBlock::window, ResultBlock::totalsStatus));
+  }
+
+  private Answer ask(Query query) {
+    List<Answer> got = new ArrayList<>();
+    cluster.on(0, node -> node.querySender().ask(0, query, 0, got::add));
+    cluster.await("an answer", () -> !got.isEmpty());
+    return got.get(0);
   }
 
   private long save(long amount) {
@@ -52,12 +72,9 @@ class ScriptedFoundTest {
   }
 
   private String read(long window) {
-    List<Answer> got = new ArrayList<>();
-    Query query = new Query.KeyResult(world.layout().partitionOf("shop"), "shop", window);
-    cluster.on(0, node -> node.querySender().ask(0, query, 0, got::add));
-    cluster.await("an answer", () -> !got.isEmpty());
-    return got.get(0) instanceof Answer.OneResult one
+    Answer answer = ask(new Query.KeyResult(world.layout().partitionOf("shop"), "shop", window));
+    return answer instanceof Answer.OneResult one
         ? one.result().totalsStatus() + " " + one.result().totals().sum()
-        : got.get(0).toString();
+        : answer.toString();
   }
 }

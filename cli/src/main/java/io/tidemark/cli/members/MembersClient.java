@@ -307,7 +307,6 @@ public final class MembersClient {
     return token == null ? request : request.header("Authorization", "Bearer " + token);
   }
 
-  /** A refusal that every node would repeat fails by {@link SetupException}. */
   /** The nodes have recorded the loss of just those disks, and filled a named node again. */
   static final class AlreadyRecorded extends SetupException {
     AlreadyRecorded(String message) {

@@ -116,7 +116,7 @@ final class EventFollower {
         fields.clear();
       } else if ("end".equals(fields.get("event"))) {
         return;
-      } else if (fields.containsKey("event")) {
+      } else if ("problem".equals(fields.get("event"))) {
         JsonNode problem = NodeHttp.JSON.readTree(fields.get("data"));
         String detail = problem.path("detail").asText();
         if (problem.path("retry").asBoolean()) {
@@ -125,7 +125,7 @@ final class EventFollower {
         }
         throw new IllegalArgumentException(detail);
       } else {
-        if (fields.containsKey("data")) {
+        if (!fields.containsKey("event") && fields.containsKey("data")) {
           printer.print(fields.get("data"));
           wanted--;
         }

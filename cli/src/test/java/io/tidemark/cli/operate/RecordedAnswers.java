@@ -168,6 +168,8 @@ final class RecordedAnswers {
               .as("%s", span)
               .allMatch(window -> isNearLoss(facts, window) || isPastCheckpoint(window));
           fields.clear();
+        } else if ("position".equals(fields.get("event"))) {
+          fields.clear();
         } else if (fields.containsKey("data")) {
           break;
         }

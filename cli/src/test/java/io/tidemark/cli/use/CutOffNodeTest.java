@@ -56,6 +56,10 @@ class CutOffNodeTest {
           .extracting(HttpTestClient.SentEvent::data)
           .matches(problem -> problem.get("code").asText().equals("behind"))
           .matches(problem -> problem.get("retry").asBoolean());
+      String totals = "/v1/totals?key=shop&last=2";
+      assertThat(cutOff.get(totals).problem()).isEqualTo("503 unavailable");
+      assertThat(cutOff.get(totals + "&allow_stale=true").status()).isEqualTo(200);
+      assertThat(healthy.get(totals).status()).isEqualTo(200);
       JsonNode result = HttpTestClient.parse(tailed.get());
       assertThat(result.at("/totals/sum_high").asLong()).isEqualTo(4200);
       assertThat(subscribed.get()).isEqualTo(4200);

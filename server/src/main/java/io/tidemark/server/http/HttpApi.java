@@ -106,7 +106,8 @@ public final class HttpApi {
             READ,
             read::events),
         HttpRoute.of("GET /v1/keys/{key}/events/{id}?wait&local&kind&sent", READ, read::event),
-        HttpRoute.of("GET /v1/totals?key&last", READ, call -> TotalsCall.answer(engine, call)),
+        HttpRoute.of(
+            "GET /v1/totals?key&last&allow_stale", READ, call -> TotalsCall.answer(engine, call)),
         HttpRoute.of("GET /v1/busiest?limit", READ, read::busiest),
         HttpRoute.of(
             "GET /v1/results?from&to&key&provisional",

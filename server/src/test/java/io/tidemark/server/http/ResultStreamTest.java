@@ -54,13 +54,34 @@ class ResultStreamTest {
     String one = node.get(path + "&to=" + second).body();
     String both = node.get(path + "&provisional=true&to=" + (second + 1)).body();
 
-    assertThat(one).endsWith("id: " + second + "-\nevent: end\n\n");
-    assertThat(one.lines()).filteredOn(line -> line.startsWith("data:")).hasSize(FINALS / 2);
+    assertThat(one).endsWith("id: " + second + "-\nevent: end\ndata:{}\n\n");
+    assertThat(one.lines()).filteredOn(line -> line.startsWith("data: ")).hasSize(FINALS / 2);
     assertThat(both.lines()).filteredOn(line -> line.matches("id: \\d+-.+")).hasSize(FINALS);
     assertThat(node.get(path + "&to=" + second, "Last-Event-ID", second + "-").status())
         .isEqualTo(204);
     assertThat(node.get("/v1/results?from=" + second + "&to=" + (second - 1)).problem())
         .startsWith("400 malformed");
+  }
+
+  @Test
+  void everyEventHasDataAndASpanBeforeTheClustersStartHasNoEnd() {
+    HttpTestClient node = SharedClusters.node(0);
+    long window = SavedEventsFixture.window();
+    long yesterday = window - 86_400 * Micros.SECOND;
+
+    String quiet = "/v1/results?key=quiet&from=%d&to=%d";
+    String[] events =
+        node.get(quiet.formatted(window, SharedClusters.now() + 2 * Micros.SECOND))
+            .body()
+            .split("\n\n", -1);
+
+    assertThat(events)
+        .filteredOn(event -> event.startsWith("id: "))
+        .anyMatch(event -> event.contains("event: position"))
+        .allMatch(event -> event.endsWith("\ndata:{}"));
+    assertThat(node.get(quiet.formatted(yesterday, yesterday + Micros.SECOND)).body())
+        .contains("event: problem", "not-found")
+        .doesNotContain("event: end");
   }
 
   @Test

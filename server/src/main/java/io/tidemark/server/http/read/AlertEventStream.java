@@ -230,7 +230,7 @@ final class AlertEventStream implements HttpReply.Chunks {
     } else if (!reached.equals(told)) {
       // Without this, a quiet stream's place would grow old.
       told = reached;
-      return text(idLine(told) + "\n");
+      return text(StreamEvents.position(told.format()));
     }
     return nextBatch();
   }
@@ -273,7 +273,7 @@ final class AlertEventStream implements HttpReply.Chunks {
     // If the span has further windows, this view is replaced, so its next batch is not far off.
     ended = nextEndMicros(reached, view, engine.layout().schema()) >= toMicros;
     return ended
-        ? text(idLine(AlertPosition.before(toMicros).in(view.id())) + "event: end\n\n")
+        ? text(StreamEvents.end(AlertPosition.before(toMicros).in(view.id()).format()))
         : nextBatch();
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.server.http.read;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.cluster.Settings;
 import io.tidemark.node.NodeStatus;
+import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.KeyFilter;
@@ -40,6 +41,7 @@ public final class ResultEventStream implements HttpReply.Chunks {
 
   private ResultChunks current = new ResultChunks(List.of(), ResultJson::writeLine);
   private boolean ended;
+  private boolean hasResults;
 
   /** It ends before the first window that starts at this time or later. */
   private final long toMicros;
@@ -128,9 +130,7 @@ public final class ResultEventStream implements HttpReply.Chunks {
       // Without this, a quiet stream's place would grow old, until `keep` has removed it.
       toldMicros = reachedMicros;
       String id = ResultEventId.before(reachedMicros).format();
-      return CompletableFuture.completedFuture(
-          ("id: " + id + (ended ? "\nevent: end" : "") + "\n\n")
-              .getBytes(StandardCharsets.US_ASCII));
+      return ended ? end(id) : CompletableFuture.completedFuture(bytes(StreamEvents.position(id)));
     }
     return engine
         .call(service -> queue.take(shown == null ? 0 : shown.memoryBytes()))
@@ -145,6 +145,24 @@ public final class ResultEventStream implements HttpReply.Chunks {
                   : CompletableFuture.completedFuture(announce(taken.incomplete()));
             })
         .exceptionally(this::lastWords);
+  }
+
+  /** An {@code end} without results would say that nothing happened, of a time that nobody saw. */
+  private CompletableFuture<byte[]> end(String id) {
+    return engine
+        .call(
+            service -> {
+              long startMicros = service.startMicros();
+              if (!hasResults && toMicros <= startMicros && startMicros != Micros.NEVER) {
+                throw Problem.notFound(new Answer.BeforeStart(startMicros).detail());
+              }
+              return bytes(StreamEvents.end(id));
+            })
+        .exceptionally(this::lastWords);
+  }
+
+  private static byte[] bytes(String events) {
+    return events.getBytes(StandardCharsets.US_ASCII);
   }
 
   /** Puts zeros for the keys that are left without a final before the finals of their window. */
@@ -165,10 +183,10 @@ public final class ResultEventStream implements HttpReply.Chunks {
 
   /** These events have no id, so a stream that is resumed within a span names its rest again. */
   private static byte[] announce(List<IncompleteSpan> spans) {
-    return spans.stream()
-        .map(span -> "event: incomplete\ndata: " + ResultJson.of(span) + "\n\n")
-        .collect(Collectors.joining())
-        .getBytes(StandardCharsets.US_ASCII);
+    return bytes(
+        spans.stream()
+            .map(span -> "event: incomplete\ndata: " + ResultJson.of(span) + "\n\n")
+            .collect(Collectors.joining()));
   }
 
   private byte[] lastWords(Throwable failure) {
@@ -178,6 +196,7 @@ public final class ResultEventStream implements HttpReply.Chunks {
   }
 
   private void write(JsonGenerator out, Result result, String computedBy) throws IOException {
+    hasResults = true;
     boolean isSettled = result.settled() == Stage.FINAL;
     if (lastSeen != null
         && !(isSettled

@@ -34,7 +34,12 @@ public final class TotalsCall {
     } catch (IllegalArgumentException e) {
       throw Problem.malformed("key", String.valueOf(e.getMessage()));
     }
-    CompletableFuture<TotalsRead> filled = engine.fill(call, read);
+    // allow_stale: off by default, as an owner that is cut off gives zeros for a busy key. Turn it
+    // on if
+    // the reader judges complete_before itself, and old totals beat none. See
+    // journal/misleading-answers.md.
+    CompletableFuture<TotalsRead> filled =
+        engine.fill(call, call.flag("allow_stale") ? read.allowStale() : read);
     return read.size() <= RESULTS_PER_CHUNK
         ? filled.thenApplyAsync(
             all -> HttpReply.of(200, ReadCalls.NDJSON, print(engine, all.results())),

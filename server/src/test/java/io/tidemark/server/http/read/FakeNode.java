@@ -38,7 +38,7 @@ class FakeNode implements Loop {
     Settings settings = Settings.of(Map.of("partitions", "" + partitions));
     Layout layout = new Layout(Cluster.standard(1, settings));
     Host host = fake(Host.class, Map.of("layout", layout, "self", 0, "loop", this));
-    NodeService service = fake(NodeService.class, Map.of("querySender", owners));
+    NodeService service = fake(NodeService.class, Map.of("startMicros", 0L, "querySender", owners));
     return new EngineGateway(fake(NodeContext.class, Map.of("host", host, "service", service)));
   }
 

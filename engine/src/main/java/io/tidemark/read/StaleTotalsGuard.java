@@ -1,0 +1,51 @@
+package io.tidemark.read;
+
+import io.tidemark.cluster.Layout;
+import io.tidemark.gossip.FailureDetector;
+import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
+import io.tidemark.query.Answer;
+import io.tidemark.query.CompleteBefore;
+import io.tidemark.query.Query;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Withholds recent totals while this node hears from few lanes, since its zeros would make a busy
+ * key look quiet. An old frontier alone is no reason: under a hold, {@code grace} or one stalled
+ * lane, the other lanes' events still arrive and count.
+ */
+public record StaleTotalsGuard(
+    Host host, LongSupplier nowMicros, FailureDetector peers, QueryTransport.Local next)
+    implements QueryTransport.Local {
+
+  @Override
+  public Cancellable ask(Query query, String token, long waitMicros, Consumer<Answer> reply) {
+    if (!(query instanceof Query.RecentTotals totals) || totals.allowsStale()) {
+      return next.ask(query, token, waitMicros, reply);
+    }
+    return next.ask(
+        query,
+        token,
+        waitMicros,
+        answer -> reply.accept(isStale(answer) ? Query.RecentTotals.STALE : answer));
+  }
+
+  /** A recent frontier has come from every lane, so it settles the usual case at no cost. */
+  private boolean isStale(Answer answer) {
+    Layout layout = host.layout();
+    long limitMicros = layout.settings().paced(Timing.FAILOVER_MICROS);
+    if (CompleteBefore.of(answer) >= nowMicros.getAsLong() - limitMicros) {
+      return false;
+    }
+    int[] homes =
+        IntStream.of(layout.members())
+            .filter(node -> layout.countedFrom(node) != Micros.NEVER && !peers.isGone(node))
+            .toArray();
+    return 2 * IntStream.of(homes).filter(node -> peers.silenceMicros(node) > limitMicros).count()
+        > homes.length;
+  }
+}
