@@ -4,6 +4,8 @@
 
 **How it showed.** The window that ends at 4 s takes 2.03 s. Node 2's disk hangs inside jobs from 2.92 s to 6.05 s, so the final comes about when the hang ends.
 
-**Cause.** Not found. The seed passes at 5bc94471, but the runs differ from 0.95 s on, so that neither shows nor excludes a regression.
+**Cause.** An owner said that it was starting, and never that it had caught up. So for 4 s after a joint start each took itself for its partition's last. The hung node's wait then counted as overload everywhere, which puts failover off by 2 s.
 
-**Fix and test.** None. It is open.
+**Fix.** An owner announces once more when it has caught up. Letting such news expire sooner would also have passed, but only shortens the time in which it is false.
+
+**Test.** `CaughtUpNewsTest`.

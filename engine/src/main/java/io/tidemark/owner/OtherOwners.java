@@ -12,6 +12,7 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,8 @@ import java.util.stream.IntStream;
 
 /**
  * What other nodes have lately said about a partition. A stand-in, and an owner that is catching
- * up, announce themselves to the partition's owners, who answer. In calm nothing is sent. All of it
- * is a hint, for where to look and when to let go.
+ * up, announce themselves to the partition's owners, who answer. They also say when they have
+ * caught up. In calm nothing is sent. All of it is a hint, for where to look and when to let go.
  */
 final class OtherOwners {
   private static final long LIFE_MICROS = 3 * Timing.REFRESH_MICROS + Timing.RETRY_MICROS;
@@ -55,6 +56,7 @@ final class OtherOwners {
   private final Host host;
   private final FailureDetector failureDetector;
   private final Map<Integer, Map<Integer, Heard>> heard = new TreeMap<>();
+  private final BitSet announcedBehind = new BitSet();
 
   OtherOwners(Host host, FailureDetector failureDetector) {
     this.host = host;
@@ -82,7 +84,13 @@ final class OtherOwners {
         host.layout().formerOwners(partition).filter(failureDetector::isAvailable));
   }
 
+  /** Whether the others were last told that this node is behind. */
+  boolean takeItForBehind(int partition) {
+    return announcedBehind.get(partition);
+  }
+
   void announce(int partition, OwnerStatus own) {
+    announcedBehind.set(partition, !own.caughtUp());
     IntStream.concat(IntStream.of(host.layout().owners(partition)), likelyOwners(partition))
         .distinct()
         .filter(node -> node != host.self())

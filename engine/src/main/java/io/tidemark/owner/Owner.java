@@ -334,6 +334,11 @@ public final class Owner {
         // The answers tell whether another owner could give a snapshot.
         group.partitions().forEach(partition -> others.announce(partition, standing(partition)));
       }
+      if (group.caughtUp()) {
+        group.partitions().stream()
+            .filter(others::takeItForBehind)
+            .forEach(partition -> others.announce(partition, standing(partition)));
+      }
       group.skipAheadIfFarBehind();
       releaseTakenOver(group);
     }

@@ -483,6 +483,12 @@ public final class SimulatedCluster {
     }
   }
 
+  private boolean hasFinishedFirstStart(int node) {
+    var paths = world.machine(node).disk().paths();
+    return paths.contains("lanes/cluster")
+        && paths.stream().anyMatch(path -> path.startsWith("lanes/") && path.endsWith(".log"));
+  }
+
   /**
    * A failed sync is a cause, and so are flipped bytes that only a restart can get past. A start
    * may also be refused if the disk can't be read, or is both full and not yet whole.
@@ -496,7 +502,7 @@ public final class SimulatedCluster {
           allowances.wasCorrupted(node)
               || allowances.isCopied(node)
               || (allowances.mayHaveLostEntries() && hasRecordToInstall(node))
-              || !world.machine(node).disk().paths().contains("lanes/cluster");
+              || !hasFinishedFirstStart(node);
       Promise.NO_HALTS.require(
           starting && (needsRoom || !(error.getCause() instanceof SimulatedDisk.NoSpace)),
           "node %d halted: %s %s",
