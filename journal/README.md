@@ -10,6 +10,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [meaning-of-a-pair.md](meaning-of-a-pair.md) | What is "within 10 ms" for wide stamps, and how are billions of pairs counted? |
 | [late-events-and-the-horizon.md](late-events-and-the-horizon.md) | Who decides that an event is too late? |
 | [counting-once.md](counting-once.md) | How are repeats dropped exactly, in any order? |
+| [keys-of-operations.md](keys-of-operations.md) | How does a cluster remember that a script has run, or that a file was sent? |
 | [trusting-a-clock.md](trusting-a-clock.md) | How does a node find out that its own clock is wrong? |
 | [clock-jumps.md](clock-jumps.md) | What if most clocks jump together, and how is `keep` counted? |
 | [narrowing-clocks.md](narrowing-clocks.md) | How do peers narrow a node's interval, and what does that gain? |

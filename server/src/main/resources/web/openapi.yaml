@@ -34,6 +34,30 @@ paths:
         "207": {$ref: "#/components/responses/Receipts"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/files/{sha256}:
+    parameters: [{name: sha256, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{64}$"}}]
+    get:
+      operationId: getFile
+      x-right: send
+      summary: All that `tidemark send` has said of a file, until 7 days after the last of it. 503 rather than a part.
+      responses:
+        "200":
+          description: No entry that was saved before the call is missing.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SentFile"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: addFileProgress
+      x-right: send
+      summary: Save an entry, and then read them all. Of two calls at once, at least one sees the other's.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/FileProgress"}}}
+      responses:
+        "200":
+          description: The entry is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SentFile"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/holds/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     put:
@@ -789,6 +813,33 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
   schemas:
+    FileProgress:
+      type: object
+      required: [events, ids, round, from, to, sent, saved, losses]
+      properties:
+        events: {type: integer, format: int64, description: "A hash of the events that the sender's options make of the file."}
+        ids: {type: integer, format: int64, description: "The same for their keys, kinds and ids."}
+        round: {type: integer, format: int64, description: "It rises with each `--again`."}
+        from: {type: integer, format: int64, description: "The first event that is about to be sent, counted from 0."}
+        to: {type: integer, format: int64, description: "The one after the last."}
+        sent: {$ref: "#/components/schemas/Time"}
+        saved: {type: integer, format: int64, description: "All events before this one are saved."}
+        losses: {type: integer, format: int64, description: "How many losses had been accepted when the sender began."}
+    SentFile:
+      type: object
+      required: [now, losses, entries]
+      properties:
+        now: {type: integer, format: int64, description: "This node's time, or 0 if it knows none."}
+        losses: {type: integer, description: "How many losses have been accepted."}
+        entries:
+          type: array
+          items:
+            type: object
+            required: [time, token, progress]
+            properties:
+              time: {$ref: "#/components/schemas/Time"}
+              token: {type: string}
+              progress: {$ref: "#/components/schemas/FileProgress"}
     ColdStatus:
       type: object
       required: [stored_before, lag, problems]

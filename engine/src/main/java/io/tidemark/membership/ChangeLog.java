@@ -2,6 +2,7 @@ package io.tidemark.membership;
 
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
@@ -13,6 +14,7 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +39,9 @@ import org.slf4j.LoggerFactory;
  * them. So its record has all that the members {@linkplain #known know}. Should two nodes' lists of
  * changes differ all the same, both stop their frontiers.
  *
+ * <p>The {@link OperationKeys} come the same way, and are complete as far as the changes are. So a
+ * node takes a peer's word for a stretch of time only if that has no key, or comes with its keys.
+ *
  * <p>Use it on the node's loop.
  */
 public final class ChangeLog {
@@ -43,6 +49,9 @@ public final class ChangeLog {
 
   /** A start of the whole cluster reads up to this much of the lanes again, to look for changes. */
   private static final long MAX_UNSAVED_MICROS = Timing.BACKGROUND_MICROS / 20;
+
+  /** In one message, unless more have the same time. */
+  private static final int MAX_KEYS_SENT = 4_000;
 
   private static final ChangeOutcome STALLED =
       new ChangeOutcome.Unknown(
@@ -55,18 +64,23 @@ public final class ChangeLog {
    * What a node has made of the proposals that its feeds have brought.
    *
    * @param version that of its layout
+   * @param newestKeyMicros the time of its last use of a key before {@code knownBeforeMicros}
+   * @param undecided with the later uses of keys
    */
-  public record Pending(int version, long knownBeforeMicros, List<Proposal> undecided) {
-    public static final Pending NONE = new Pending(0, Micros.BEGINNING, List.of());
+  public record Pending(
+      int version, long knownBeforeMicros, long newestKeyMicros, List<Proposal> undecided) {
+    public static final Pending NONE =
+        new Pending(0, Micros.BEGINNING, Micros.BEGINNING, List.of());
 
     public WireWriter writeTo(WireWriter out) {
       return out.varint(version)
           .int64(knownBeforeMicros)
+          .int64(newestKeyMicros)
           .list(undecided, (to, one) -> one.writeTo(to));
     }
 
     public static Pending read(WireReader in) {
-      return new Pending(in.natural(), timeMicros(in), in.list(Proposal::read));
+      return new Pending(in.natural(), timeMicros(in), timeMicros(in), in.list(Proposal::read));
     }
   }
 
@@ -77,7 +91,14 @@ public final class ChangeLog {
 
   private final TreeSet<Proposal> undecided = new TreeSet<>(Proposal.ORDER);
   private final Map<Proposal, Consumer<ChangeOutcome>> awaited = new TreeMap<>(Proposal.ORDER);
+  private final OperationKeys keys = new OperationKeys();
   private long knownBeforeMicros = Micros.BEGINNING;
+
+  /** The record of a loss has no keys, so the peers are asked for those that it has passed over. */
+  private long keysWantedFromMicros = Micros.NEVER;
+
+  private long keysWantedUntilMicros = Micros.BEGINNING;
+
   private SavedChanges saved;
   private Runnable onAdoption = () -> {};
 
@@ -93,6 +114,7 @@ public final class ChangeLog {
     saved =
         SavedChanges.read(host.disk())
             .orElse(new SavedChanges(new Layout(host.layout().founding()), Micros.BEGINNING));
+    saved.keyUses().forEach(keys::add);
     learn(saved.layout().history(), saved.knownBeforeMicros());
 
     host.loop().every(Timing.REFRESH_MICROS, this::saveIfDue);
@@ -127,9 +149,16 @@ public final class ChangeLog {
         : knownBeforeMicros + Layout.ACTIVATION_DELAY_MICROS;
   }
 
+  /** It has every use that is earlier than {@link #knownBeforeMicros}, and those that have come. */
+  public OperationKeys keys() {
+    return keys;
+  }
+
   /** Takes a proposal that came on a feed. It may come any number of times. */
   public void add(Proposal proposal) {
-    if (!isDecided(proposal)) {
+    if (proposal.change() instanceof MemberChange.KeyUse) {
+      keys.add(proposal);
+    } else if (!isDecided(proposal)) {
       undecided.add(proposal);
     }
   }
@@ -182,20 +211,28 @@ public final class ChangeLog {
   }
 
   public Pending pending() {
-    return new Pending(host.layout().version(), knownBeforeMicros, List.copyOf(undecided));
+    return new Pending(
+        host.layout().version(),
+        knownBeforeMicros,
+        keys.newestBefore(knownBeforeMicros),
+        Stream.concat(undecided.stream(), keys.since(knownBeforeMicros).stream()).toList());
   }
 
   /**
    * Takes what another node's feeds have brought, so that this node's need not bring it again.
-   * Returns false, having taken nothing, if that node has accepted changes that this one lacks.
+   * Returns false, having taken nothing, if that node has changes or keys that this one may lack.
    */
   public boolean resume(Pending theirs) {
-    if (theirs.version() > host.layout().version()) {
+    if (theirs.version() > host.layout().version() || mayLackKeyOf(theirs.newestKeyMicros())) {
       return false;
     }
     advance(theirs.knownBeforeMicros());
     theirs.undecided().forEach(this::add);
     return true;
+  }
+
+  private boolean mayLackKeyOf(long timeMicros) {
+    return timeMicros > Micros.BEGINNING && timeMicros >= knownBeforeMicros;
   }
 
   /** Calls back once: when the proposal has been judged, or when that has taken too long. */
@@ -214,6 +251,10 @@ public final class ChangeLog {
   /** Takes what the record of a loss has. A disk that took no part in it may not fit. */
   public void recall(KnownChanges recorded) {
     if (host.layout().fits(recorded.accepted())) {
+      if (recorded.knownBeforeMicros() > knownBeforeMicros) {
+        keysWantedFromMicros = Math.min(keysWantedFromMicros, knownBeforeMicros);
+        keysWantedUntilMicros = recorded.knownBeforeMicros();
+      }
       learn(recorded.accepted(), recorded.knownBeforeMicros());
       recorded.undecided().forEach(this::add);
     }
@@ -243,18 +284,65 @@ public final class ChangeLog {
   public void writeSummary(WireWriter out) {
     int version = host.layout().version();
     out.varint(version).int32(digest(version)).int64(knownBeforeMicros);
+    out.int64(keys.newestBefore(knownBeforeMicros)).int64(keysKnownBeforeMicros());
   }
 
-  /** Takes a peer's summary, and sends it the changes if it may lack some. */
+  private long keysKnownBeforeMicros() {
+    return Math.min(keysWantedFromMicros, knownBeforeMicros);
+  }
+
+  /** Takes a peer's summary, and sends it the changes and keys that it may lack. */
   public void mergeSummary(int peer, WireReader in) {
     int version = in.natural();
     int digest = in.int32();
     long theirKnownBeforeMicros = timeMicros(in);
-    if (version <= host.layout().version() && compare(peer, digest == digest(version))) {
+    long theirNewestKeyMicros = timeMicros(in);
+    long theirKeysBeforeMicros = timeMicros(in);
+    if (hasChangesOf(peer, version, digest) && !mayLackKeyOf(theirNewestKeyMicros)) {
       advance(theirKnownBeforeMicros);
     }
     if (version < host.layout().version()) {
       sendHistory(peer);
+    }
+    long newestKeyMicros = keys.newestBefore(knownBeforeMicros);
+    if ((newestKeyMicros > Micros.BEGINNING && newestKeyMicros >= theirKeysBeforeMicros)
+        || theirKeysBeforeMicros < theirKnownBeforeMicros) {
+      sendKeys(peer, theirKeysBeforeMicros);
+    }
+  }
+
+  private boolean hasChangesOf(int peer, int version, int digest) {
+    return version <= host.layout().version() && compare(peer, digest == digest(version));
+  }
+
+  /** Sends all uses in a stretch of time that begins there. */
+  private void sendKeys(int peer, long fromMicros) {
+    List<Proposal> uses = new ArrayList<>();
+    long untilMicros = knownBeforeMicros;
+    for (Proposal use : keys.since(fromMicros)) {
+      if (use.timeMicros() >= untilMicros) {
+        break;
+      }
+      uses.add(use);
+      untilMicros = uses.size() == MAX_KEYS_SENT ? use.timeMicros() + 1 : untilMicros;
+    }
+    int version = host.layout().version();
+    WireWriter out = MessageTopic.CHANGES.message().bool(true);
+    out.varint(version).int32(digest(version)).int64(fromMicros).int64(untilMicros);
+    host.network().send(peer, out.list(uses, (to, one) -> one.writeTo(to)));
+  }
+
+  private void receiveKeys(int peer, WireReader in) {
+    int version = in.natural();
+    int digest = in.int32();
+    long fromMicros = timeMicros(in);
+    long untilMicros = timeMicros(in);
+    in.list(Proposal::read).forEach(keys::add);
+    if (fromMicros <= keysWantedFromMicros && keysWantedFromMicros < untilMicros) {
+      keysWantedFromMicros = untilMicros < keysWantedUntilMicros ? untilMicros : Micros.NEVER;
+    }
+    if (hasChangesOf(peer, version, digest) && fromMicros <= knownBeforeMicros) {
+      advance(untilMicros);
     }
   }
 
@@ -283,7 +371,8 @@ public final class ChangeLog {
   }
 
   private void send(int peer, boolean wantsAnswer) {
-    WireWriter out = MessageTopic.CHANGES.message().int64(knownBeforeMicros);
+    WireWriter out = MessageTopic.CHANGES.message().bool(false).int64(knownBeforeMicros);
+    out.int64(keys.newestBefore(knownBeforeMicros));
     out.list(host.layout().history(), (to, one) -> one.writeTo(to));
     host.network().send(peer, out.bool(wantsAnswer));
   }
@@ -298,11 +387,22 @@ public final class ChangeLog {
 
   /** Takes a message of {@link MessageTopic#CHANGES}. */
   public void receive(int from, WireReader in) {
+    boolean hasKeys = in.bool();
+    if (hasKeys) {
+      receiveKeys(from, in);
+    } else {
+      receiveHistory(from, in);
+    }
+  }
+
+  private void receiveHistory(int from, WireReader in) {
     long theirKnownBeforeMicros = timeMicros(in);
+    long theirNewestKeyMicros = timeMicros(in);
     List<Proposal> history = in.list(Proposal::read);
     boolean wantsAnswer = in.bool();
     if (compare(from, host.layout().fits(history))) {
-      learn(history, theirKnownBeforeMicros);
+      learn(
+          history, mayLackKeyOf(theirNewestKeyMicros) ? Micros.BEGINNING : theirKnownBeforeMicros);
     }
     if (wantsAnswer && host.layout().isMember(from)) {
       sendHistory(from);
@@ -361,7 +461,10 @@ public final class ChangeLog {
     long periodMicros = Math.min(MAX_UNSAVED_MICROS, host.layout().settings().horizonMicros());
     if (saved.layout().version() != host.layout().version()
         || knownBeforeMicros - saved.knownBeforeMicros() >= periodMicros) {
-      saver.save(new SavedChanges(host.layout(), knownBeforeMicros));
+      keys.expire(knownBeforeMicros);
+      saver.save(
+          new SavedChanges(
+              host.layout(), knownBeforeMicros, List.copyOf(keys.since(Micros.BEGINNING))));
     }
   }
 

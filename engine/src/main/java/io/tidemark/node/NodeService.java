@@ -77,6 +77,12 @@ public interface NodeService {
    */
   void confirmNonePending(Consumer<Boolean> done);
 
+  /** Gives every use of an operation's key. That needs news from every lane, but no finals. */
+  void readKey(MemberChange.Operation operation, String key, Consumer<KeyOutcome> done);
+
+  /** Saves the use, and then reads its key. So of two uses, at least one is told of the other. */
+  void useKey(MemberChange.KeyUse use, Consumer<KeyOutcome> done);
+
   /**
    * Calls back once no node would confirm an older schema than this one's, which takes a few
    * seconds, and views that begin at {@code beginMicros} have begun. It gives false if it can not

@@ -28,25 +28,38 @@ record PendingChanges(
 
   /** See {@link NodeService#confirmNonePending}. */
   void confirmNone(Consumer<Boolean> done) {
+    BooleanSupplier hasAllProposals = hasAllProposalsSavedByNow();
+    await(() -> hasAllProposals.getAsBoolean() && !changes.expectsChange(), done);
+  }
+
+  /** Gives true once every proposal that was saved before the call has come, judged or not. */
+  void awaitAllProposals(Consumer<Boolean> done) {
+    await(hasAllProposalsSavedByNow(), done);
+  }
+
+  /** Gives false if that does not come true within some seconds. */
+  void await(BooleanSupplier condition, Consumer<Boolean> done) {
+    long patienceMicros = host.layout().settings().paced(Timing.EXPIRY_MICROS);
+    check(condition, host.loop().nowMicros() + patienceMicros, done);
+  }
+
+  private BooleanSupplier hasAllProposalsSavedByNow() {
     long barrier = raiseBarrier.getAsLong();
     long askedAtMicros = latestMicros.get().orElse(Micros.NEVER);
     // A node that owns nothing passes no barrier.
-    BooleanSupplier hasAllProposals =
-        () ->
-            changes.knownBeforeMicros() > askedAtMicros
-                || owner.caughtUpPartitions().stream()
-                    .anyMatch(partition -> owner.passedBarrier(partition) >= barrier);
-    long patienceMicros = host.layout().settings().paced(Timing.EXPIRY_MICROS);
-    check(hasAllProposals, host.loop().nowMicros() + patienceMicros, done);
+    return () ->
+        changes.knownBeforeMicros() > askedAtMicros
+            || owner.caughtUpPartitions().stream()
+                .anyMatch(partition -> owner.passedBarrier(partition) >= barrier);
   }
 
-  private void check(BooleanSupplier hasAllProposals, long untilMicros, Consumer<Boolean> done) {
-    if (hasAllProposals.getAsBoolean() && !changes.expectsChange()) {
+  private void check(BooleanSupplier condition, long untilMicros, Consumer<Boolean> done) {
+    if (condition.getAsBoolean()) {
       done.accept(true);
     } else if (host.loop().nowMicros() >= untilMicros) {
       done.accept(false);
     } else {
-      host.loop().schedule(Timing.TICK_MICROS, () -> check(hasAllProposals, untilMicros, done));
+      host.loop().schedule(Timing.TICK_MICROS, () -> check(condition, untilMicros, done));
     }
   }
 }

@@ -30,6 +30,8 @@ final class ChangeRules {
       return toConfigure(layout.tables(), configure.values());
     } else if (change instanceof MemberChange.Define define) {
       return layout.schema().objection(define);
+    } else if (change instanceof MemberChange.KeyUse) {
+      return Optional.of("An operation's key is no part of a layout.");
     } else if (change instanceof MemberChange.Settle settle) {
       return layout.movingFrom().isPresent() && settle.version() == layout.version()
           ? Optional.empty()

@@ -147,6 +147,27 @@ public sealed interface MemberChange {
     }
   }
 
+  /** What a {@link KeyUse} belongs to. Each has keys of its own. */
+  enum Operation {
+    SCRIPT,
+    FILE
+  }
+
+  /**
+   * Says that an operation has been done, or is under way, so that a repeat can be recognized. It
+   * travels like a change, but is not judged, and no layout has it.
+   *
+   * @param token the name of the one who did it
+   * @param values whatever that kind of operation wants to remember
+   */
+  record KeyUse(Operation operation, String key, String token, List<Long> values)
+      implements MemberChange {
+    private static KeyUse readBody(WireReader in) {
+      return new KeyUse(
+          in.oneOf(Operation.values()), in.string(), in.string(), in.list(WireReader::zigzag));
+    }
+  }
+
   /** In words, for a log. {@code cluster} must have all the nodes that it names. */
   default String describe(Cluster cluster) {
     if (this instanceof Join join) {
@@ -161,6 +182,8 @@ public sealed interface MemberChange {
       return "fields %s added, views %s dropped and %s defined"
           .formatted(
               define.added().stream().map(Field::name).toList(), define.dropped(), define.views());
+    } else if (this instanceof KeyUse use) {
+      return "the key " + use.key() + " used";
     } else if (this instanceof Settle) {
       return "holders and owners have moved";
     }
@@ -185,6 +208,12 @@ public sealed interface MemberChange {
           .list(define.added(), (to, one) -> one.writeTo(to))
           .list(define.savedNames(), WireWriter::string)
           .list(define.views(), (to, one) -> one.writeTo(to));
+    } else if (this instanceof KeyUse use) {
+      return out.int8(9)
+          .varint(use.operation().ordinal())
+          .string(use.key())
+          .string(use.token())
+          .list(use.values(), WireWriter::zigzag);
     } else if (this instanceof Settle settle) {
       return out.int8(5).varint(settle.version());
     }
@@ -202,6 +231,7 @@ public sealed interface MemberChange {
       case 4 -> new Configure(ClusterCodec.readMap(in));
       case 5 -> new Settle(in.natural());
       case 6 -> Define.readBody(in);
+      case 9 -> KeyUse.readBody(in);
       default -> throw new MalformedException("There is no change of type " + type + ".");
     };
   }

@@ -12,7 +12,7 @@ public enum Format {
   MEMBERSHIP_RECORD(Scope.STORED, 1, 2),
 
   // State files. Those that format 8 had began with its number.
-  LAYOUT_FILE(Scope.STORED, 8, 9),
+  LAYOUT_FILE(Scope.STORED, 8, 10),
   LANES_FILE(Scope.STORED, 8, 9),
   GONE_FILE(Scope.STORED, 8, 8),
   LOST_HISTORY_FILE(Scope.RETIRED, 8, 8),
@@ -38,8 +38,11 @@ public enum Format {
   /** What follows a manifest in its object: the description that it was written under. */
   DESCRIPTION_COPY(Scope.COLD, 1, 1),
 
-  /** The hash chain covers an entry's bytes, so a saved entry is never encoded again. */
-  LANE_ENTRY(Scope.REPLICATED, 1, 2),
+  /**
+   * The hash chain covers an entry's bytes, so a saved entry is never encoded again. Version 3 only
+   * adds a kind of proposal: the use of an operation's key.
+   */
+  LANE_ENTRY(Scope.REPLICATED, 1, 3),
   /** Saved events in columns, within entries and feeds. */
   BATCH(Scope.REPLICATED, 1, 1),
   /** What a view is compiled to. */
@@ -61,7 +64,7 @@ public enum Format {
   CLIENT_PROTOCOL(Scope.CLIENTS, 2, 4),
 
   /** The answers under {@code /v1/history}. It rises with each stored format that they contain. */
-  SERVED_HISTORY(Scope.CLIENTS, 1, 1),
+  SERVED_HISTORY(Scope.CLIENTS, 1, 2),
 
   CHECKPOINT(Scope.USERS, 1, 1),
   PAIR_CURSOR(Scope.USERS, 1, 1),

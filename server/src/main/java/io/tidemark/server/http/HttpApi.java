@@ -17,6 +17,7 @@ import io.tidemark.server.http.connection.HttpConnection;
 import io.tidemark.server.http.connection.HttpRoute;
 import io.tidemark.server.http.connection.HttpRouter;
 import io.tidemark.server.http.connection.LongHeads;
+import io.tidemark.server.http.ingest.FileCalls;
 import io.tidemark.server.http.ingest.IngestCalls;
 import io.tidemark.server.http.operate.AdminCalls;
 import io.tidemark.server.http.operate.FoundCall;
@@ -84,6 +85,7 @@ public final class HttpApi {
     EngineGateway engine = new EngineGateway(node);
     TimeToFinal timeToFinal = new TimeToFinal(engine);
     IngestCalls ingest = new IngestCalls(engine);
+    FileCalls files = new FileCalls(engine);
     ReadCalls read = new ReadCalls(engine);
     StatusCalls status = new StatusCalls(node, engine, timeToFinal);
     ViewCalls views = new ViewCalls(engine);
@@ -93,6 +95,8 @@ public final class HttpApi {
     SqlCalls sql = new SqlCalls(engine);
     return List.of(
         HttpRoute.of("POST /v1/events", SEND, ingest::events).withLargeBody(),
+        HttpRoute.of("GET /v1/files/{sha256}", SEND, files::read),
+        HttpRoute.of("POST /v1/files/{sha256}", SEND, files::add),
         HttpRoute.of("PUT /v1/holds/{name}", HOLD, ingest::placeHold),
         HttpRoute.of("DELETE /v1/holds/{name}", HOLD, ingest::liftHold),
         HttpRoute.of("GET /v1/windows/{window}?wait&local", READ, read::window),

@@ -104,6 +104,7 @@ class OpenApiTest {
   private static String fill(String path) {
     return path.replace("{window}", String.valueOf(SavedEventsFixture.window()))
         .replace("{key}", "m42")
+        .replace("{sha256}", "0".repeat(64))
         .replace("{view}", "absent")
         .replace("{value}", "m42")
         .replace("{series}", "lane-0")
@@ -119,6 +120,8 @@ class OpenApiTest {
       case "sendEvents" ->
           "[{\"id\": \"s\", \"key\": \"described\", \"kind\": \"signal\", \"sent\": %d}, 7]"
               .formatted(SharedClusters.now());
+      case "addFileProgress" ->
+          "{\"events\": 1, \"ids\": 2, \"round\": 0, \"from\": 0, \"to\": 9, \"sent\": 5, \"saved\": 0, \"losses\": 0}";
       case "placeHold" -> "{\"from\": " + (SharedClusters.now() + 60 * Micros.SECOND) + "}";
       case "moveNode" ->
           "{\"peer\": \"%s\", \"client\": \"%s\"}".formatted(peer.peer(), peer.client());

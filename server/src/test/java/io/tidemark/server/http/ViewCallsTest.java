@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,14 +31,12 @@ class ViewCallsTest {
     String drop = "DROP VIEW IF EXISTS later";
     SavedEventsFixture.runSql(node, drop, "once");
     SavedEventsFixture.runSql(node, SQL.replace("spree", "later"));
-    SavedEventsFixture.runSql(node, drop, "once");
+    SavedEventsFixture.runSql(other, drop, "once");
     HttpTestClient.Response views = node.get("/v1/views");
     SavedEventsFixture.runSql(node, drop);
 
     assertThat(views.status()).isEqualTo(200);
-    KnownBug.expectFailure(
-        "idle-script-forgets-its-key",
-        () -> assertThat(views.json().findValuesAsText("name")).contains("later"));
+    assertThat(views.json().findValuesAsText("name")).contains("later");
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.tidemark.event.Refusal;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
 import io.tidemark.liveview.ViewOwner;
+import io.tidemark.node.KeyOutcome;
 import io.tidemark.node.NodeService;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.query.Answer;
@@ -165,6 +166,25 @@ public final class EngineGateway {
                   ? new ChangeOutcome.Accepted(seen)
                   : OVERTAKEN;
             });
+  }
+
+  /** Fails with a problem if this node can't know all of the key's uses. */
+  public CompletableFuture<KeyOutcome.Known> readKey(MemberChange.Operation operation, String key) {
+    return this.<KeyOutcome>await((service, done) -> service.readKey(operation, key, done))
+        .thenApply(EngineGateway::requireKnown);
+  }
+
+  /** Likewise. See {@link NodeService#useKey}. */
+  public CompletableFuture<KeyOutcome.Known> useKey(MemberChange.KeyUse use) {
+    return this.<KeyOutcome>await((service, done) -> service.useKey(use, done))
+        .thenApply(EngineGateway::requireKnown);
+  }
+
+  private static KeyOutcome.Known requireKnown(KeyOutcome outcome) {
+    if (outcome instanceof KeyOutcome.Refused refused) {
+      throw Problem.refused(refused.refusal(), refused.detail());
+    }
+    return (KeyOutcome.Known) outcome;
   }
 
   /** Fails with a 503 if there may be a newer one, as on a node that is cut off or was emptied. */

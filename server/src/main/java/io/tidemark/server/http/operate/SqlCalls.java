@@ -6,6 +6,7 @@ import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.MemberChange.Operation;
 import io.tidemark.cluster.Schema;
 import io.tidemark.event.Field;
 import io.tidemark.event.Refusal;
@@ -23,6 +24,7 @@ import io.tidemark.views.sql.SqlScript;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -55,7 +57,11 @@ public final class SqlCalls {
   /**
    * @param request 0 if the call has no {@code Idempotency-Key}
    */
-  private record Script(HttpCall call, String text, long request) {}
+  private record Script(HttpCall call, String text, long request) {
+    String key() {
+      return Long.toHexString(request);
+    }
+  }
 
   private final EngineGateway engine;
 
@@ -149,14 +155,41 @@ public final class SqlCalls {
     return engine
         .call(service -> service.readLatest().orElseGet(() -> latestByOthers(service.status())))
         .thenApplyAsync(nowMicros -> compile(script, layout, nowMicros), COMPILER)
-        .thenCompose(change -> propose(script, layout, change));
+        .thenCompose(
+            change ->
+                change.isEmpty() || script.request() == 0
+                    ? propose(script, layout, change)
+                    : proposeUnlessDone(script, layout, change));
+  }
+
+  /** It may have changed nothing when it first ran, so that no change has its key. */
+  private CompletableFuture<Boolean> proposeUnlessDone(
+      Script script, Layout layout, Optional<MemberChange.Define> change) {
+    return engine
+        .readKey(Operation.SCRIPT, script.key())
+        .thenCompose(
+            known ->
+                known.uses().isEmpty()
+                    ? propose(script, layout, change)
+                    : CompletableFuture.completedFuture(true));
+  }
+
+  private CompletableFuture<ChangeOutcome> saveKeyOfIdle(Script script, ChangeOutcome outcome) {
+    if (script.request() == 0 || !(outcome instanceof ChangeOutcome.Accepted)) {
+      return CompletableFuture.completedFuture(outcome);
+    }
+    String token = script.call().caller().name();
+    return engine
+        .useKey(new MemberChange.KeyUse(Operation.SCRIPT, script.key(), token, List.of()))
+        .thenApply(saved -> outcome);
   }
 
   private CompletableFuture<Boolean> propose(
       Script script, Layout layout, Optional<MemberChange.Define> change) {
     return change
         .map(engine::propose)
-        .orElseGet(() -> engine.confirmUnchanged(layout))
+        .orElseGet(
+            () -> engine.confirmUnchanged(layout).thenCompose(one -> saveKeyOfIdle(script, one)))
         .thenCompose(
             outcome -> {
               if (outcome.equals(EngineGateway.OVERTAKEN)) {
