@@ -41,6 +41,10 @@ class RealRunTest {
 
     assertAllRight(report);
     assertThat(report.at("/faults/1/slowest_window_ms").isNumber()).isTrue();
+    assertThat(report.at("/faults/1/current_after_s/0").asDouble())
+        .isPositive()
+        .isLessThanOrEqualTo(report.at("/faults/1/whole_after_s/0").asDouble());
+    assertThat(report.at("/missed_pairs/of").asLong()).isPositive();
     assertThat(report.get("cpu_s_per_million").asDouble()).isPositive();
     assertThat(report.get("takeovers").asLong()).as("the victim's lane").isPositive();
     assertThat(report.get("disk_bytes_per_event").asDouble())

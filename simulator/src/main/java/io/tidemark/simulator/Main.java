@@ -9,12 +9,14 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.simulator.client.HeavyLoad;
 import io.tidemark.testkit.log.SimulatedLog;
 import io.tidemark.testkit.log.SimulatedLogProvider;
+import io.tidemark.testkit.world.LinkLimit;
 import io.tidemark.time.Micros;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -154,6 +156,19 @@ public final class Main implements Callable<Integer> {
           "With --calm: measure the usual window without ${COMPLETION-CANDIDATES}. The seed picks the node, or the node whose region is away.")
   private Absence absence = Absence.NOTHING;
 
+  @Option(
+      names = "--link-mbit",
+      paramLabel = "MBIT",
+      description = "With --calm: the bandwidth of each connection between two regions.")
+  private @Nullable Integer linkMegabits;
+
+  @Option(
+      names = "--link-window",
+      paramLabel = "KIB",
+      description =
+          "With --calm: what such a connection carries in a round trip. Linux's default is 4096.")
+  private @Nullable Integer linkWindowKibibytes;
+
   @Option(names = "--threads", paramLabel = "N", description = "By default, one for each core.")
   private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -200,6 +215,7 @@ public final class Main implements Callable<Integer> {
     require(calm || settings.isEmpty(), "--set needs --calm: other runs draw their settings.");
     require(zones == 0 || (calm && zones > 0), "--zones needs --calm, and must be 1 or more.");
     try {
+      require(calm || farLinks().isEmpty(), "--link-mbit and --link-window need --calm.");
       calmCluster();
     } catch (IllegalArgumentException e) {
       require(false, String.valueOf(e.getMessage()));
@@ -231,9 +247,19 @@ public final class Main implements Callable<Integer> {
             windows,
             restart,
             absence,
+            farLinks(),
             explainOverMillis == null ? Micros.NEVER : explainOverMillis * Micros.MILLI);
     PrintWriter err = spec.commandLine().getErr();
     return MeasuredRun.run(seed, plan, text -> err.printf("Seed %d%n%s%n", seed, text));
+  }
+
+  private Optional<LinkLimit> farLinks() {
+    return linkMegabits == null && linkWindowKibibytes == null
+        ? Optional.empty()
+        : Optional.of(
+            new LinkLimit(
+                linkMegabits == null ? Long.MAX_VALUE : linkMegabits * 125_000L,
+                linkWindowKibibytes == null ? Long.MAX_VALUE : linkWindowKibibytes * 1024L));
   }
 
   private Cluster calmCluster() {

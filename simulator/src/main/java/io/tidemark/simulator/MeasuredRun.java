@@ -22,6 +22,7 @@ import io.tidemark.simulator.client.SimulatedSubscriber;
 import io.tidemark.simulator.fault.RandomDraws;
 import io.tidemark.testkit.log.SimulatedLog;
 import io.tidemark.testkit.world.CostModel;
+import io.tidemark.testkit.world.LinkLimit;
 import io.tidemark.testkit.world.NetworkUsage;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
@@ -128,7 +130,30 @@ final class MeasuredRun {
       int windows,
       boolean restart,
       Absence absence,
-      long explainOverMicros) {}
+      Optional<LinkLimit> farLinks,
+      long explainOverMicros) {
+    /** With links that carry any amount. */
+    Plan(
+        Cluster cluster,
+        Clocks clocks,
+        int load,
+        List<MeasuredFault> faults,
+        int windows,
+        boolean restart,
+        Absence absence,
+        long explainOverMicros) {
+      this(
+          cluster,
+          clocks,
+          load,
+          faults,
+          windows,
+          restart,
+          absence,
+          Optional.empty(),
+          explainOverMicros);
+    }
+  }
 
   private final LongSummaryStatistics stampWidths = new LongSummaryStatistics();
   private final LongArrayList authorizationLags = new LongArrayList();
@@ -192,6 +217,7 @@ final class MeasuredRun {
         plan.load == 0 ? null : new CostModel(plan.load / HeavyLoad.EVENTS_PER_SECOND);
     World world = new World(seed, plan.cluster);
     world.charge(costs);
+    plan.farLinks.ifPresent(world.network()::limitFarLinks);
     if (plan.clocks != Clocks.WIDE) {
       world
           .machines()

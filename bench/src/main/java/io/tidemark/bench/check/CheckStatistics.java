@@ -8,7 +8,8 @@ public record CheckStatistics(
     Histogram authorizationFinal,
     Histogram provisional,
     Stamps stamps,
-    Alerts alerts) {
+    Alerts alerts,
+    MissedPairs missedPairs) {
   /** Of the alerts that came, those of {@code keys} sampled keys were {@code checked}. */
   public record Alerts(long received, long checked, long keys) {}
 

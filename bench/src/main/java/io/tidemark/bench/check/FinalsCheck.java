@@ -90,7 +90,8 @@ public final class FinalsCheck {
           samples.authorizationTimes(),
           samples.provisionalTimes(),
           stamps(),
-          alerts.finish(firstMissing));
+          alerts.finish(firstMissing),
+          MissedPairs.count(seen));
     } finally {
       pool.shutdownNow();
     }

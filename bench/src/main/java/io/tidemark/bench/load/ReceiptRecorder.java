@@ -169,7 +169,11 @@ final class ReceiptRecorder {
           }
         }
       } else if (receipt instanceof Receipt.Refused refused) {
-        count(refused, batch.sharingStamp(), nowMicros);
+        for (int position : carried) {
+          if (batch.sharesStamp(position)) {
+            count(refused, position, nowMicros);
+          }
+        }
       } else {
         unknowns.accept(
             new UnknownCopies(
@@ -188,7 +192,7 @@ final class ReceiptRecorder {
       if (receipt instanceof Receipt.Saved saved) {
         enterSaved(node, position, saved, nowMicros);
       } else if (receipt instanceof Receipt.Refused refused) {
-        count(refused, 1, nowMicros);
+        count(refused, position, nowMicros);
         if (role != EventCase.PLAIN && !refused.refusal().tryAnotherNode()) {
           judge(position, refused, fits(role, refused.refusal(), nowMicros));
           settle(position);
@@ -260,8 +264,11 @@ final class ReceiptRecorder {
       return new CopyStamp(stamp.earliest(), stamp.latest(), node, own.midpoint());
     }
 
-    private void count(Receipt.Refused refused, int copies, long nowMicros) {
-      tally.refused[refused.refusal().ordinal()] += plan.measures(nowMicros) ? copies : 0;
+    private void count(Receipt.Refused refused, int position, long nowMicros) {
+      if (plan.measures(nowMicros)) {
+        tally.refused[refused.refusal().ordinal()]++;
+        tally.hotRefused[refused.refusal().ordinal()] += batch.isHot(position) ? 1 : 0;
+      }
     }
 
     private void acknowledge(int position, long nowMicros) {
@@ -269,7 +276,11 @@ final class ReceiptRecorder {
         long scheduled = dueMicros - batch.waited(position);
         tally.saved += plan.measures(nowMicros) ? 1 : 0;
         if (plan.measures(scheduled)) {
-          tally.ackByRegion[region].recordValue(Math.max(0, nowMicros - scheduled));
+          long waitedMicros = Math.max(0, nowMicros - scheduled);
+          tally.ackByRegion[region].recordValue(waitedMicros);
+          if (batch.isHot(position)) {
+            tally.hotAck.recordValue(waitedMicros);
+          }
         }
       }
     }

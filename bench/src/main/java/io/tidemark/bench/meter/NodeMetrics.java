@@ -14,8 +14,9 @@ import java.util.stream.Collectors;
 
 /** Fetches a node's {@code /metrics}. */
 final class NodeMetrics {
-  private static final Pattern UNLABELLED_SAMPLE =
-      Pattern.compile("^(\\w+) (-?[\\d.]+(?:[eE][-+]?\\d+)?)$", Pattern.MULTILINE);
+  private static final Pattern SAMPLE =
+      Pattern.compile(
+          "^(\\w+)(?:\\{view=.*\\})? (-?[\\d.]+(?:[eE][-+]?\\d+)?)$", Pattern.MULTILINE);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final Supplier<RegionClients.Endpoint> current;
@@ -31,7 +32,9 @@ final class NodeMetrics {
     http = (access.tls() == null ? builder : builder.sslContext(access.tls())).build();
   }
 
-  /** By name; empty if the node does not answer, or is not a member now. */
+  /**
+   * By name, and of views the greatest; empty if the node does not answer, or is not a member now.
+   */
   CompletableFuture<Map<String, Double>> of(int node) {
     RegionClients.Endpoint access = current.get();
     if (!access.file().present().contains(node)) {
@@ -48,11 +51,11 @@ final class NodeMetrics {
   }
 
   private static Map<String, Double> parse(String text) {
-    return UNLABELLED_SAMPLE
+    return SAMPLE
         .matcher(text)
         .results()
         .collect(
             Collectors.toMap(
-                sample -> sample.group(1), sample -> Double.valueOf(sample.group(2)), (a, b) -> b));
+                sample -> sample.group(1), sample -> Double.valueOf(sample.group(2)), Math::max));
   }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What the nodes and the generator used in the measured period. CPU, writes and memory are 0 if not
@@ -24,7 +25,8 @@ public record RunUsage(
     double connections,
     double generatorCpuSeconds,
     Map<String, Double> stageMs,
-    List<Double> rssMbByMinute) {
+    List<Double> rssMbByMinute,
+    List<Recovery> recoveries) {
 
   /** Joins the usage of two parts' nodes. */
   public RunUsage plus(RunUsage other) {
@@ -44,7 +46,25 @@ public record RunUsage(
         stages,
         IntStream.range(0, Math.max(rssMbByMinute.size(), other.rssMbByMinute.size()))
             .mapToObj(minute -> Math.max(rssMb(minute), other.rssMb(minute)))
-            .toList());
+            .toList(),
+        Stream.concat(recoveries.stream(), other.recoveries.stream()).toList());
+  }
+
+  RunUsage with(List<Recovery> all) {
+    return new RunUsage(
+        cpuSeconds,
+        writtenBytes,
+        peakRssMb,
+        messages,
+        gossipBytes,
+        payloadBytes,
+        crossRegionBytes,
+        takeovers,
+        connections,
+        generatorCpuSeconds,
+        stageMs,
+        rssMbByMinute,
+        all);
   }
 
   /** Replaces all that the report divides by time or by events with NaN, which it gives as null. */
@@ -62,7 +82,8 @@ public record RunUsage(
         connections,
         unknown,
         stageMs,
-        rssMbByMinute);
+        rssMbByMinute,
+        recoveries);
   }
 
   public double rssMb(int minute) {

@@ -35,6 +35,7 @@ public final class UsageMeter {
 
   private final RunPlan plan;
   private final NodeMetrics metrics;
+  private final RecoveryMeter recoveries;
   private final List<Integer> nodes;
   private final @Nullable Supplier<List<Long>> pids;
   private final ProcessUsage footprint = new ProcessUsage();
@@ -59,6 +60,7 @@ public final class UsageMeter {
     this.nodes = nodes;
     this.pids = pids;
     metrics = new NodeMetrics(access);
+    recoveries = new RecoveryMeter(plan, nodes, metrics::of);
     Arrays.stream(Counter.values())
         .forEach(counter -> counters.put(counter, new CounterIncrease()));
     Thread thread = new Thread(usage, "meter");
@@ -80,7 +82,7 @@ public final class UsageMeter {
   /** Call it after the drain, while the nodes still run. */
   public RunUsage finish(FailureLog failures) throws InterruptedException {
     try {
-      RunUsage measured = usage.get();
+      RunUsage measured = usage.get().with(recoveries.await());
       read(nodes).join();
       failures.add(
           FailureKind.DISAGREEMENTS,
@@ -188,7 +190,8 @@ public final class UsageMeter {
         connections,
         generatorCpu.total(),
         new TreeMap<>(stageMs),
-        footprint.rssMbByMinute());
+        footprint.rssMbByMinute(),
+        List.of());
   }
 
   private synchronized double total(Counter counter) {

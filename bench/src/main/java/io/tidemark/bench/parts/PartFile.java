@@ -34,7 +34,7 @@ import org.HdrHistogram.Histogram;
  * gzipped.
  */
 final class PartFile {
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
   private static final ObjectMapper JSON =
       new ObjectMapper()
           .registerModule(new Jdk8Module())
@@ -120,6 +120,7 @@ final class PartFile {
   private static void writeTally(ProducerStatistics tally, WireWriter out) {
     out.varint(tally.offered).varint(tally.saved).varint(tally.shed);
     Arrays.stream(tally.refused).forEach(out::varint);
+    Arrays.stream(tally.hotRefused).forEach(out::varint);
     for (Histogram histogram : tally.histograms()) {
       histogram
           .recordedValues()
@@ -136,6 +137,7 @@ final class PartFile {
     tally.saved = in.varint();
     tally.shed = in.varint();
     Arrays.setAll(tally.refused, code -> in.varint());
+    Arrays.setAll(tally.hotRefused, code -> in.varint());
     for (Histogram histogram : tally.histograms()) {
       for (long count = in.varint(); count != 0; count = in.varint()) {
         histogram.recordValueWithCount(in.varint(), count);

@@ -15,6 +15,11 @@ public final class ProducerStatistics {
   public long offered;
   public long saved;
 
+  /** The part of the receipts and refusals that the workload's {@code hot} entries got. */
+  public final Histogram hotAck = newHistogram();
+
+  public final long[] hotRefused = new long[Refusal.values().length];
+
   /** Events of the whole run that were given up, because the cluster pushed back. */
   public long shed;
 
@@ -27,7 +32,7 @@ public final class ProducerStatistics {
   }
 
   public List<Histogram> histograms() {
-    return Stream.concat(Arrays.stream(ackByRegion), Stream.of(lateness)).toList();
+    return Stream.concat(Arrays.stream(ackByRegion), Stream.of(lateness, hotAck)).toList();
   }
 
   public Histogram ack() {
@@ -42,6 +47,8 @@ public final class ProducerStatistics {
     }
     lateness.add(other.lateness);
     Arrays.setAll(refused, code -> refused[code] + other.refused[code]);
+    hotAck.add(other.hotAck);
+    Arrays.setAll(hotRefused, code -> hotRefused[code] + other.hotRefused[code]);
     offered += other.offered;
     saved += other.saved;
     shed += other.shed;

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.bench.check.CheckStatistics;
+import io.tidemark.bench.check.MissedPairs;
+import io.tidemark.bench.meter.Recovery;
 import io.tidemark.bench.meter.RunUsage;
 import io.tidemark.bench.record.FailureKind;
 import io.tidemark.bench.record.FinalArrivals;
@@ -21,11 +23,14 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** The figures of a run. {@code docs/internals/benchmarking.md} says what each means. */
@@ -59,7 +64,9 @@ public final class BenchReport {
     }
     usage(outcome.usage());
     bytesPerEvent(outcome);
-    workload.faults().forEach(fault -> fault(out.withArrayProperty("faults").addObject(), fault));
+    for (int place = 0; place < workload.faults().size(); place++) {
+      fault(place, outcome.usage().recoveries());
+    }
     minutes(outcome.usage());
     checked(outcome.findings().counts(), outcome.findings().alerts());
     new TreeMap<>(outcome.notes())
@@ -99,16 +106,41 @@ public final class BenchReport {
     out.put("offered_per_s", Math.round(tally.offered / plan.measuredSeconds()));
     out.put("saved_per_s", Math.round(tally.saved / plan.measuredSeconds()));
     out.put("shed", tally.shed);
-    ObjectNode refused = out.putObject("refused");
+    refusals("refused", code -> tally.refused[code]);
+  }
+
+  private void refusals(String name, IntToLongFunction byCode) {
+    ObjectNode refused = out.putObject(name);
     Arrays.stream(Refusal.values())
-        .filter(code -> tally.refused[code.ordinal()] > 0)
-        .forEach(code -> refused.put(code.code(), tally.refused[code.ordinal()]));
+        .filter(code -> byCode.applyAsLong(code.ordinal()) > 0)
+        .forEach(code -> refused.put(code.code(), byCode.applyAsLong(code.ordinal())));
+  }
+
+  private void hotAndOtherMerchants() {
+    Histogram others = tally.ack();
+    others.subtract(tally.hotAck);
+    put(out, "hot_ack_ms", Latency.of(tally.hotAck));
+    put(out, "other_ack_ms", Latency.of(others));
+    refusals("hot_refused", code -> tally.hotRefused[code]);
+    refusals("other_refused", code -> tally.refused[code] - tally.hotRefused[code]);
+  }
+
+  private void slowWindowsAndMissedPairs(MissedPairs missed) {
+    out.putObject("windows_over_1s")
+        .put("totals", LongStream.of(totals.measured()).filter(t -> t > Micros.SECOND).count())
+        .put("pairs", LongStream.of(pairs.measured()).filter(t -> t > Micros.SECOND).count())
+        .put("of", totals.measured().length);
+    out.putObject("missed_pairs")
+        .put("count", missed.missed())
+        .put("of", missed.arose())
+        .put("share", round((double) missed.missed() / missed.arose(), 5));
   }
 
   private void latencies(CheckStatistics findings) {
     put(out, "ack_ms", Latency.of(tally.ack()));
     put(out, "totals_final_ms", Latency.of(totals.measured()));
     put(out, "pairs_final_ms", Latency.of(pairs.measured()));
+    slowWindowsAndMissedPairs(findings.missedPairs());
     alertLatencies();
     put(out, "authorization_final_ms", Latency.of(findings.authorizationFinal()));
     put(out, "provisional_ms", Latency.of(findings.provisional()));
@@ -118,6 +150,7 @@ public final class BenchReport {
       put(byRegion, Regions.STANDARD.names().get(region), Latency.of(tally.ackByRegion[region]));
     }
     if (!workload.hot().isEmpty()) {
+      hotAndOtherMerchants();
       byHeat(out.putObject("partitions_without_hot_key"), FinalArrivals.Arrival::lastCold);
       byHeat(out.putObject("partitions_with_hot_key"), FinalArrivals.Arrival::lastHot);
     }
@@ -202,7 +235,9 @@ public final class BenchReport {
         round(outcome.coldBytes() / outcome.findings().counts().events(), 1));
   }
 
-  private void fault(ObjectNode into, WorkloadFault fault) {
+  private void fault(int place, List<Recovery> recoveries) {
+    WorkloadFault fault = workload.faults().get(place);
+    ObjectNode into = out.withArrayProperty("faults").addObject();
     long from = plan.startMicros() + fault.at() - Micros.SECOND - 1;
     long to = plan.startMicros() + fault.endMicros() + 10 * Micros.SECOND;
     into.put("do", fault.type().label())
@@ -211,6 +246,15 @@ public final class BenchReport {
     into.put("slowest_window_ms", Latency.of(totals.ending(from, to)).max());
     into.put("slowest_pairs_ms", Latency.of(pairs.ending(from, to)).max());
     into.set("victims", JSON.valueToTree(fault.victims()));
+    for (int node : fault.victims()) {
+      recoveries.stream()
+          .filter(one -> one.fault() == place && one.node() == node)
+          .forEach(
+              one -> {
+                into.withArrayProperty("current_after_s").add(round(one.currentSeconds(), 1));
+                into.withArrayProperty("whole_after_s").add(round(one.wholeSeconds(), 1));
+              });
+    }
   }
 
   private void minutes(RunUsage usage) {

@@ -66,6 +66,11 @@ public final class GeneratedBatch {
     return serials[position];
   }
 
+  /** Whether it comes from one of the workload's {@code hot} entries. */
+  public boolean isHot(int position) {
+    return EventSerial.source(serials[position]) != 0;
+  }
+
   public EventCase role(int position) {
     return ROLES[roles[position]];
   }

@@ -85,6 +85,11 @@ public final class GeneratedEvent {
     return this;
   }
 
+  /** Becomes the authorization that brought this companion. */
+  public GeneratedEvent atCauseOf(GeneratedEvent companion) {
+    return at(EventSerial.cause(companion.serial));
+  }
+
   public long serial() {
     return serial;
   }
@@ -252,7 +257,8 @@ public final class GeneratedEvent {
     return new Stamp(timeMicros - halfWidthMicros, timeMicros + halfWidthMicros);
   }
 
-  private boolean isCompanion() {
+  /** Whether it is the signal that an authorization brings with it. */
+  public boolean isCompanion() {
     return serial != EventSerial.cause(serial);
   }
 

@@ -42,6 +42,11 @@ public record WorkloadFault(
       return compareTo(ROLLBACK) <= 0;
     }
 
+    /** Whether its victims have missed something when it ends. */
+    public boolean needsCatchUp() {
+      return this != REMOVE && compareTo(CUT) <= 0;
+    }
+
     public boolean changesMembers() {
       return this == ADD || this == REMOVE;
     }

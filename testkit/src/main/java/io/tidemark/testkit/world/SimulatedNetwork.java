@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries messages between machines. It starts out {@link NetworkConditions#CALM}, with nothing
@@ -47,6 +48,9 @@ public final class SimulatedNetwork {
 
   /** For each link, while packets are being lost: the messages on their way that have no copy. */
   private final Long2ObjectOpenHashMap<List<Delivery>> notCopied = new Long2ObjectOpenHashMap<>();
+
+  private final Long2ObjectOpenHashMap<LinkLimit.Queue> farQueues = new Long2ObjectOpenHashMap<>();
+  private @Nullable LinkLimit farLimit;
 
   private final List<Filter> cuts = new ArrayList<>();
   private long countedSinceMicros;
@@ -138,6 +142,12 @@ public final class SimulatedNetwork {
     packetLoss = share;
   }
 
+  /** From now on each connection between two regions carries only so much. Healing leaves that. */
+  public void limitFarLinks(LinkLimit limit) {
+    farLimit = limit;
+    farQueues.clear();
+  }
+
   /** Ends all cuts, slowness and loss of packets. The conditions stay. */
   public void heal() {
     cuts.clear();
@@ -181,7 +191,8 @@ public final class SimulatedNetwork {
     traffic[from].add(message, payloadBytes);
     long realBytes =
         world.costs() == null ? 0 : world.costs().realBytes(message, 0, message.length);
-    long departure = world.costs() == null ? world.nowMicros() : depart(sender, to, realBytes);
+    long readyAt = world.costs() == null ? world.nowMicros() : depart(sender, to, realBytes);
+    long departure = passLink(from, to, readyAt, Math.max(realBytes, message.length));
     if (world.machine(from).processFor(to) == sender && !happens(conditions.loss())) {
       do {
         new Delivery(from, to, message, realBytes, departure).start();
@@ -231,6 +242,16 @@ public final class SimulatedNetwork {
     return Math.max(sentAt, connectedAt[from].get(to));
   }
 
+  private long passLink(int from, int to, long atMicros, long bytes) {
+    LinkLimit limit = farLimit;
+    if (limit == null || regions[from] == regions[to]) {
+      return atMicros;
+    }
+    return farQueues
+        .computeIfAbsent((long) from << 32 | to, link -> limit.new Queue())
+        .pass(atMicros, bytes, delayMicros(from, to) + delayMicros(to, from));
+  }
+
   private boolean isConnected(int one, int other) {
     long usedAt = Math.max(lastArrivals[one].get(other), lastArrivals[other].get(one));
     return connectedAt[one].containsKey(other)
@@ -241,6 +262,7 @@ public final class SimulatedNetwork {
   void closeConnections(int node) {
     connectedAt[node].keySet().forEach(peer -> connectedAt[peer].remove(node));
     connectedAt[node].clear();
+    farQueues.keySet().removeIf(link -> link >> 32 == node || (int) link == node);
   }
 
   /** Tells the nodes that this one has written to lately that their connections are lost. */
