@@ -108,26 +108,41 @@ All disks of three holders are out of date, and look current. Each search has tw
 
 | Members | The holders | Who can tell | States |
 |---|---|---|---|
-| 5 | were reverted | a slow member | 809,809 |
+| 5 | were reverted | a slow member | 881,457 |
 | 5 | were reverted | the cold store | 163,841 |
-| 6 | were given up | the other three, who may be silent | 1,537 |
-| 5 | were given up, with a fourth | the cold store | 98,305 |
 | 5 | were given up, with a fourth | a notice that two have saved | 13 |
-| 5 | were given up, with a fourth | what the cold store showed them before a restart | 12,289 |
-| 6 | were given up, after they had replaced one node | the other three, who may be silent | 1,537 |
 
 | `WITHOUT_` | The rule |
 |---|---|
 | `ASKING`, `STORE` | A restarted quorum asks the members, and the cold store |
 | `DOUBT`, `INHERITED_DOUBT` | Its frontier stands still until all have answered, also under later leaders |
 | `NEW_TERM` | It does not follow a leader that has slept through it all |
-| `HEARING_MOST`, `LOSS_IN_STORE` | It needs most members, and all if the store shows an unknown loss |
 | `SAVED_NOTICE` | The notice of a record outlasts a restart |
-| `SAVED_LOSS_IN_STORE` | So does a loss that the store has shown, until all members have answered |
-| `ALL_BUT_ONE_REPLACED` | Half of the members will do only if the lane had replaced all others but one |
-| `WITNESS` | No rule, but the assumption that whoever can tell is not away. Its violations are [the reverted machines](bugs/reverted-snapshots-give-wrong-finals.md) and [the given-up folders](bugs/given-up-folders-save-events.md) |
+| `WITNESS` | No rule, but the assumption that whoever can tell is not away. Its violations are [the reverted machines](bugs/reverted-snapshots-give-wrong-finals.md) |
 
 The model has no regions, and its holders do not change during a search.
+
+## The lease
+
+Any members may accept a loss at any of three times, and all others run on. There are two lanes. [The lease](the-lease.md) has the rules.
+
+| Members | Faults | States |
+|---|---|---|
+| 6 | A restart | 1,012,635 |
+| 4 | A restart, and an emptied machine whose old folder runs on | 572,513 |
+| 4 | Two such machines | 1,105,038 |
+| 5, 6 | One | 471,128; 4,535,771 |
+| 6 | Two nodes are joining or leaving for one side, and active or removed for the other | 59,229 to 252,248 |
+
+| `WITHOUT_` | The rule |
+|---|---|
+| `LEASE`, `SHORT_LEASE` | A stamp needs a lease, which is no longer than the incomplete windows |
+| `STRICT_MAJORITY`, `EVERY_LANE` | Who gives a lease |
+| `HALF`, `ONE_LANE`, `LEAVING_OUT_EMPTIED` | Who keeps the identity |
+| `FREEZE`, `SAVED_FREEZE`, `FENCE_AFTER_FREEZE` | A frozen node promises nothing, also after a restart, and the fence is later |
+| `ADMISSION`, `FRESH_PROOF`, `SAVED_MARK` | An emptied node promises only after a proof from after its start, also after a restart |
+| `COUNTING_AGAINST` | A node that is joining or leaving counts against both sides |
+| `EITHER_HALF_OF_A_CHANGE` | No rule, but the assumption that no side misses both halves of a change |
 
 ## The record of a loss
 

@@ -4,16 +4,15 @@
  * and then once with each rule taken out (-DWITHOUT_...), which must break an invariant.
  *
  * Nodes 0 to 2 hold a lane, and all their disks are out of date, though none looks like a copy. Either
- * two have been reverted while the third was cut off, or all have been given up. lane.pml has the logs
+ * two have been reverted while the third was cut off, or all have been given up, and some have been told so
+ * (lease.pml has those that have not). lane.pml has the logs
  * and the elections: here any holder may be elected by any other. Every timeout may fire at any time,
  * but for those that the bounds rule out.
  *
- * With -DWITHOUT_WITNESS the bounds rule out nothing. That gives the runs of the known issues.
+ * With -DWITHOUT_WITNESS the bounds rule out nothing. That gives the runs that no design can notice.
  */
 
-#ifndef NODES /* 5 or 6 */
 #define NODES 5
-#endif
 #define HOLDERS 3
 #define STORE 6
 
@@ -32,23 +31,15 @@
 #ifndef TOLD /* the given-up nodes that have had a notice of the record before the search begins */
 #define TOLD 0
 #endif
-#ifndef SHOWN /* those that the store has shown the loss before then */
-#define SHOWN 0
-#endif
-#ifndef FORMER /* the nodes that the lane had replaced by its present holders */
-#define FORMER 0
-#endif
 
 #define bit(n) (1 << (n))
 #define has(s, n) ((s) >> (n) & 1)
-#define count(s) (has(s, 0) + has(s, 1) + has(s, 2) + has(s, 3) + has(s, 4) + has(s, 5))
 
 typedef Holder {
   unsigned term : 2;
   unsigned version : 3; /* of the configuration, which is ordered by term and then by this */
   unsigned doubt : 1;
   unsigned missed : 1; /* it has a notice of a record */
-  unsigned storeShowsLoss : 1;
   unsigned leads : 1; /* the rest is lost at a restart */
   unsigned caughtUp : 1;
   unsigned spent : 1; /* it has not left the term that it found at its start */
@@ -79,21 +70,6 @@ hidden byte i;
 #define hasHeardStore(p) (!awaits(p, STORE))
 #endif
 #define hasHeardAll(p) (!awaits(p, 3) && !awaits(p, 4) && hasHeardStore(p))
-#define silent(p) (NODES - count(H[p].answered))
-#define replaced(p) count(FORMER & ~H[p].answered)
-
-#ifdef WITHOUT_HEARING_MOST
-#define isFew(p) true
-#elif defined(WITHOUT_ALL_BUT_ONE_REPLACED)
-#define isFew(p) (2 * silent(p) < NODES || 2 * silent(p) == NODES && replaced(p) > 0)
-#else
-#define isFew(p) (2 * silent(p) < NODES || 2 * silent(p) == NODES && silent(p) - replaced(p) <= 1)
-#endif
-#ifdef WITHOUT_LOSS_IN_STORE
-#define hasHeardMost(p) isFew(p)
-#else
-#define hasHeardMost(p) (H[p].storeShowsLoss -> silent(p) == 0 : isFew(p))
-#endif
 
 #define works(p) (!H[p].missed)
 #define hasRecord(n) (GIVEN_UP != 0 && n < NODES && !has(GIVEN_UP, n))
@@ -106,9 +82,6 @@ inline endPoll(p) {
 inline restart(p) {
   H[p].leads = false; H[p].caughtUp = false; H[p].spent = true;
   H[p].lacks = false; endPoll(p);
-#ifdef WITHOUT_SAVED_LOSS_IN_STORE
-  H[p].storeShowsLoss = false;
-#endif
 #ifdef WITHOUT_SAVED_NOTICE
   H[p].missed = false
 #endif
@@ -125,8 +98,7 @@ inline follow(q, p) {
               if \
               :: tellsOfRecord(n) -> H[p].missed = true \
               :: else -> H[p].answered = H[p].answered | bit(n); \
-                         H[p].lacks = H[p].lacks || n == WITNESS && GIVEN_UP == 0; \
-                         H[p].storeShowsLoss = H[p].storeShowsLoss || n == STORE && n == WITNESS && GIVEN_UP != 0 \
+                         H[p].lacks = H[p].lacks || n == WITNESS && GIVEN_UP == 0 \
               fi }
 
 #define newest(p, q) (H[q].version > H[p].version -> q : p)
@@ -149,7 +121,7 @@ inline follow(q, p) {
 /* Invariant 1: a lane that was given up confirms no event. Invariant 2: one that has gone back moves no frontier. */
 #define WITH(q) \
   :: d_step { q != p && works(p) && works(q) && elections < ELECTIONS && !H[p].lacks && \
-              (!mayHaveGoneBack || hasHeardMost(p) && hasHeardStore(p)) -> \
+              (!mayHaveGoneBack || hasHeardStore(p)) -> \
               H[p].doubt = inheritsDoubt(p, q) || hasOwnDoubt(p); \
               elections++; versions++; H[p].term = elections; H[p].version = versions; \
               H[p].leads = true; H[p].caughtUp = true; H[p].spent = false; follow(q, p) } \
@@ -159,12 +131,8 @@ inline follow(q, p) {
 proctype Node(byte p) {
   do
   ASK(0) ASK(1) ASK(2) ASK(3) ASK(4) ASK(STORE)
-#if NODES > 5
-  ASK(5)
-#endif
   WITH(0) WITH(1) WITH(2)
   :: d_step { H[p].leads && H[p].doubt && hasHeardAll(p) && !H[p].lacks -> H[p].doubt = false; versions++; H[p].version = versions }
-  :: d_step { H[p].storeShowsLoss && silent(p) == 0 -> H[p].storeShowsLoss = false }
   :: d_step { restarts < RESTARTS -> restarts++; restart(p) }
   od
 }
@@ -173,7 +141,7 @@ proctype Node(byte p) {
 init {
   atomic {
     d_step {
-      for (i : 0 .. HOLDERS - 1) { restart(i); H[i].missed = has(TOLD, i); H[i].storeShowsLoss = has(SHOWN, i) }
+      for (i : 0 .. HOLDERS - 1) { restart(i); H[i].missed = has(TOLD, i) }
       H[2].leads = GIVEN_UP == 0; H[2].caughtUp = GIVEN_UP == 0; H[2].spent = GIVEN_UP != 0
     }
     run Node(0); run Node(1); run Node(2)
