@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.recovery.loss.DiskLoss;
@@ -13,6 +14,7 @@ import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.List;
@@ -107,7 +109,8 @@ class RollbackDateTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theEntryThatClosedALaneHasNoTimeButThatOfTheRemoval(boolean isRemovalKnown) {
-    CommitPoint closing = closeLaneAfterSnapshots();
+    changeLeadersAfterSnapshots();
+    CommitPoint closing = closeLane();
     Layout removed = world.layout();
     revert();
     runWithoutWitness(15 * SECOND);
@@ -127,17 +130,30 @@ class RollbackDateTest {
 
   @Test
   void aRemovalThatIsRevertedAndFoundOutAtOnceCostsNoEarlierWindows() {
-    closeLaneAfterSnapshots();
+    changeLeadersAfterSnapshots();
+    // If the witness became a holder first, it would have the lane's end, and nothing would go
+    // back.
+    Cancellable keptOut =
+        world
+            .network()
+            .drop(
+                (from, to, message) ->
+                    to == witness && message[0] == MessageTopic.LANE.code() && message[1] == 0);
+    closeLane();
     revert();
+    keptOut.cancel();
     world.machines().forEach(SimulatedMachine::start);
     world.runFor(15 * SECOND);
     assertThatTheLaneHasStoppedBeforeTheSnapshots();
   }
 
-  private CommitPoint closeLaneAfterSnapshots() {
+  private void changeLeadersAfterSnapshots() {
     runLongTerm();
     takeSnapshots();
     IntStream.range(0, 4).forEach(turn -> changeLeaders());
+  }
+
+  private CommitPoint closeLane() {
     cluster.agreeAt(witness, new MemberChange.Leave(List.of(0)));
     cluster.await("a closed lane", () -> closingEntry().isPresent());
     return closingEntry().orElseThrow();
