@@ -55,6 +55,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [lost-history.md](lost-history.md) | How does `--gone` know what it would lose, and what becomes of history that no disk has? |
 | [one-record-for-a-loss.md](one-record-for-a-loss.md) | How does a cluster go on without saved events, so that no two finals differ? |
 | [honest-reads.md](honest-reads.md) | How does a reader learn that a list goes on, that an answer is stale, or that a stream is whole? |
+| [the-lease.md](the-lease.md) | How do nodes that were given up stop confirming events, if no message reaches them? |
 | [incomplete.md](incomplete.md) | What are readers told after an accepted loss, and what do older programs make of it? |
 | [partition-state.md](partition-state.md) | What may queries read of a partition, and who checks the order of its marks? |
 | [copied-folders.md](copied-folders.md) | How does a node know that its data folder is a copy, and what does it do then? |

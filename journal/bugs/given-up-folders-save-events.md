@@ -1,5 +1,7 @@
 # Nodes that had asked to be emptied went on to save events
 
+**Fixed** by [the lease](../the-lease.md). Of the fixes below only the saved notice is left. Folders that are most members still go on, but the survivors then have a new identity.
+
 **How it showed.** All three holders of a lane came back with folders that had been given up, and that had a lost statement. Each heard of the record, and asked to be emptied.
 The survivor was then cut off. They confirmed 679 of 1,198 events as saved, and one called itself ready. Emptying them, as asked, would have lost those.
 
@@ -69,5 +71,4 @@ Waiting for a store that is down would not help either, since no receipt may dep
 
 Nothing is deleted even then: such a folder moves its entries to `given-up/` when it meets the cluster, or is left as it is.
 
-**Tests.** `ReturningHoldersTest`, where `norDoHalfOfTheMembersSaveIfOnlyOneOfTheOthersHadFailedBefore` and `theColdStoreShowsALossWithinSecondsThoughItsPeriodIsMinutes` fail without the last two fixes.
-Its two tests `norIfTheyAreMostMembers...` are the remainder, and are expected to fail. `model/poll.pml` has the rules.
+**Tests.** `ReturningHoldersTest`, `LeaseTest` and `model/lease.pml`.

@@ -1,6 +1,7 @@
 # Nodes that are only cut off can be given up, and go on confirming events
 
-**Open** without a cold store that both sides reach, and for some minutes with one. It takes an operator's false word.
+**Fixed** by [the lease](../the-lease.md), which replaced the fix below. `LeaseTest` and `ReturningHoldersTest.norIfTheyWereOnlyCutOffWhenTheyWereGivenUp` fail without it.
+The argument below was wrong in two places: a lease that the lanes can give too costs receipts only in a stall, and where S is too small, it can take a new identity.
 
 **Found by.** Reasoning about the diagnosis. An independent tester then tried plain `--gone` in a cut, which lost nothing.
 
@@ -24,5 +25,3 @@ A store that both reach is a way across, but the first run must finish without a
 Nothing is deleted: the nodes exit when the cut heals, and `audit --given-up` exports their events.
 
 **Cost.** A cluster whose store a rehearsal has taken refuses events while a member is silent, until that is declared gone or `cold` is unset.
-
-**Tests.** In `ReturningHoldersTest`, `theColdStoreTellsNodesThatWereOnlyCutOff`. Its `norIfTheyWereOnlyCutOffWhenTheyWereGivenUp` is expected to fail.

@@ -22,5 +22,4 @@ So three cut-off nodes of seven read the loss in the store, and went on confirmi
 
 **Cost.** While the file is there, a node takes no events for about a second after each start, even if all members run.
 
-**Tests.** In `ReturningHoldersTest`, `whatTheColdStoreHasToldOutlastsARestart` and `theColdStoreTellsAFewNodesThatWereOnlyCutOff` fail without the fix.
-`itEndsOnceTheSilentMembersAreDeclaredGone` and `orForGoodOnceAllMembersHaveAnswered` have the ways out. `model/poll.pml` has the rule.
+**Since then** [the lease](../the-lease.md) has replaced all of this, with its tests.

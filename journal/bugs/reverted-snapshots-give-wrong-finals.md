@@ -1,6 +1,6 @@
 # Disks that are reverted to block snapshots can give a wrong final
 
-**Open** for a revert in place that takes the note back too and boots the machine, while nothing that answers knows better.
+**[A limit](../../docs/reference/guarantees.md#what-remains-impossible)** for a revert in place that takes the note back too and boots the machine, while nothing that answers knows better.
 
 **How it shows.** Two of a lane's three holders save an event of 1,200 cents while the third is cut off. Both disks are then reverted to earlier block snapshots, and `mark_dir` is unset.
 If no other running node has heard of the event, its window is final with 0. The same happens if one disk is reverted, and the event's bytes are damaged on the other.
@@ -14,7 +14,7 @@ If no other running node has heard of the event, its window is final with 0. The
 
 | Witness | Verdict |
 |---|---|
-| Other members | Used. A restarted quorum [hears most of them first](given-up-folders-save-events.md), and the rest until they are away |
+| Other members | Used. A restarted quorum waits for each of them until it is away |
 | [A note outside the folder](../copied-folders.md#a-note-outside-the-folder), and `mark_dir` | Used. The note [follows each receipt](unseen-rollback.md) |
 | **The machine's memory** | Built (`MemoryNotes`). By default the note lies beside the data, so `zfs rollback` or a merged LVM snapshot takes both back, and needs no boot. The note now has a twin in `/dev/shm` |
 | **The ids of the drives** | Built (`Drives`, `DriveStamps`). A snapshot that is restored to a new volume is a copy. We had feared false alarms, but one drive in common will do, a drive without an id says nothing, and the ids are noted every 10 s |

@@ -9,6 +9,7 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.membership.Lease;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -17,10 +18,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Swaps {@link ClusterProgress}, {@link FailureDetector}, {@link EventActivity} and clock samples
- * with a few random peers, at a rate that does not grow with the cluster. Windows are closed by the
- * frontiers that ride on feeds; this is how a node learns that its own feed or its own clock is
- * off.
+ * Swaps {@link ClusterProgress}, {@link FailureDetector}, {@link EventActivity}, the {@link Lease}
+ * and clock samples with a few random peers, at a rate that does not grow with the cluster. Windows
+ * are closed by the frontiers that ride on feeds; this is how a node learns that its own feed or
+ * its own clock is off.
  */
 public final class Gossip {
   private static final long PERIOD_MICROS = 2 * Timing.HEARTBEAT_MICROS;
@@ -41,6 +42,7 @@ public final class Gossip {
   private final EventActivity activity;
   private final GoneNodes gone;
   private final ChangeLog changes;
+  private final Lease lease;
   private GossipPeers peers;
   private int uncheckedRounds;
   private long nextOfferMicros = Micros.BEGINNING;
@@ -50,9 +52,11 @@ public final class Gossip {
   private final long run;
 
   /** Blocks while it reads the disk. */
-  public Gossip(Host host, CheckedClock clock, ClusterProgress progress, ChangeLog changes)
+  public Gossip(
+      Host host, CheckedClock clock, ClusterProgress progress, ChangeLog changes, Lease lease)
       throws IOException {
     this.changes = changes;
+    this.lease = lease;
     this.host = host;
 
     this.clock = clock;
@@ -119,6 +123,7 @@ public final class Gossip {
     failureDetector.merge(from, isAnswer, in);
     start.merge(in);
     activity.merge(in);
+    lease.merge(in);
     if (type == PING) {
       // Answered even by a node that doubts its clock, or a cold start would deadlock.
       host.network()
@@ -137,8 +142,11 @@ public final class Gossip {
     clock.leaveOut(goneNow);
     failureDetector.leaveOut(goneNow);
     failureDetector.noteFrontier(progress.frontier(), clock.estimateMicros());
-    progress.noteQuorums(clock.estimateMicros());
-    failureDetector.noteQuorums(progress.allHadQuorumAtMicros(), clock.estimateMicros());
+    progress.noteQuorums();
+    long allHadQuorumAtMicros = progress.allHadQuorumAtMicros();
+    failureDetector.noteQuorums(allHadQuorumAtMicros, clock.estimateMicros());
+    lease.noteAllLanes(Math.max(allHadQuorumAtMicros, changes.knownBeforeMicros()));
+    lease.review();
     failureDetector.review();
     if (!peers.areFrom(clock.voters())) {
       peers = new GossipPeers(host, clock.voters());
@@ -151,7 +159,8 @@ public final class Gossip {
       // The old peers' samples last a while, so the new ones can break the ties.
       peers.redraw();
     }
-    for (int pings = clock.isChecked() ? 1 : clock.voters().count(); pings > 0; pings--) {
+    boolean isUrgent = !clock.isChecked() || lease.isEnding();
+    for (int pings = isUrgent ? clock.voters().count() : 1; pings > 0; pings--) {
       int peer = peers.next();
       offerChangesIfSilent(peer);
       host.network().send(peer, message(PING, run, host.loop().nowMicros()));
@@ -180,6 +189,7 @@ public final class Gossip {
     failureDetector.writeTo(out);
     start.writeTo(out);
     activity.writeTo(out);
+    lease.writeTo(out);
     return out;
   }
 }

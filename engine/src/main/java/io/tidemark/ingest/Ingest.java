@@ -23,6 +23,7 @@ import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.membership.Lease;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
@@ -68,6 +69,7 @@ public final class Ingest {
   private final Clock clock;
   private final FencedLanes lanes;
   private final Lane home;
+  private final Lease lease;
   private final Supplier<Congestion> downstream;
   private final Supplier<Permits> permits;
   private final Holds holds;
@@ -89,12 +91,14 @@ public final class Ingest {
       Host host,
       Clock clock,
       FencedLanes lanes,
+      Lease lease,
       EventActivity activity,
       Supplier<Congestion> downstream,
       Supplier<Permits> permits) {
     this.host = host;
     this.clock = clock;
     this.lanes = lanes;
+    this.lease = lease;
     this.home = requireNonNull(lanes.get(host.self()));
     this.downstream = downstream;
     this.permits = permits;
@@ -321,7 +325,15 @@ public final class Ingest {
     if (home.promisedMicros() > now.narrowed().earliest() && !vouchesForFrontier(now)) {
       return FRONTIER_AHEAD;
     }
-    return lanes.diskFull() ? DISK_FULL : null;
+    return lanes.diskFull() ? DISK_FULL : leaseBlocker(now);
+  }
+
+  /** No event that is taken now has a later {@code earliest}, even with a stamp of its own. */
+  private Receipt.@Nullable Refused leaseBlocker(Clock.Reading now) {
+    long latestMicros = Math.max(now.own().latest(), now.narrowed().latest());
+    return lease.covers(latestMicros)
+        ? null
+        : new Receipt.Refused(Refusal.UNAVAILABLE, lease.describeLack(latestMicros));
   }
 
   /** Entries that wait because the other holders are silent are no sign of too much load. */

@@ -113,6 +113,12 @@ public interface Lane {
   /** Whether this node leads, but the reports of a quorum of holders are overdue. */
   boolean isCutOff();
 
+  /**
+   * A quorum has synced an entry of this process after this time, or it is {@code BEGINNING}.
+   * Unlike the frontier, no hold keeps it back.
+   */
+  long quorumAtMicros();
+
   /** Says whether relays read from this copy. The other holders then help it to commit sooner. */
   void setFeeding(boolean feeds);
 

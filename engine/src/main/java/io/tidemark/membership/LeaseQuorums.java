@@ -3,6 +3,7 @@ package io.tidemark.membership;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Who can give a lease, and who can accept a loss under the cluster's identity. The two always have
@@ -15,8 +16,9 @@ import java.util.function.IntPredicate;
  * a quorum of every lane                 a quorum of one lane
  * </pre>
  *
- * The second row lets a cluster outlive a region that has most of its nodes. The third breaks a
- * tie, and lets nodes fail one after another for as long as finals go on.
+ * The second row lets a cluster outlive a region that has most of its nodes, so it counts only from
+ * three regions on. The third breaks a tie, and lets nodes fail one after another for as long as
+ * finals go on.
  *
  * <p>The two sides may differ on whether a node has finished joining or leaving. So such a node
  * counts against a side that lacks it, and does not count for a side that has it.
@@ -30,7 +32,8 @@ public final class LeaseQuorums {
   /** Whether those members give a lease by their number, whatever the lanes do. */
   public static boolean givesLease(Layout layout, IntPredicate side) {
     Lead lead = leadOf(layout, side);
-    return lead.members > 0 || lead.regions > TIE;
+    return lead.members > 0
+        || (weighsRegions(layout, layout.nodes(MemberState.ACTIVE)) && lead.regions > TIE);
   }
 
   /**
@@ -42,7 +45,13 @@ public final class LeaseQuorums {
    */
   public static boolean keepsIdentity(Layout layout, IntPredicate side, boolean keepsALane) {
     Lead lead = leadOf(layout, side);
-    return keepsALane && lead.members >= 0 && lead.regions > -TIE / 2;
+    return keepsALane
+        && lead.members >= 0
+        && (!weighsRegions(layout, layout.members()) || lead.regions > -TIE / 2);
+  }
+
+  private static boolean weighsRegions(Layout layout, int[] nodes) {
+    return IntStream.of(nodes).map(layout.cluster()::region).distinct().count() >= 3;
   }
 
   /** By how much a side outweighs the other members. Each region adds between -1 and 1. */

@@ -10,8 +10,6 @@ import io.tidemark.recovery.identity.ClusterIdentity;
 import io.tidemark.recovery.identity.FoundingPoll;
 import io.tidemark.recovery.loss.ColdTakeover;
 import io.tidemark.recovery.loss.LossAgreement;
-import io.tidemark.recovery.loss.UnknownLoss;
-import java.util.Optional;
 
 /** The parts of a node that each know some of its {@link RecoveryFacts}. */
 record FactSources(
@@ -20,7 +18,6 @@ record FactSources(
     FoundingPoll founding,
     FencedLanes lanes,
     LossAgreement agreement,
-    Optional<UnknownLoss> unknownLoss,
     ColdTakeover takeover) {
 
   /** It runs for every batch and every answer, so each fact must be cheap on a sound node. */
@@ -35,10 +32,6 @@ record FactSources(
             folder.code(),
             lanes.hasCurrentCopy(),
             requireNonNull(lanes.get(host.self())).caughtUp()),
-        new RecoveryFacts.Loss(
-            agreement.givenUp(),
-            agreement.unfinished(),
-            unknownLoss.flatMap(UnknownLoss::blocker),
-            takeover.problem()));
+        new RecoveryFacts.Loss(agreement.givenUp(), agreement.unfinished(), takeover.problem()));
   }
 }

@@ -29,7 +29,6 @@ import java.util.Set;
  * Disputed        when its own lane has caught up, or the other folder is gone
  * GivenUp         by a restart into the record, or with an empty folder
  * Frozen          by a restart into the record
- * MaybeGivenUp    when the silent members answer, or are declared gone
  * AwaitsOperator  as CatchingUp, when most holders are current; or by `recover`
  * CatchingUp      when it has caught up in all the lanes that it holds
  * StoreInDoubt    when no other cluster turns out to use the store
@@ -142,20 +141,6 @@ public sealed interface RecoveryState {
     public Set<Action> allows() {
       return EnumSet.of(
           ACT_AS_MEMBER, ANSWER_READS, SERVE_HISTORY, READ_COLD_STORE, WRITE_COLD_STORE);
-    }
-  }
-
-  record MaybeGivenUp(String reason) implements RecoveryState {
-    @Override
-    public Set<Action> allows() {
-      return EnumSet.of(
-          ACT_AS_MEMBER,
-          ANSWER_READS,
-          SERVE_HISTORY,
-          DECIDE_CHANGES,
-          LEARN_CHANGES,
-          READ_COLD_STORE,
-          WRITE_COLD_STORE);
     }
   }
 

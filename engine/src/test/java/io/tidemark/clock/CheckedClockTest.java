@@ -10,6 +10,7 @@ import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.Gossip;
 import io.tidemark.host.Permits;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.membership.LeaseFixture;
 import io.tidemark.membership.LostStatements;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -45,7 +46,8 @@ class CheckedClockTest {
                   host,
                   clocks[host.self()],
                   new ClusterProgress(host.layout()),
-                  new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL));
+                  new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL),
+                  LeaseFixture.of(host, clocks[host.self()]));
           gossips[host.self()] = gossip;
           return (from, message) ->
               gossip.receive(from, new WireReader(message, 1, message.length - 1));

@@ -14,6 +14,7 @@ import io.tidemark.gossip.Gossip;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Permits;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.membership.LeaseFixture;
 import io.tidemark.membership.LostStatements;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -56,7 +57,8 @@ class NarrowedClockTest {
                   host,
                   checked,
                   new ClusterProgress(host.layout()),
-                  new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL));
+                  new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL),
+                  LeaseFixture.of(host, checked));
           return (from, message) -> {
             WireReader in = new WireReader(message);
             if (in.int8() == MessageTopic.CLOCK.code()) {

@@ -9,6 +9,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Permits;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.membership.LeaseFixture;
 import io.tidemark.membership.LostStatements;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
@@ -29,12 +30,14 @@ class HalfClusterTest {
     world.boot(
         host -> {
           var own = new ClusterProgress(host.layout());
+          var clock = new CheckedClock(host);
           var gossip =
               new Gossip(
                   host,
-                  new CheckedClock(host),
+                  clock,
                   own,
-                  new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL));
+                  new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL),
+                  LeaseFixture.of(host, clock));
           progress[host.self()] = own;
           gossips[host.self()] = gossip;
           return (from, bytes) -> gossip.receive(from, new WireReader(bytes, 1, bytes.length - 1));

@@ -9,6 +9,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Permits;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.membership.LeaseFixture;
 import io.tidemark.membership.LostStatements;
 import io.tidemark.testkit.world.World;
 import io.tidemark.wire.WireReader;
@@ -26,12 +27,14 @@ class OldNewsTest {
     world.boot(
         host -> {
           var progress = new ClusterProgress(host.layout());
+          var clock = new CheckedClock(host);
           var gossip =
               new Gossip(
                   host,
-                  new CheckedClock(host),
+                  clock,
                   progress,
-                  new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL));
+                  new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL),
+                  LeaseFixture.of(host, clock));
           gossips[host.self()] = gossip;
           return (from, bytes) -> gossip.receive(from, new WireReader(bytes, 1, bytes.length - 1));
         });

@@ -74,6 +74,14 @@ class LeaseQuorumsTest {
   }
 
   @Test
+  void twoRegionsAreCountedByTheirNodes() {
+    Layout layout = founded(List.of(6, 1));
+
+    assertThat(givesLease(layout, node -> node >= 4)).isFalse();
+    assertThat(keepsIdentity(layout, node -> node < 4, true)).isTrue();
+  }
+
+  @Test
   void aTieIsLeftToTheLanes() {
     Layout layout = founded(List.of(2, 2, 2));
     IntPredicate half = node -> node % 2 == 0;

@@ -35,7 +35,7 @@ class RecoveryTableTest {
       new RecoveryFacts(
           new Identity(Optional.empty(), Optional.empty(), true, Optional.empty()),
           new Folder(CopiedFolder.State.CURRENT, "", Optional.empty(), true, true),
-          new Loss(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty()));
+          new Loss(Optional.empty(), Optional.empty(), Optional.empty()));
 
   @Test
   void aNodeWithoutAClusterDoesNothingForClientsOrInTheStore() {
@@ -62,7 +62,6 @@ class RecoveryTableTest {
   void aNodeThatWasGivenUpConfirmsAndAnswersNothing() {
     requireRefused(
         facts -> facts.loss().givenUp().isPresent(), TAKE_EVENTS, ANSWER_READS, DECIDE_CHANGES);
-    requireRefused(facts -> facts.loss().unknown().isPresent(), TAKE_EVENTS);
   }
 
   @Test

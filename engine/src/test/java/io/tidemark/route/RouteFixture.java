@@ -22,6 +22,8 @@ import io.tidemark.lane.fenced.LaneFounding;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.JournalFixture;
 import io.tidemark.membership.ChangeLog;
+import io.tidemark.membership.Lease;
+import io.tidemark.membership.LeaseFixture;
 import io.tidemark.membership.LostStatements;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
@@ -57,7 +59,8 @@ final class RouteFixture {
           ClusterProgress progress = new ClusterProgress(host.layout());
           CheckedClock clock = new CheckedClock(host);
           ChangeLog changes = new ChangeLog(host, LostStatements.NONE, () -> Permits.ALL);
-          Gossip gossip = new Gossip(host, clock, progress, changes);
+          Lease lease = LeaseFixture.of(host, clock);
+          Gossip gossip = new Gossip(host, clock, progress, changes, lease);
           SlowStart slowStart =
               new SlowStart(
                   host, gossip.failureDetector(), () -> sinks[host.self()].stuckAt == Micros.NEVER);
@@ -77,7 +80,8 @@ final class RouteFixture {
                   host, clock, lanes, progress, gossip.failureDetector(), activity, changes);
           routingOf[host.self()] = routing;
           ingests[host.self()] =
-              new Ingest(host, clock, lanes, activity, routing::congestion, () -> Permits.ALL);
+              new Ingest(
+                  host, clock, lanes, lease, activity, routing::congestion, () -> Permits.ALL);
           open(host.self(), Micros.BEGINNING);
           return (from, message) -> {
             WireReader in = new WireReader(message);

@@ -10,14 +10,12 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
-import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.recovery.loss.DiskLoss.Declaration;
 import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
-import io.tidemark.testkit.world.SimulatedStore;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.views.sql.SqlChange;
@@ -41,7 +39,6 @@ class ReturningHoldersTest {
   private World world;
   private List<Integer> lost;
   private int[] survivors;
-  private Cancellable survivorsCut = () -> {};
 
   @Test
   void onceTheyHaveHeardOfItTheyNeitherSaveNorAnswerEvenAfterARestart() {
@@ -172,124 +169,20 @@ class ReturningHoldersTest {
     KnownBug.expectFailure("given-up-folders-save-events", () -> assertAllRefused(receipts));
   }
 
-  /** To them, this is a cut that will heal, during which their lane must go on saving. */
   @Test
   void norIfTheyWereOnlyCutOffWhenTheyWereGivenUp() {
     boot(0, 1, 2, 0, 1, 2);
     giveUpWhileTheyRun();
-    List<Receipt> receipts = receiptsOfTheLost();
-    assertThat(receipts).isNotEmpty();
-    KnownBug.expectFailure("gone-advised-in-partition", () -> assertAllRefused(receipts));
-  }
-
-  @Test
-  void theColdStoreTellsFoldersThatAreMostMembers() {
-    bootWithAStore(0, 1, 2, 3);
-    List<SimulatedDisk> givenUp = loseTheDisks();
-    world.runFor(5 * SECOND);
-    acceptTheLoss();
-    world.runFor(2 * ColdStore.periodMicros(world.layout().settings()));
-    world.network().isolate(survivors);
-    world.runFor(SECOND);
-    bringBack(lost, givenUp);
-
     assertAllRefused(receiptsOfTheLost());
-  }
-
-  @Test
-  void whatTheColdStoreHasToldOutlastsARestart() {
-    theColdStoreTellsFoldersThatAreMostMembers();
-    world.store().suffer(SimulatedStore.Trouble.DOWN);
-
-    for (int start = 0; start < 2; start++) {
-      restartTheLost();
-      assertAllRefused(receiptsOfTheLost());
-      assertThat(lost).allMatch(this::suspectsALoss);
-    }
-  }
-
-  @Test
-  void alsoIfTheirDisksCouldMakeNoFileWhenTheyRead() {
-    bootWithAStore(0, 0, 0, 0, 0, 0, 0);
-    for (int node : lost) {
-      world.machine(node).disk().failToOpen(path -> path.startsWith("losses/in-cold-store"));
-    }
-    giveUpWhileTheyRun();
-    world.runFor(3 * ColdStore.periodMicros(world.layout().settings()));
-    assertThat(lost).allMatch(this::suspectsALoss);
-    world.store().suffer(SimulatedStore.Trouble.DOWN);
-
-    restartTheLost();
-    world.runFor(10 * SECOND);
-
-    assertThat(lost).allMatch(this::suspectsALoss);
-  }
-
-  @Test
-  void itEndsOnceTheSilentMembersAreDeclaredGone() {
-    theColdStoreTellsFoldersThatAreMostMembers();
-    world.store().suffer(SimulatedStore.Trouble.DOWN);
-    restartTheLost();
-    world.machine(survivors[0]).crash();
-    world.runFor(10 * SECOND);
-    assertThat(lost).allMatch(this::suspectsALoss);
-
-    tellUntilFinalsFlow(LossStories.setOf(survivors), Declaration.GONE);
-
-    cluster.await("nodes that take events", () -> lost.stream().noneMatch(this::suspectsALoss));
-  }
-
-  /** The survivor's old folder returns too, so it is as if a rehearsal had accepted the loss. */
-  @Test
-  void orForGoodOnceAllMembersHaveAnswered() {
-    bootWithAStore(0, 1, 2, 3);
-    List<Integer> all = cluster.running();
-    all.forEach(node -> world.machine(node).crash());
-    var originals = all.stream().map(node -> world.machine(node).disk().snapshot()).toList();
-    all.forEach(node -> world.machine(node).start());
-    assertAllRefused(receiptsWhereNoSurvivorIsHeard());
-    assertThat(lost).allMatch(this::suspectsALoss);
-    world.store().suffer(SimulatedStore.Trouble.DOWN);
-    all.forEach(node -> world.machine(node).crash());
-    IntStream.of(survivors).forEach(n -> world.machine(n).disk().rollBackTo(originals.get(n)));
-    world.runFor(SECOND);
-    survivorsCut.cancel();
-
-    all.forEach(node -> world.machine(node).start());
-    cluster.await("finals", cluster::finalsFlow);
-    world.runFor(5 * SECOND);
-    assertThat(all).noneMatch(this::suspectsALoss);
-
-    world.machine(survivors[0]).crash();
-    world.runFor(20 * SECOND);
-    restartTheLost();
-    assertThat(receiptsOfTheLost()).anyMatch(receipt -> !(receipt instanceof Receipt.Refused));
-    assertThat(lost).noneMatch(this::suspectsALoss);
-  }
-
-  @Test
-  void theColdStoreShowsALossWithinSecondsThoughItsPeriodIsMinutes() {
-    boot(Map.of("cold", "file:/simulated"), 0, 1, 2, 3);
-    List<SimulatedDisk> givenUp = loseTheDisks();
-    world.runFor(5 * SECOND);
-    tellUntilFinalsFlow(Set.copyOf(lost), Declaration.ACCEPT_LOSS);
-    world.runFor(10 * SECOND);
-    world.network().isolate(survivors);
-    world.runFor(SECOND);
-    bringBack(lost, givenUp);
-
-    assertAllRefused(receiptsOfTheLost());
+    assertThat(cluster.node(0).status().notReady().toString()).contains("no lease");
   }
 
   /** So few take themselves to be cut off, and count nobody as away. */
   @Test
-  void theColdStoreTellsAFewNodesThatWereOnlyCutOff() {
-    bootWithAStore(0, 0, 0, 0, 0, 0, 0);
+  void norInOneRegion() {
+    boot(0, 0, 0, 0, 0, 0, 0);
     giveUpWhileTheyRun();
-    world.runFor(3 * ColdStore.periodMicros(world.layout().settings()));
-
     assertAllRefused(receiptsOfTheLost());
-    assertThat(lost).allMatch(this::suspectsALoss);
   }
 
   @Test
@@ -307,17 +200,7 @@ class ReturningHoldersTest {
   }
 
   @Test
-  void theColdStoreTellsNodesThatWereOnlyCutOff() {
-    bootWithAStore(0, 1, 2, 0, 1, 2);
-    giveUpWhileTheyRun();
-    world.runFor(3 * ColdStore.periodMicros(world.layout().settings()));
-
-    assertAllRefused(receiptsOfTheLost());
-    assertThat(cluster.node(0).status().notReady().toString()).contains("may have given it up");
-  }
-
-  @Test
-  void halfOfTheMembersGoOnAfterARestartOnceTheRestAreDeclaredGone() {
+  void halfOfTheMembersGoOnAfterARestartIfTheRestHadFailedInTurn() {
     boot(0, 1, 2, 0, 1, 2);
     for (int node : survivors) {
       world.machine(node).crash();
@@ -325,19 +208,9 @@ class ReturningHoldersTest {
     }
     restartTheLost();
     world.runFor(10 * SECOND);
-    assertThat(lost)
-        .anyMatch(
-            node ->
-                cluster
-                    .node(node)
-                    .status()
-                    .copies()
-                    .missing()
-                    .toString()
-                    .contains("until most members"));
 
-    tellUntilFinalsFlow(LossStories.setOf(survivors), Declaration.GONE);
-
+    assertThat(cluster.finalsFlow()).isTrue();
+    assertThat(receiptsOfTheLost()).isNotEmpty().hasOnlyElementsOfType(Receipt.Saved.class);
     assertThat(cluster.node(0).lossRecords().list()).isEmpty();
   }
 
@@ -380,11 +253,6 @@ class ReturningHoldersTest {
     boot(Map.of("horizon", "5s"), regions);
   }
 
-  private void bootWithAStore(int... regions) {
-    boot(Map.of("horizon", "2s", "cold", "file:/simulated"), regions);
-    world.runFor(2 * ColdStore.periodMicros(world.layout().settings()));
-  }
-
   private void boot(Map<String, String> settings, int... regions) {
     cluster = new BareCluster(Settings.of(settings), regions);
     world = cluster.world;
@@ -407,10 +275,6 @@ class ReturningHoldersTest {
     return cut;
   }
 
-  private boolean suspectsALoss(int node) {
-    return cluster.node(node).status().notReady().toString().contains("may have given it up");
-  }
-
   private boolean asksToBeEmptied(int node) {
     return cluster.node(node).status().notReady().stream()
         .anyMatch(why -> why.endsWith("start it empty."));
@@ -420,7 +284,7 @@ class ReturningHoldersTest {
     List<SimulatedDisk> givenUp = loseTheDisks();
     world.runFor(5 * SECOND);
     acceptTheLoss();
-    survivorsCut = world.network().isolate(survivors);
+    world.network().isolate(survivors);
     world.runFor(SECOND);
     bringBack(lost, givenUp);
     return receiptsOfTheLost();

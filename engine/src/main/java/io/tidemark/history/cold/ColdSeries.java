@@ -94,9 +94,6 @@ public final class ColdSeries implements RemoteSeries {
         newest == 0
             ? head(Manifest.none(id, epoch), sequences, Source.READ)
             : headAt(sequences, before);
-    if (!epoch.follows(head.stored.epoch())) {
-      store.noteUnknownLoss(head.stored.epoch().sinceMicros());
-    }
     known.updateAndGet(
         other -> other.filter(one -> one.stored.sequence() > newest).or(() -> Optional.of(head)));
     return head;

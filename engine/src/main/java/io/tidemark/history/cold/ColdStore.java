@@ -26,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -86,7 +85,6 @@ public final class ColdStore {
   private volatile String root = "";
   private volatile ClusterTimes clusterTimes = ClusterTimes.UNKNOWN;
   private volatile boolean honoursConditions;
-  private volatile LongConsumer onUnknownLoss = lossMicros -> {};
 
   /** It is of no use before {@link #enter}. */
   public ColdStore(ObjectStore objects, Counters counters, long cacheBytes) {
@@ -180,15 +178,6 @@ public final class ColdStore {
 
   ClusterTimes clusterTimes() {
     return clusterTimes;
-  }
-
-  /** A manifest was written after a loss that its reader has not heard of. */
-  void noteUnknownLoss(long lossMicros) {
-    onUnknownLoss.accept(lossMicros);
-  }
-
-  void onUnknownLoss(LongConsumer listener) {
-    onUnknownLoss = listener;
   }
 
   boolean isEntered() {

@@ -9,7 +9,6 @@ import io.tidemark.wire.MalformedException;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.function.LongConsumer;
 
 /**
  * What the cold store knows that a node's disk may not. It does not go back when machines are
@@ -21,8 +20,6 @@ public final class ColdWitness {
 
   /** It only reads, so it need not wait until this is confirmed. */
   private final IntSupplier identity;
-
-  private boolean hasShownUnknownLoss;
 
   public ColdWitness(ColdContext cold, Worker worker, IntSupplier identity) {
     this.identity = identity;
@@ -37,7 +34,6 @@ public final class ColdWitness {
   public void askFrontier(int lane, Consumer<OptionalLong> done) {
     SeriesId id = SeriesId.lane(lane);
     ColdStore store = cold.store().afresh().enter(identity.getAsInt());
-    store.onUnknownLoss(cold.store()::noteUnknownLoss);
     ColdSeries series = new ColdSeries(store, id, cold.cluster().get().epochOf(id));
     worker.submit(
         () -> {
@@ -72,22 +68,5 @@ public final class ColdWitness {
         .mapToLong(ref -> ref.span().end().frontierMicros())
         .filter(micros -> own.sinceMicros() < micros && micros < lossMicros)
         .reduce(keptMicros, Math::max);
-  }
-
-  /**
-   * Each read that shows a loss which this node has not heard of passes its time, on any thread.
-   */
-  public void onUnknownLoss(LongConsumer listener) {
-    cold.store().onUnknownLoss(listener);
-  }
-
-  /** For that listener, which also knows what earlier processes were shown. */
-  public void setHasShownUnknownLoss(boolean hasShown) {
-    hasShownUnknownLoss = hasShown;
-  }
-
-  /** Whether a silent member may have the record of such a loss. */
-  public boolean hasShownUnknownLoss() {
-    return hasShownUnknownLoss;
   }
 }

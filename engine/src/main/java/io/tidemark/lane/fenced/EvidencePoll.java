@@ -1,8 +1,6 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
-import io.tidemark.history.cold.ColdWitness;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
@@ -15,8 +13,7 @@ import java.util.stream.IntStream;
 /**
  * Asks every member which committed entries of a lane it knows of. Any one of them may be the only
  * one that knows, but finals must go on without a dead node. So each is waited for until it counts
- * as away. But most must answer, or the few that do may all be folders that the cluster has gone on
- * without. The cold store is asked too, and counts as away after the least wait.
+ * as away. The cold store is asked too, and counts as away after the least wait.
  */
 final class EvidencePoll {
   /** So many members are asked in each round trip, since each costs a connection. */
@@ -104,36 +101,6 @@ final class EvidencePoll {
     return unheard()
         .filter(node -> ageMicros() < LEAST_WAIT_MICROS || shared.available().isAvailable(node))
         .filter(this::counts);
-  }
-
-  /**
-   * Most members have answered, or all but as many regions as the cluster must survive, which are
-   * never half of them. Half of the members will do if the lane had replaced so many of the others
-   * that it must survive the rest. But if the cold store shows an unknown loss, any member may have
-   * its record.
-   */
-  boolean hasHeardMost() {
-    Layout layout = host.layout();
-    int[] silent = unheard().filter(this::counts).toArray();
-    if (shared.coldWitness().get().filter(ColdWitness::hasShownUnknownLoss).isPresent()) {
-      return silent.length == 0;
-    }
-    long heard = IntStream.of(layout.members()).filter(this::counts).count() - silent.length;
-    long replaced =
-        IntStream.of(layout.holders(holders.lane))
-            .filter(node -> !answered.get(node) && !holders.configuration().hasVoter(node))
-            .filter(this::counts)
-            .count();
-    return heard > silent.length
-        || (heard == silent.length
-            && silent.length - replaced <= layout.placement().survive().nodes()
-            && replaced > 0)
-        || (regionsOf(silent) <= layout.placement().survive().regions()
-            && 2 * regionsOf(silent) < regionsOf(layout.members()));
-  }
-
-  private long regionsOf(int[] nodes) {
-    return IntStream.of(nodes).map(host.layout().cluster()::region).distinct().count();
   }
 
   /** One that is joining may never have been started. */

@@ -223,7 +223,8 @@ final class FencedLane implements Lane {
 
   @Override
   public void append(LaneEntry entry, Consumer<Boolean> committed) {
-    uncommitted.add(new LogPosition(log.term(), log.last() + 1), committed);
+    uncommitted.add(
+        new LogPosition(log.term(), log.last() + 1), entry.writtenAfterMicros(), committed);
     ((LaneLeader) role).append(entry);
   }
 
@@ -254,6 +255,11 @@ final class FencedLane implements Lane {
   public boolean isCutOff() {
     return role instanceof LaneLeader leader
         && !leader.hearsQuorum(HolderReporter.PERIOD_MICROS + Timing.TICK_MICROS);
+  }
+
+  @Override
+  public long quorumAtMicros() {
+    return uncommitted.quorumAtMicros();
   }
 
   @Override

@@ -143,14 +143,12 @@ final class RollbackCheck {
 
   /**
    * For a node that has been elected. If the lane may have gone back, only other nodes can tell. So
-   * nothing is committed before most have answered, and the others and the cold store have had a
-   * moment.
+   * nothing is committed before they and the cold store have had a moment.
    */
   boolean awaitsEvidence() {
     return mayHaveGoneBack()
         && ((!hasHeardAll() && poll.orElseThrow().ageMicros() < PATIENCE_MICROS)
-            || poll.orElseThrow().awaitsStore()
-            || !poll.orElseThrow().hasHeardMost());
+            || poll.orElseThrow().awaitsStore());
   }
 
   /** For a node that begins to lead: the doubt that it inherits, or else its own. */
@@ -188,14 +186,6 @@ final class RollbackCheck {
 
   /** Whom the frontier waits for, in words for an operator. */
   Optional<String> blocker() {
-    // A leader that has removed itself hears from no successor, and so keeps its poll.
-    if (lane.holders.isVoter()
-        && poll.filter(open -> !lane.leads() && mayHaveGoneBack() && !open.hasHeardMost())
-            .isPresent()) {
-      return Optional.of(
-          "Most holders of %s's lane have restarted, so it saves nothing until most members have answered. Start the silent ones, or declare them gone."
-              .formatted(lane.name()));
-    }
     return poll.filter(open -> lane.leads() && lane.holders.configuration().doubt().exists())
         .flatMap(open -> open.awaited().boxed().findFirst())
         .map(

@@ -1,6 +1,7 @@
 package io.tidemark.lane.fenced;
 
 import io.tidemark.lane.store.LaneLog;
+import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -10,17 +11,24 @@ import java.util.function.Consumer;
  * outlast a hand-over, because the next leader commits them.
  */
 final class UncommittedAppends {
-  private record Appended(LogPosition at, long sinceMicros, Consumer<Boolean> done) {}
+  private record Appended(
+      LogPosition at, long sinceMicros, long writtenAfterMicros, Consumer<Boolean> done) {}
 
   private final Deque<Appended> entries = new ArrayDeque<>();
   private final AwakeClock clock;
+  private long quorumAtMicros = Micros.BEGINNING;
 
   UncommittedAppends(AwakeClock clock) {
     this.clock = clock;
   }
 
-  void add(LogPosition at, Consumer<Boolean> done) {
-    entries.add(new Appended(at, clock.nowMicros(), done));
+  void add(LogPosition at, long writtenAfterMicros, Consumer<Boolean> done) {
+    entries.add(new Appended(at, clock.nowMicros(), writtenAfterMicros, done));
+  }
+
+  /** As {@link io.tidemark.lane.Lane#quorumAtMicros}. */
+  long quorumAtMicros() {
+    return quorumAtMicros;
   }
 
   long longestWaitMicros() {
@@ -32,7 +40,11 @@ final class UncommittedAppends {
     while (!entries.isEmpty() && entries.peek().at().number() <= log.committed()) {
       Appended oldest = entries.poll();
       long number = oldest.at().number();
-      oldest.done().accept(number >= log.base() && log.termAt(number) == oldest.at().term());
+      boolean isCommitted = number >= log.base() && log.termAt(number) == oldest.at().term();
+      if (isCommitted) {
+        quorumAtMicros = Math.max(quorumAtMicros, oldest.writtenAfterMicros());
+      }
+      oldest.done().accept(isCommitted);
     }
   }
 

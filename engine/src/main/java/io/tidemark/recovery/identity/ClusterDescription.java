@@ -108,7 +108,7 @@ public record ClusterDescription(String clusterId, Layout layout, LossRecords lo
   }
 
   /** No series has a later cut. It is 0 if none has any. */
-  public static long lastCutMicros(LossRecords losses) {
+  private static long lastCutMicros(LossRecords losses) {
     return losses.agreed().stream().mapToLong(ClusterDescription::timeOf).max().orElse(0);
   }
 

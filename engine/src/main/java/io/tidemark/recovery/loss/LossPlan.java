@@ -13,6 +13,7 @@ import io.tidemark.lane.store.SkipPoint;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.IncompleteWindows.Windows;
 import io.tidemark.membership.KnownChanges;
+import io.tidemark.membership.Lease;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.survey.Holdings;
 import io.tidemark.survey.PartitionTimes;
@@ -128,7 +129,8 @@ final class LossPlan {
     fenceMicros =
         Math.max(passedMicros, resumeAtMicros)
             + 2 * settings.maxUncertaintyMicros()
-            + Timing.REFRESH_MICROS;
+            + Timing.REFRESH_MICROS
+            + Lease.beyondHorizonsMicros(settings);
 
     if (ballot.word().givesUpEntries()) {
       remains.lanes().forEach(this::judge);

@@ -39,6 +39,8 @@ import org.slf4j.LoggerFactory;
  *       command may die or run twice, and nodes fail meanwhile. The next disaster may come first.
  *   <li>Finals must flow, and every owner is asked for every window again.
  * </ol>
+ *
+ * A cluster that is large enough then has some nodes {@linkplain GivenUpInACut given up in a cut}.
  */
 final class Disasters {
   /** What becomes of one disk. */
@@ -143,6 +145,7 @@ final class Disasters {
       adopting.cancel();
     }
     backingUp.cancel();
+    new GivenUpInACut(nodes, nemesis, power, draws).run();
     // Long enough for finals of new events and resends, unless the horizon makes that too dear.
     long tailMicros = world.layout().settings().recomputeMicros() + 3 * Micros.SECOND;
     world.runFor(tailMicros < 20 * Micros.SECOND ? tailMicros : 3 * Micros.SECOND);

@@ -23,6 +23,7 @@ public final class GoneCommand implements Cancellable {
   private final SimulatedCluster nodes;
   private final World world;
   private final Set<Integer> named;
+  private final Set<Integer> outOfReach;
   private final DiskLoss.Declaration word;
   private final int run;
   private final Set<Integer> back = new TreeSet<>();
@@ -31,6 +32,16 @@ public final class GoneCommand implements Cancellable {
 
   /** Starts the command. */
   public GoneCommand(SimulatedCluster nodes, Set<Integer> named, DiskLoss.Declaration word) {
+    this(nodes, named, word, Set.of());
+  }
+
+  /** The same, for an operator who can't reach some of the named nodes, though they run. */
+  GoneCommand(
+      SimulatedCluster nodes,
+      Set<Integer> named,
+      DiskLoss.Declaration word,
+      Set<Integer> outOfReach) {
+    this.outOfReach = outOfReach;
     this.nodes = nodes;
     this.world = nodes.world();
     this.named = new TreeSet<>(named);
@@ -73,16 +84,20 @@ public final class GoneCommand implements Cancellable {
 
   private List<String> stalled(long sinceMicros) {
     return IntStream.of(world.layout().members())
-        .filter(node -> !named.contains(node) || world.machine(node).isUp())
+        .filter(node -> !named.contains(node) || isReached(node))
         .filter(node -> !world.machine(node).isUp() || nodes.status(node).frontier() < sinceMicros)
         .mapToObj(node -> node + ": " + nodes.notReady(node))
         .toList();
   }
 
+  private boolean isReached(int node) {
+    return world.machine(node).isUp() && !outOfReach.contains(node);
+  }
+
   private void tellAll() {
-    named.stream().filter(node -> world.machine(node).isUp()).forEach(back::add);
+    named.stream().filter(this::isReached).forEach(back::add);
     DiskLoss.Telling telling = new DiskLoss.Telling(true, run, new TreeSet<>(back));
-    for (int node : world.layout().members()) {
+    for (int node : IntStream.of(world.layout().members()).filter(this::isReached).toArray()) {
       nodes.call(
           node,
           service -> {
