@@ -68,6 +68,8 @@ final class GivenUpInACut {
   private void giveUp(Set<Integer> far) {
     LOG.info("Nodes {} are cut off, and will be given up", far);
     Cancellable cut = world.network().isolate(far.stream().mapToInt(node -> node).toArray());
+    long leaseEndMicros =
+        world.nowMicros() + Lease.lengthMicros(world.layout().settings()) + Micros.SECOND;
     far.forEach(nodes.allowances()::damaged);
     nodes.losses().strike();
     world.runFor(draws.roughly(300 * Micros.MILLI, 4 * Micros.SECOND));
@@ -77,6 +79,10 @@ final class GivenUpInACut {
             .toList();
     new GoneCommand(nodes, far, DiskLoss.Declaration.ACCEPT_LOSS, far).awaitFinals();
     nodes.losses().accepted(survivors, List.of());
+    if (world.nowMicros() < leaseEndMicros) {
+      // What they still save is lost too, in windows that are incomplete.
+      nodes.losses().strike();
+    }
     long spanMicros = world.layout().settings().recomputeMicros() + 3 * Micros.SECOND;
     for (int faults = draws.pick(0, 1, 3); faults > 0; faults--) {
       world.runFor(draws.between(0, spanMicros / 3));
