@@ -13,6 +13,7 @@ from pathlib import Path
 
 import web
 
+WRONG_CODE = 3  # the exit code of `recover`
 ROOT = Path(__file__).resolve().parent.parent
 
 
@@ -50,6 +51,10 @@ def piped(command, file):
 def contents(folder):
     """{each file under the folder: its SHA-256}"""
     return {str(file.relative_to(folder)): hashlib.sha256(file.read_bytes()).hexdigest() for file in folder.rglob("*") if file.is_file()}
+
+
+def code_in(shown: subprocess.CompletedProcess[str]) -> str:
+    return json.loads(shown.stdout)["plans"][0]["code"]
 
 
 class Cluster:
@@ -91,6 +96,25 @@ class Cluster:
         """Starts a command, and returns its process."""
         command = [ROOT / "tidemark", *name.split(), "--dir", self.folder, *map(str, arguments)]
         return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+    def recover(self, *plan: str, **options: float) -> subprocess.CompletedProcess[str]:
+        """Has `recover` show a plan, and accepts it. It looks again if the cost has changed meanwhile."""
+        for _ in range(5):
+            done = self.command("recover", *plan, "--json", **options)
+            if done.returncode == 0:
+                done = self.command("recover", *plan, "--accept", code_in(done), **options)
+            if done.returncode != WRONG_CODE:
+                break
+        return done
+
+    def must_recover(self, *plan: str) -> None:
+        if (done := self.recover(*plan)).returncode:
+            raise Trouble(f"recover {plan} exited with {done.returncode}: {done.stderr[-800:]}")
+
+    def begin_recovery(self, *plan: str) -> subprocess.Popen[str]:
+        """Starts to carry a plan out, and returns that process."""
+        shown = self.command("recover", *plan, "--json")
+        return self.begin("recover", *plan, "--accept", code_in(shown) if shown.returncode == 0 else "none")
 
     @contextlib.contextmanager
     def by_hand(self, name, config=None):

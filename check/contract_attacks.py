@@ -202,12 +202,12 @@ def two_rolled_back(v):
     lost = [copy for copy in before if copy["key"] not in logged]  # none, if a stand-in had the entries
     if not web.eventually(lambda: all(cluster.status(node).get("ready") for node in cluster.names), PATIENCE):
         yield code == 1 or not lost, ("the audit of a lane that has gone back", said)
-        yield exits("--gone without --accept-loss", refused := cluster.command("members remove", "--gone", *pair), 1)
+        yield exits("--gone", refused := cluster.command("members remove", "--gone", *pair), 1)
         given_up = [copy for copy in lost if names_as_at_risk(refused.stdout + refused.stderr, home, copy["window"], v.rules.window)]
         yield not any(names_as_at_risk(refused.stdout + refused.stderr, node, copy["window"], v.rules.window) for node in cluster.names for copy in earlier), (
             f"It names a time long before the backups: {refused.stdout} {refused.stderr}")
         yield given_up == lost, f"It must name the time of the lost events, {before[0]['window']}: {refused.stdout} {refused.stderr}"
-        yield exits("--accept-loss", cluster.command("members remove", "--gone", "--accept-loss", *pair, timeout=180), 0)
+        yield exits("recover reverted", cluster.recover("reverted", *pair, timeout=180), 0)
     else:
         yield same("lost without a word", lost, [])
     yield same("ready again", cluster.await_ready(), True)
@@ -240,9 +240,9 @@ def all_restored(v: Visitor) -> Iterator[tuple[bool, object]]:
         (backups / node).rename(cluster.data(node))
     cluster.start(cluster.names)
     yield same("all name the command", web.eventually(
-        lambda: all("restore --accept-loss" in str(cluster.call(node, "/v1/members").body) for node in cluster.names[1:]), 3 * PATIENCE), True)
+        lambda: all("recover backup" in str(cluster.call(node, "/v1/members").body) for node in cluster.names[1:]), 3 * PATIENCE), True)
     yield from ((final_count(v, copy) in (1, None), ("a final without", copy)) for copy in since[-5:])
-    yield exits("restore", cluster.command("restore", "--accept-loss", timeout=180), 0)
+    yield exits("recover backup", cluster.recover("backup", timeout=180), 0)
     yield same("ready again", cluster.await_ready(), True)
     spans = cluster.outlast_incomplete()
     for copy in since:
@@ -267,9 +267,9 @@ def all_holders_lost(v):
     window = v.rules.start(now())
     time.sleep(STALL)
     yield same("the lane begins again by itself", final_count(v, {"key": "idle", "window": window}), None)
-    yield exits("--gone without --accept-loss", refused := cluster.command("members remove", "--gone", *lost), 1)
+    yield exits("--gone", refused := cluster.command("members remove", "--gone", *lost), 1)
     yield same("it names the lane", home in refused.stdout + refused.stderr, True)
-    yield exits("--accept-loss", cluster.command("members remove", "--gone", "--accept-loss", *lost, timeout=180), 0)
+    yield exits("recover lost", cluster.recover("lost", *lost, timeout=180), 0)
     yield same("ready again", cluster.await_ready(), True)
     cluster.outlast_incomplete()
     later = [copy for node in cluster.names for copy in save_on_many_keys(v, node, 10)]

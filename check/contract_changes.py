@@ -104,11 +104,11 @@ def two_gone(v):
     v.node, v.turns = rest[0], iter(lambda: v.random.choice(rest), None)
     window = v.rules.start(now()) + v.rules.window
     refused = cluster.command("members remove", "--gone", *gone)
-    yield exits("--gone without --accept-loss", refused, 1)
+    yield exits("--gone", refused, 1)
     yield same("it names the lane", gone[0] in refused.stdout + refused.stderr, True)
     reply = v.get("windows", window, "keys", "k", wait="15s")
     yield reply.status != 200 or reply.body["totals"]["status"] != "final", ("a final without the lane", reply)
-    yield exits("--accept-loss", cluster.command("members remove", "--gone", *gone, "--accept-loss"), 0)
+    yield exits("recover lost", cluster.recover("lost", *gone), 0)
     yield same("the members", (cluster.names, cluster.await_whole()), (rest, True))
     yield is_named(spans := cluster.outlast_incomplete(), window, "totals"), (window, spans)
     yield from unchanged(v, "after the loss was accepted", results + save_everywhere(v))

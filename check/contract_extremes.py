@@ -140,7 +140,7 @@ def lists_differ(v):
     shutil.rmtree(cluster.folder / "data")
     aside.rename(cluster.folder / "data")
     shutil.rmtree(cluster.folder / "notes")  # by which the nodes would know that they have run on later folders
-    cluster.must("adopt", *cluster.names)  # a false word, without which the same past can't run twice
+    cluster.must_recover("moved", *cluster.names)  # a false word, without which the same past can't run twice
     list_after_adding("another")
     layout.write_bytes(other_list)
     cluster.start(cluster.names)

@@ -133,7 +133,7 @@ def garbles_writes(v: Visitor) -> Evidence:
         yield exits("its audit", tidemark("audit", "--cold", store.url, variables=bucket.CREDENTIALS), 0)
         for node in cluster.names:
             cluster.wipe(node)
-        yield exits("restore", cluster.command("restore", "--cold", store.url, timeout=4 * PATIENCE), 0)
+        yield exits("recover cold-store", cluster.recover("cold-store", "--cold", store.url, timeout=4 * PATIENCE), 0)
         yield from payments.are_final("after a restore")
 
 
@@ -153,14 +153,14 @@ def missing_in_a_restore(v: Visitor) -> Evidence:
     shutil.rmtree(cluster.folder / "data")
     (folder / "backup").rename(cluster.folder / "data")
     start_with_one_astray(cluster, v.node, f"file:{folder}/bare-mount-point", store)
-    with cluster.begin("restore", "--accept-loss") as restore:
+    with cluster.begin_recovery("backup") as restore:
         web.eventually(lambda: restore.poll() is not None, PATIENCE)
         restore.kill()  # it may wait for the mount, or refuse
     cluster.kill([v.node])
     cluster.start([v.node])
     if restore.returncode:
         web.eventually(lambda: cluster.status(v.node))
-        cluster.command("restore", "--accept-loss", timeout=4 * PATIENCE)
+        cluster.recover("backup", timeout=4 * PATIENCE)
     yield same("whole with the store", cluster.await_whole(), True)
     yield from payments.are_final("what the store had")
 

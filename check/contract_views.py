@@ -287,8 +287,8 @@ def lost_field(v: Visitor) -> Evidence:
             cluster.wipe(node)
             (cluster.folder.parent / node).rename(cluster.data(node))
         cluster.start(cluster.names)
-        web.eventually(lambda: all("restore" in str(cluster.status(node).get("not_ready")) for node in cluster.names))
-        cluster.must("restore", "--accept-loss")
+        web.eventually(lambda: all("copies" in str(cluster.status(node).get("not_ready")) for node in cluster.names))
+        cluster.must_recover("backup")
         run_sql(cluster, "ALTER TABLE events ADD country STRING")
         write("plain,k,signal,")
         yield bool(web.eventually(partial(find, "plain"))), "an event without fields is not saved"

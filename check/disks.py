@@ -108,7 +108,7 @@ def unreadable_logs(faults, pattern):
     for node in names:
         cluster.wipe(node)
         (good / node).rename(cluster.data(node))
-    cluster.must("adopt", *names)  # they are copies, but nothing was saved since
+    cluster.must_recover("moved", *names)  # they are copies, but nothing was saved since
     cluster.start(names)
     all_serve(faults, "reads its logs again", names, pattern)
 

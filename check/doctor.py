@@ -228,7 +228,7 @@ FORGERIES = [
     (82, "gave up the only copies without a word", *fails("guards history")),
     (9, "called a window incomplete with no loss", "result", final, call("incomplete")),
     (83, "called an incomplete window final", "result", WithHistory(after_loss), call("final")),
-    (83, "stayed stalled after --accept-loss", *fails("forced")),
+    (83, "stayed stalled after recover lost", *fails("forced")),
     (84, "waited for ever for dead regions", *fails("outlives half")),
     (85, "wrote over what it could not read", *fails("keeps unreadable data")),
     (86, "gave 410 with keep = 0", *fails("has its history back")),

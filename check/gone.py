@@ -31,8 +31,11 @@ def finish(process):
     return process.returncode, "".join(said)
 
 
-def declare(faults, nodes, *flags):
-    return finish(faults.cluster.begin("members remove", "--gone", *flags, *nodes))
+def declare(faults, nodes, accepts_loss=False):
+    if accepts_loss:
+        done = faults.cluster.recover("lost", *nodes, timeout=LONGEST)
+        return done.returncode, done.stdout + done.stderr
+    return finish(faults.cluster.begin("members remove", "--gone", *nodes))
 
 
 def all_serve(faults, what, nodes, detail):
@@ -49,18 +52,18 @@ def none_removed(faults, before):
 
 
 def healthy(faults):
-    """The operator names a running node by mistake: alone, with --accept-loss, and beside one that is really down."""
+    """The operator names a running node by mistake: alone, in `recover lost`, and beside one that is really down."""
     cluster, before = faults.cluster, faults.cluster.nodes()
     well, down = faults.random.sample(cluster.names, 2)
 
-    def refuses(nodes, *flags):
-        code, said = declare(faults, nodes, *flags)
-        faults.saw("refuses --gone", code == 1 and well in said, [nodes, flags, code, said[-600:]])
+    def refuses(nodes, accepts_loss=False):
+        code, said = declare(faults, nodes, accepts_loss)
+        faults.saw("refuses --gone", code == 1 and well in said, [nodes, accepts_loss, code, said[-600:]])
         if code == 0:
             raise Trouble(f"{well} was declared gone while it ran.")
 
     refuses([well])
-    refuses([well], "--accept-loss")
+    refuses([well], accepts_loss=True)
     cluster.kill([down])
     refuses([down, well])
     cluster.start([down])
@@ -183,9 +186,9 @@ def half_of_the_regions(faults):
     cluster.start(rest)
     web.eventually(lambda: all(map(cluster.status, rest)), 3 * PATIENCE)
     code, said = declare(faults, victims)
-    accepted_at = web.now() if code == 1 and "--accept-loss" in said else None
+    accepted_at = web.now() if code == 1 and "recover lost" in said else None
     if accepted_at:
-        code, said = declare(faults, victims, "--accept-loss")
+        code, said = declare(faults, victims, accepts_loss=True)
     faults.saw("outlives half", code == 0, [victims, code, said[-600:]])
     if code != 0:
         raise Trouble(f"--gone {victims} ended with {code}.")
@@ -234,10 +237,10 @@ def accept_loss(faults, machines_first):
     running = names if machines_first else faults.others(victims)
     web.eventually(lambda: all(map(cluster.status, running)), 3 * PATIENCE)
     code, said = declare(faults, victims)
-    faults.saw("waits to be forced", code == 1 and "--accept-loss" in said, [victims, code, said[-600:]])
+    faults.saw("waits to be forced", code == 1 and "recover lost" in said, [victims, code, said[-600:]])
     faults.stalls("waits to be forced", running, saving)
     accepted = web.now()
-    command = cluster.begin("members remove", "--gone", "--accept-loss", *victims)
+    command = cluster.begin_recovery("lost", *victims)
     if not machines_first:
         faults.stalls("waits to be forced", running, saving)
         cluster.start(victims)

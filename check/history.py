@@ -101,7 +101,7 @@ class History:
         return [(line, line["body"]) for line in single] + [(line, r) for line in self.answered("window") for r in line["body"]]
 
     def may_be_incomplete(self, window, part, at):
-        """Whether an `--accept-loss` that had begun by then has named it."""
+        """Whether a `recover` that had begun by then has named it."""
         return any(loss["began"] < at and is_named(loss["spans"], window, part) for loss in self.of["given up"])
 
     def must_be_incomplete(self, window, part, asked_at):

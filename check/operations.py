@@ -99,14 +99,14 @@ def accepted_loss(v):
     web.eventually(lambda: all(map(cluster.status, cluster.names)))
     gone = "members remove", "--gone", *cluster.names[:2]
     web.sleep_until(now() + 2 * SECOND)
-    yield exits("--gone without --accept-loss", cluster.command(*gone), 1)  # and it must change nothing
+    yield exits("--gone", cluster.command(*gone), 1)  # and it must change nothing
     web.sleep_until(now() + 5 * SECOND)
     for node in cluster.names:
         yield same("saves before the loss is accepted", v.send(v.event(), node)["status"] == "saved", False)
         reply = v.get("windows", results[0]["window"], "keys", results[0]["key"], node=node, local="true")
         yield reply.status != 200 or reply.body["totals"]["status"] != "final" or reply.body["totals"] == results[0]["totals"], reply
     names = cluster.names
-    yield exits("--accept-loss", cluster.command(*gone, "--accept-loss"), 0)
+    yield exits("recover lost", cluster.recover("lost", *names[:2]), 0)
     yield same("nodes that came back empty stay members", cluster.names, names)
     web.eventually(lambda: all(cluster.status(node).get("whole") for node in cluster.names))
     spans = cluster.outlast_incomplete()

@@ -527,7 +527,7 @@ def guards_history(history):
     return seen(history, "guards history")
 
 
-@promise(83, "A lane that has lost two disks waits for `--accept-loss`, and then for `replicas` voters. That time is incomplete")
+@promise(83, "A lane that has lost two disks waits for `recover lost`, and then for `replicas` voters. That time is incomplete")
 def forces_only_when_told(history):
     yield from seen(history, "waits to be forced", "forced")
     yield from members_agree(history, catalogue.FORCED | catalogue.FORCED_EARLY)

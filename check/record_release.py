@@ -126,8 +126,13 @@ class Cluster:
         time.sleep(0.5)
         shutil.rmtree(self.nodes()[name]["data"])
 
+    def recover(self, *plan: str) -> str:
+        """Returns what the command said while it carried the plan out."""
+        code = json.loads(self.run("recover", *plan, "--json").stdout)["plans"][0]["code"]
+        return self.run("recover", *plan, "--accept", code).stderr
+
     def accept_loss(self, *names: str) -> None:
-        said = self.run("members", "remove", "--gone", "--accept-loss", *names).stderr
+        said = self.recover("lost", *names)
         self.facts["accept_loss_said"] = said.splitlines()
         self.await_whole()
 
@@ -351,7 +356,7 @@ def record(checkout: Path, out: Path, story: Callable[[Cluster], str | None]) ->
             first.copy_as_in_power_cut(again.folder, torn=story(first))
         finally:
             first.run("down")
-        # The originals have run on, so `adopt` would refuse the copies beside them.
+        # The originals have run on, so `recover moved` would refuse the copies beside them.
         shutil.rmtree(first.folder)
         with zipfile.ZipFile(out.with_suffix(".zip"), "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
             for path in sorted(path for path in again.folder.rglob("*") if path.is_file()):
@@ -361,7 +366,7 @@ def record(checkout: Path, out: Path, story: Callable[[Cluster], str | None]) ->
                     archive.write(path, path.relative_to(again.folder))
         lines = [first.facts | audit(again)]
         try:
-            again.run("adopt", *(folder.name for folder in (again.folder / "data").iterdir()))
+            again.recover("moved")
             again.run("up", "--detach")
             again.await_whole()
             lines += answers(again, first.saved)

@@ -59,7 +59,7 @@ spec:
       containers:
         - name: tidemark
           image: tidemark:0.4.0
-          # Never add `found` or `adopt` here. On a wrong volume, either gives wrong finals.
+          # Never add `found` or `recover` here. On a wrong volume, either gives wrong finals.
           command:
             - bash
             - -c

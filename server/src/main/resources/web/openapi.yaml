@@ -363,7 +363,7 @@ paths:
               required: [code]
               properties:
                 code: {type: string, maxLength: 64, description: "The `found_code` in the status of any waiting node."}
-                identity: {type: string, description: "For `restore --cold`: the nodes become this cluster of their cold store."}
+                identity: {type: string, description: "For `recover cold-store`: the nodes become this cluster of their cold store."}
                 cold: {type: string, description: "With `identity`: the URL that the node's setting `cold` must have."}
                 reached: {type: object, description: "With `identity`: how far the command has seen the store's series go. The node must see as much."}
       responses:
@@ -499,7 +499,7 @@ paths:
       x-right: administer
       summary: Tell this node that the disks of some nodes are lost. It works during a stall.
       description: >-
-        It acts on this node alone, so call it on every node, and again until finals resume. `members remove --gone` does that.
+        It acts on this node alone, so call it on every node, and again until finals resume. `members remove --gone` and `recover` do that.
         The node first asks all others what their disks have, which takes up to 1.2 seconds. 409 says that a named node answered
         and still has its data. With `accept_loss`, the members then record the loss by themselves, and each closes its clients' connections as it restarts its engine.
       requestBody:
@@ -696,7 +696,7 @@ paths:
       summary: Say that this node's data folder, which it has found to be a copy, was only moved.
       description: >
         If the folder is in fact an older backup, finals may silently lack the events since.
-        It gives 409 unless the node's `folder` is `copy` and the code is right.
+        It gives 409 unless the node's `folder` is `copy` and the code is right. `recover moved` calls it on each node.
       requestBody:
         required: true
         content:

@@ -11,7 +11,6 @@ import io.tidemark.cli.operate.InitCommand;
 import io.tidemark.cli.operate.NodeCommand;
 import io.tidemark.cli.operate.StartCommand;
 import io.tidemark.cli.operate.UpCommand;
-import io.tidemark.cli.use.AdoptCommand;
 import io.tidemark.cli.use.ClockCommand;
 import io.tidemark.cli.use.ConfigureCommand;
 import io.tidemark.cli.use.EventsCommand;
@@ -19,8 +18,8 @@ import io.tidemark.cli.use.FoundCommand;
 import io.tidemark.cli.use.GetCommand;
 import io.tidemark.cli.use.MembersCommand;
 import io.tidemark.cli.use.PairsCommand;
+import io.tidemark.cli.use.RecoverCommand;
 import io.tidemark.cli.use.ReplayCommand;
-import io.tidemark.cli.use.RestoreCommand;
 import io.tidemark.cli.use.SendCommand;
 import io.tidemark.cli.use.SqlCommand;
 import io.tidemark.cli.use.StatusCommand;
@@ -63,8 +62,7 @@ public final class Main {
           ConfigureCommand.class,
           SqlCommand.class,
           ViewsCommand.class,
-          AdoptCommand.class,
-          RestoreCommand.class,
+          RecoverCommand.class,
           ImportCommand.class,
           AuditCommand.class,
           CheckpointCommand.class,

@@ -14,6 +14,8 @@ import io.tidemark.event.Receipt;
 import io.tidemark.result.Stage;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -71,10 +73,7 @@ class LostWindowsTest {
     // The outage is to cover that whole window.
     Thread.sleep(2_000);
     cluster.startNode(0);
-    String[] accept = {
-      "members", "remove", "--dir", dir.toString(), "--gone", "--accept-loss", name(0), name(1)
-    };
-    while (Main.commandLine().execute(accept) != 0) {
+    while (!acceptLoss(dir, name(0) + "," + name(1))) {
       Thread.sleep(500);
     }
     cluster.awaitReady();
@@ -238,5 +237,15 @@ class LostWindowsTest {
 
   private static long now() {
     return System.currentTimeMillis() * MILLI;
+  }
+
+  private static boolean acceptLoss(Path dir, String nodes) {
+    var shown = new StringWriter();
+    Main.commandLine()
+        .setOut(new PrintWriter(shown))
+        .execute("recover", "lost", nodes, "--dir=" + dir);
+    String code = shown.toString().replaceFirst("(?s).*--accept (\\S+).*", "$1");
+    return Main.commandLine().execute("recover", "lost", nodes, "--dir=" + dir, "--accept", code)
+        == 0;
   }
 }

@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 
 /**
  * Why nodes do not answer. Silence looks the same from both sides, so this goes by how attempts to
- * connect have ended. It offers {@code --gone} only for nodes of which nothing shows that they run,
- * and never while the asking node may itself be at fault.
+ * connect have ended. It offers to give up only nodes of which nothing shows that they run, and
+ * never while the asking node may itself be at fault.
  */
 final class Absences {
   private final Evidence evidence;
@@ -172,11 +172,13 @@ final class Absences {
                     needed.isEmpty() || needed.equals(nodes) ? "" : ", and then the others",
                     stopped ? "" : ", or repair the network")));
     steps.add(
-        new Step(
-            risk == Risk.AT_RISK
-                ? "Only if those disks are lost for good, run this. It says what would be lost, and then needs --accept-loss:"
-                : "A node whose disk is lost may start with an empty folder. Only if every disk named here is lost for good:",
-            commands.gone(evidence.names(nodes), false)));
+        risk == Risk.AT_RISK
+            ? new Step(
+                "Only if those disks are lost for good, see what it costs to go on without them:",
+                commands.recover("lost", evidence.names(nodes)))
+            : new Step(
+                "A node whose disk is lost may start with an empty folder. Only if every disk named here is lost for good:",
+                commands.gone(evidence.names(nodes))));
     return new Incident(
         "no-answer",
         nodes,

@@ -13,9 +13,9 @@ import java.util.function.IntFunction;
  */
 public record Commands(String options, IntFunction<String> urlOf) {
   /** Nobody should give up more disks than this by pasting a line. */
-  private static final int MAX_GONE = 8;
+  public static final int MAX_GONE = 8;
 
-  static final String REMOVE_HELP = "tidemark members remove --help";
+  static final String RECOVER_HELP = "tidemark recover --help";
 
   String tidemark(String verb) {
     return "tidemark " + verb + " " + options;
@@ -25,9 +25,17 @@ public record Commands(String options, IntFunction<String> urlOf) {
     return "tidemark status --url " + urlOf.apply(node) + authorityOption();
   }
 
-  String gone(List<String> names, boolean acceptLoss) {
-    String verb = "members remove --gone" + (acceptLoss ? " --accept-loss" : "");
-    return names.size() > MAX_GONE ? REMOVE_HELP : tidemark(verb) + " " + String.join(" ", names);
+  String gone(List<String> names) {
+    return naming("members remove --gone", names, "tidemark members remove --help");
+  }
+
+  /** It only shows the plan, with its cost and its code. */
+  String recover(String plan, List<String> names) {
+    return naming("recover " + plan, names, RECOVER_HELP);
+  }
+
+  private String naming(String verb, List<String> names, String ifTooMany) {
+    return names.size() > MAX_GONE ? ifTooMany : tidemark(verb) + " " + String.join(" ", names);
   }
 
   static String renew(String name) {

@@ -26,7 +26,7 @@ record MissingData(Evidence evidence, Commands commands) {
     steps.add(
         new Step(
             "If all its disks are lost, and a backup or a cold store is left:",
-            "tidemark restore --help"));
+            Commands.RECOVER_HELP));
     return new Incident(
         "unfounded",
         silent,
@@ -43,7 +43,7 @@ record MissingData(Evidence evidence, Commands commands) {
               "loss-unfinished",
               Kind.LOSS_UNFINISHED,
               "an accepted loss is being recorded",
-              new Step("If this lasts, run the command that accepted it again.")));
+              new Step("If this lasts, name the same plan again:", commands.tidemark("recover"))));
     }
     List<Incident> incidents = new ArrayList<>();
     if (!evidence.with(Kind.LANE_STRANDED).isEmpty()) {
@@ -59,7 +59,7 @@ record MissingData(Evidence evidence, Commands commands) {
               Kind.LANE_GONE_BACK,
               "disks were reverted among " + evidence.some(goneBack),
               new Step("If a newer disk is left, put it back first, so that its events are kept."),
-              acceptLoss("Then", goneBack)));
+              acceptLoss("Then", "reverted", goneBack)));
     }
     if (!evidence.with(Kind.ENTRIES_UNAVAILABLE).isEmpty()) {
       incidents.add(
@@ -71,7 +71,7 @@ record MissingData(Evidence evidence, Commands commands) {
               Risk.AT_RISK,
               List.of(
                   new Step("Start the nodes that have them, or put a backup in a holder's place."),
-                  new Step("If no disk has them:", Commands.REMOVE_HELP))));
+                  new Step("If no disk has them:", commands.tidemark("recover")))));
     }
     return incidents;
   }
@@ -101,7 +101,7 @@ record MissingData(Evidence evidence, Commands commands) {
         "empty or damaged disks: " + evidence.some(nodes),
         evidence.symptom(stranded.get(0), Kind.LANE_STRANDED).text(),
         Risk.AT_RISK,
-        List.of(PUT_BACK, acceptLoss("If none is left,", nodes)));
+        List.of(PUT_BACK, acceptLoss("If none is left,", "lost", nodes)));
   }
 
   /** While a holder is silent, it may have them, and starting it is the advice. */
@@ -125,18 +125,18 @@ record MissingData(Evidence evidence, Commands commands) {
                   "%s's journal has lost entries of %s's lane that may have had receipts, and no other holder has them."
                       .formatted(name, evidence.name(lane)),
                   Risk.AT_RISK,
-                  List.of(PUT_BACK, acceptLoss("If none is left,", nodes))));
+                  List.of(PUT_BACK, acceptLoss("If none is left,", "lost", nodes))));
         }
       }
     }
     return Optional.empty();
   }
 
-  private Step acceptLoss(String when, List<Integer> nodes) {
+  private Step acceptLoss(String when, String plan, List<Integer> nodes) {
     return new Step(
         when
-            + " accept the loss, which makes some windows incomplete for good. Restart no other node before:",
-        commands.gone(evidence.names(nodes), true));
+            + " see what the loss costs, and accept it. Some windows become incomplete for good. Restart no other node before:",
+        commands.recover(plan, evidence.names(nodes)));
   }
 
   private Incident copies() {
@@ -147,18 +147,14 @@ record MissingData(Evidence evidence, Commands commands) {
     if (!movable.isEmpty()) {
       steps.add(
           new Step(
-              "Only if these folders were moved, or got another owner or mode, after their nodes had last stopped:",
-              "%s --code %s %s"
-                  .formatted(
-                      commands.tidemark("adopt"),
-                      adoptCode(movable.get(0)),
-                      String.join(" ", evidence.names(movable)))));
+              "Only if the folders were moved, or got another owner or mode, after their nodes had last stopped:",
+              commands.tidemark("recover moved")));
     }
     steps.add(PUT_BACK);
     steps.add(
         new Step(
             "If they are backups, and nothing newer is left, give up what was saved since:",
-            commands.tidemark("restore --accept-loss")));
+            commands.tidemark("recover backup")));
     return new Incident(
         "copied-folders",
         nodes,

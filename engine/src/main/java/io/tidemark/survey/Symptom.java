@@ -22,7 +22,7 @@ public record Symptom(Kind kind, String text, String subject, List<Integer> node
     FOUNDING(true),
     /** Its folder, its list of members or its accepted losses don't fit a peer's. */
     CONFLICT(true),
-    /** The subject is the code for {@code adopt}, if the folder may only have been moved. */
+    /** The subject is the code that adopts the folder, if that may only have been moved. */
     COPIED_FOLDER(true),
     /** The node is the lane's home, here and in the next two. */
     LANE_STRANDED(true),

@@ -73,7 +73,7 @@ class CopiedFoldersTest {
     long window = save(0, "paid");
     world.machines().forEach(SimulatedMachine::crash);
     restore(backUp(world.layout().members()));
-    assertWaitsAcrossRestarts(0, "tidemark adopt");
+    assertWaitsAcrossRestarts(0, "tidemark recover moved");
     assertThat(adopt(0, "0000-0000")).get().asString().contains("code");
 
     // Slowly, so that the later nodes have caught up in some of their lanes, or in all.
@@ -146,7 +146,7 @@ class CopiedFoldersTest {
 
     assertThat(adopt(0, code)).get().asString().contains("not only moved");
     assertWaitsAcrossRestarts(0, "old copy");
-    assertThat(cluster.diagnose(0).toString()).doesNotContain("adopt");
+    assertThat(cluster.diagnose(0).toString()).doesNotContain("recover moved");
   }
 
   @ParameterizedTest
@@ -165,7 +165,7 @@ class CopiedFoldersTest {
     // The second time, the backups know nothing of the first record either.
     for (int time = 0; time < 2; time++) {
       restore(backups);
-      assertWaitsAcrossRestarts(0, "tidemark restore --accept-loss");
+      assertWaitsAcrossRestarts(0, "tidemark recover backup");
       assertThat(finals("paid", window)).isEmpty();
 
       acceptLoss();
@@ -192,7 +192,7 @@ class CopiedFoldersTest {
       expectWrongFinal(window);
       return;
     }
-    assertWaitsAcrossRestarts(0, "tidemark restore --accept-loss");
+    assertWaitsAcrossRestarts(0, "tidemark recover backup");
     assertThat(finals("paid", window)).isEmpty();
     acceptLoss();
     assertIncomplete("paid", window);
@@ -215,7 +215,7 @@ class CopiedFoldersTest {
       expectWrongFinal(window);
       return;
     }
-    assertWaitsAcrossRestarts(2, "tidemark restore --accept-loss");
+    assertWaitsAcrossRestarts(2, "tidemark recover backup");
     assertThat(finals("paid", window)).isEmpty();
     world.network().heal();
     acceptLoss();
@@ -301,7 +301,7 @@ class CopiedFoldersTest {
     long window = save(0, "paid");
     world.runFor(5 * SECOND);
     restore(backups);
-    assertWaitsAcrossRestarts(0, "tidemark restore --accept-loss");
+    assertWaitsAcrossRestarts(0, "tidemark recover backup");
 
     acceptLoss();
 
@@ -316,7 +316,7 @@ class CopiedFoldersTest {
         () -> assertThat(sums).as("no final, or the right one").isSubsetOf(1_200L));
   }
 
-  /** As {@code restore} does. It returns when windows are final again. */
+  /** As {@code recover backup} does. It returns when windows are final again. */
   private void acceptLoss() {
     acceptLoss(1);
   }

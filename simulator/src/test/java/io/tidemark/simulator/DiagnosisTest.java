@@ -117,7 +117,7 @@ class DiagnosisTest {
     disk(1).wipe();
     start(1);
     expect("lost-disks", true, Risk.AT_RISK, 0, 1);
-    run("--accept-loss");
+    run("recover lost");
     awaitHealth();
   }
 
@@ -141,11 +141,11 @@ class DiagnosisTest {
     } else if (disks.equals("lost")) {
       assertThat(cluster.tellAll(Set.of(2, 3), Declaration.GONE))
           .noneMatch(loss -> loss.allows(Declaration.GONE));
-      obey(command("--gone") + " --accept-loss");
+      run("recover lost");
     } else {
       cluster.empty(Set.of(2, 3));
       expect("lost-disks", true, Risk.AT_RISK, 2, 3);
-      run("--accept-loss");
+      run("recover lost");
     }
     awaitHealth();
     assertThat(cluster.node(0).lossCount()).isEqualTo(disks.equals("intact") ? 0 : 1);
@@ -186,7 +186,7 @@ class DiagnosisTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"adopt", "restore"})
+  @ValueSource(strings = {"moved", "backup"})
   void allFoldersAreCopies(String verb) {
     boot(3);
     crash(0, 1, 2);
@@ -197,7 +197,7 @@ class DiagnosisTest {
     expect("copied-folders", true, Risk.AT_RISK, 0, 1, 2);
     run(verb);
     awaitHealth();
-    assertThat(cluster.node(0).lossCount()).isEqualTo(verb.equals("adopt") ? 0 : 1);
+    assertThat(cluster.node(0).lossCount()).isEqualTo(verb.equals("moved") ? 0 : 1);
   }
 
   @Test
@@ -215,13 +215,13 @@ class DiagnosisTest {
     boot(6);
     world.network().isolate(0);
     expect("cut-off", true, Risk.UNKNOWN, 0);
-    assertThat(incident.toString()).doesNotContain("--gone");
+    assertThat(incident.toString()).doesNotContain("--gone", "recover lost");
 
     int other = Integer.parseInt(command("status").replaceAll("\\D", ""));
     Diagnosis there = BareCluster.diagnose(world, other, cluster.node(other), Set.of(0));
     assertThat(there.summary())
         .isEqualTo("finals are flowing; cut off from the other nodes: node-0");
-    assertThat(there.toString()).doesNotContain("--gone");
+    assertThat(there.toString()).doesNotContain("--gone", "recover lost");
     world.network().heal();
     awaitHealth();
   }
@@ -368,16 +368,18 @@ class DiagnosisTest {
     List<String> words = List.of(command.split(" "));
     String code = words.get(words.indexOf("--code") + 1);
     List<Integer> named = namedIn(command);
-    switch (words.get(1)) {
+    boolean recovers = words.get(1).equals("recover");
+    switch (words.get(recovers ? 2 : 1)) {
       case "found" -> cluster.on(0, node -> node.found(code, outcome -> {}));
       case "clock" -> cluster.running().forEach(n -> cluster.on(n, node -> node.acceptClockJump()));
-      case "adopt" -> {
-        assertThat(named).anyMatch(node -> code.equals(cluster.node(node).status().adoptCode()));
-        for (int number : named) {
+      case "moved" -> {
+        assertThat(incident.nodes())
+            .allMatch(node -> cluster.node(node).status().adoptCode() != null);
+        for (int number : incident.nodes()) {
           cluster.on(number, node -> node.adopt(node.status().adoptCode(), refusal -> {}));
         }
       }
-      default -> giveUp(named, words.contains("--accept-loss"));
+      default -> giveUp(named, recovers);
     }
   }
 

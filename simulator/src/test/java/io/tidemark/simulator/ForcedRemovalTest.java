@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The steps of {@code members remove --gone --accept-loss}, on whole nodes in simulated time. */
+/** The steps of {@code recover lost}, on whole nodes in simulated time. */
 @Tag("slow")
 class ForcedRemovalTest {
   private static final List<Integer> LOST = List.of(2, 3);

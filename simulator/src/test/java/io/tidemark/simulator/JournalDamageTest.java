@@ -416,7 +416,7 @@ class JournalDamageTest {
     assertIncompleteOnceRestored(window);
   }
 
-  /** Gives the word that {@code restore} gives, and waits until windows are final again. */
+  /** Gives the word that {@code recover backup} gives, and waits until windows are final again. */
   private void assertIncompleteOnceRestored(long window) {
     startAll();
     for (int turn = 0; turn < 10; turn++) {

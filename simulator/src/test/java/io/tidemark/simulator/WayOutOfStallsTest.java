@@ -52,7 +52,7 @@ class WayOutOfStallsTest {
     cutPower();
     assertStalls();
     assertThat(BareCluster.diagnose(world, 0, nodes[0], Set.of()).toString())
-        .contains("members remove --gone");
+        .contains("tidemark recover lost");
 
     declareGoneUntilFinalsFlow(gone);
     if (powerCutBeforeRemoval) {
@@ -226,7 +226,7 @@ class WayOutOfStallsTest {
     assertThat(running()).allMatch(node -> node.status().frontier() < since + SECOND);
   }
 
-  /** As {@code members remove --gone --accept-loss} does, it tells all nodes again and again. */
+  /** As {@code recover lost} does, it tells all nodes again and again. */
   private void declareGoneUntilFinalsFlow(Set<Integer> gone) {
     awaitFinals(() -> running().forEach(node -> acceptLoss(node, gone)));
   }

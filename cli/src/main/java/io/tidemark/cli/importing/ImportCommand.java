@@ -63,7 +63,7 @@ import picocli.CommandLine.Spec;
     name = "import",
     description = {
       "Makes a history in a cold store from what `audit --records` of any release wrote.",
-      "It needs no node, and computes every final. `restore --cold` then starts a cluster from it. Give the settings that the old cluster had, or the results will differ. If it is interrupted, run it again."
+      "It needs no node, and computes every final. `recover cold-store` then starts a cluster from it. Give the settings that the old cluster had, or the results will differ. If it is interrupted, run it again."
     },
     footer = {
       "%nExamples:",
@@ -206,7 +206,7 @@ public final class ImportCommand implements Callable<Integer> {
           .getOut()
           .printf(
               Locale.ROOT,
-              "Imported %,d records, from %s until %s, as the cluster %08x.%nNext: ./tidemark restore --cold '%s' --dir %s%s%n",
+              "Imported %,d records, from %s until %s, as the cluster %08x.%nNext: ./tidemark recover cold-store --cold '%s' --dir %s%s%n",
               sorted.count(),
               time(sorted.span().earliest()),
               time(endMicros),

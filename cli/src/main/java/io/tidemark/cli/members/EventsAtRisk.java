@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.time.Micros;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The saved events that may be on lost disks alone, from answers to {@code /v1/members/gone}. */
-final class EventsAtRisk {
+public final class EventsAtRisk {
   private record Span(String lane, long fromMicros, long untilMicros) {
     /**
      * It ends with the lane's latest event up to there, which may be earlier, or none. A closed
@@ -84,16 +85,19 @@ final class EventsAtRisk {
     }
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return tails.isEmpty() && history.isEmpty();
   }
 
-  boolean sharesALaneWith(EventsAtRisk other) {
-    Set<String> theirs = other.all().map(Span::lane).collect(Collectors.toSet());
-    return all().map(Span::lane).anyMatch(theirs::contains);
+  public Set<String> lanes() {
+    return all().map(Span::lane).collect(Collectors.toCollection(TreeSet::new));
   }
 
-  boolean isUnfinished() {
+  boolean sharesALaneWith(EventsAtRisk other) {
+    return !Collections.disjoint(lanes(), other.lanes());
+  }
+
+  public boolean isUnfinished() {
     return unfinished;
   }
 
@@ -101,7 +105,7 @@ final class EventsAtRisk {
     return waitsFor;
   }
 
-  int losses() {
+  public int losses() {
     return losses;
   }
 
@@ -125,12 +129,12 @@ final class EventsAtRisk {
   }
 
   /** If not, only entries without events are lost. That still takes a record. */
-  boolean hasEvents() {
+  public boolean hasEvents() {
     return all().anyMatch(Span::mayHaveEvents);
   }
 
   /** A line for each lane and span of time that may have events, each after a line break. */
-  String describe() {
+  public String describe() {
     return all()
         .filter(Span::mayHaveEvents)
         .map(span -> "%n  the lane of %s, %s".formatted(span.lane(), times(span)))

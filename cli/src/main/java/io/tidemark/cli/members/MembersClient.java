@@ -35,14 +35,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MembersClient {
   /** No node could do it now, as during a stall. Trying again later may help. */
-  static final class Unavailable extends RuntimeException {
+  public static final class Unavailable extends RuntimeException {
     Unavailable(String detail) {
       super(detail);
     }
   }
 
   /** The cluster's rules forbid the change. */
-  static final class ChangeRejected extends SetupException {
+  public static final class ChangeRejected extends SetupException {
     ChangeRejected(String detail) {
       super(detail);
     }
@@ -102,7 +102,7 @@ public final class MembersClient {
   }
 
   /** The same, but it fails by {@link Unavailable}, as when all engines restart at once. */
-  MembersResponse poll() {
+  public MembersResponse poll() {
     var seen =
         new MembersResponse(
             anyNode(url -> request(url, "/v1/members").timeout(READ_TIMEOUT), true));
@@ -205,7 +205,7 @@ public final class MembersClient {
   }
 
   /** A client for that node alone. */
-  MembersClient only(String url) {
+  public MembersClient only(String url) {
     return new MembersClient(url, token, http);
   }
 
@@ -214,7 +214,7 @@ public final class MembersClient {
   }
 
   /** Fails by {@link Unavailable} if the first node that answers can't do it now. */
-  JsonNode post(String path, JsonNode body) {
+  public JsonNode post(String path, JsonNode body) {
     return anyNode(url -> posting(url, path, body), false);
   }
 
@@ -314,6 +314,7 @@ public final class MembersClient {
     }
   }
 
+  /** A refusal that every node would repeat fails by {@link SetupException}. */
   private static JsonNode bodyOf(HttpResponse<String> response) {
     JsonNode body;
     try {

@@ -27,20 +27,28 @@ public record MembersResponse(JsonNode json) {
     return node(name).map(row -> row.get("answered").asBoolean()).orElse(false);
   }
 
+  /** The names of those that did not answer. */
+  public List<String> silent() {
+    return nodes().stream()
+        .map(row -> row.get("name").asText())
+        .filter(name -> !answered(name))
+        .toList();
+  }
+
   List<String> regions() {
     return texts(json.get("regions"));
   }
 
   /** Empty if there never was such a node, or it has been removed. */
-  Optional<JsonNode> node(String name) {
+  public Optional<JsonNode> node(String name) {
     return nodes().stream().filter(node -> node.get("name").asText().equals(name)).findFirst();
   }
 
-  boolean hasEverHad(String name) {
+  public boolean hasEverHad(String name) {
     return node(name).isPresent() || removed().contains(name);
   }
 
-  List<String> urls() {
+  public List<String> urls() {
     return nodes().stream().map(node -> node.get("http").asText()).toList();
   }
 

@@ -3,20 +3,29 @@ package io.tidemark.cli.members;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.server.runtime.SetupException;
-import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /**
- * Carries out {@code members remove --gone}. It tells every node that answers, again and again
- * until finals flow, since a node may be started meanwhile. Only then can the members change, and
- * it removes the named nodes that do not answer, if enough others are left.
+ * Goes on without lost disks, for {@code members remove --gone}, which may lose no event, and for
+ * {@code recover}. It tells every node that answers, again and again until finals flow, since a
+ * node may be started meanwhile. Only then can the members change, and it removes the named nodes
+ * that do not answer, if enough others are left.
  */
 public final class RemoveGoneMembers {
+  /**
+   * What would happen.
+   *
+   * @param removed the named nodes that would stop being members
+   * @param notes sentences on the named nodes
+   */
+  public record Forecast(EventsAtRisk risk, List<String> removed, List<String> notes) {}
+
   private static final String PATH = "/v1/members/gone";
 
   private final MembersClient client;
@@ -37,11 +46,6 @@ public final class RemoveGoneMembers {
   private long resumedAtMicros;
 
   public RemoveGoneMembers(
-      MembersClient client, List<String> names, boolean acceptLoss, PrintWriter progress) {
-    this(client, names, acceptLoss, new RetryLoop(progress));
-  }
-
-  RemoveGoneMembers(
       MembersClient client, List<String> names, boolean acceptLoss, RetryLoop waiting) {
     this.client = client;
     this.names = names;
@@ -49,27 +53,35 @@ public final class RemoveGoneMembers {
     this.waiting = waiting;
   }
 
-  /** Says what would be done. Fails by {@link SetupException} if it would be refused. */
-  public ObjectNode dryRun() {
+  /** Fails by {@link SetupException} if it would be refused. It changes nothing. */
+  public Forecast forecast() {
+    List<String> notes = new ArrayList<>();
     EventsAtRisk risk;
     try {
       risk = requireAllowed();
     } catch (MembersClient.AlreadyRecorded refusal) {
-      return finish(refusal, true);
+      risk = recordedLoss(refusal, notes::add);
     }
-    if (risk.hasEvents()) {
-      waiting.say("These saved events may be lost:" + risk.describe());
+    List<String> removed = removable(list(), notes::add);
+    if (!removed.isEmpty()) {
+      notes.add("These stop being members, for good: " + String.join(", ", removed) + ".");
     }
-    List<String> removable = removable(list());
-    return outcome(
-            removable.isEmpty() ? body(List.of()) : removal(removable).dryRun(), removable, risk)
-        .put("dry_run", true);
+    return new Forecast(risk, removed, notes);
   }
 
-  /** Whether any saved events would be given up, or the record of a loss is unfinished. */
-  boolean isNeeded() {
-    EventsAtRisk risk = requireAllowed();
-    return !risk.isEmpty() || risk.isUnfinished();
+  /** The forecast, with what the removal would move. */
+  public ObjectNode dryRun() {
+    Forecast forecast = forecast();
+    forecast.notes().forEach(waiting::say);
+    List<String> removed = forecast.removed();
+    ObjectNode moved = removed.isEmpty() ? body(List.of()) : removal(removed).dryRun();
+    return outcome(moved, removed, forecast.risk()).put("dry_run", true);
+  }
+
+  /** The named nodes that are no members any more, by the outcome of {@link #declare}. */
+  public List<String> removedIn(ObjectNode outcome) {
+    List<String> staying = MembersResponse.texts(outcome.path("stay_members"));
+    return names.stream().filter(name -> !staying.contains(name)).toList();
   }
 
   /** Returns once finals flow, and the nodes that can be removed have been. */
@@ -78,7 +90,7 @@ public final class RemoveGoneMembers {
     try {
       first = requireAllowed();
     } catch (MembersClient.AlreadyRecorded refusal) {
-      return finish(refusal, false);
+      return finish(refusal);
     }
     lost.addAll(first);
     if (first.hasEvents()) {
@@ -100,7 +112,7 @@ public final class RemoveGoneMembers {
       waiting.say(
           "The loss is record number %d. %s".formatted(lost.losses(), lost.describeIncomplete()));
     }
-    List<String> removable = removable(list());
+    List<String> removable = removable(list(), waiting::say);
     // The loss that was accepted is over. A further one needs the operator's word again.
     ObjectNode moved =
         removable.isEmpty()
@@ -110,18 +122,18 @@ public final class RemoveGoneMembers {
   }
 
   /** Fails by {@link MembersClient.ChangeRejected} if the nodes refuse this run by now. */
-  void requireNotRefused(MembersResponse members) {
+  public void requireNotRefused(MembersResponse members) {
     assess(members, body(names).put("repeated", true).put("run", run), acceptLoss);
   }
 
   /** Whether a loss is recorded, and every lane has its majority, but older entries are missing. */
-  boolean hasLeftOnlyGaps() {
+  public boolean hasLeftOnlyGaps() {
     EventsAtRisk risk = requireAllowed();
     return risk.losses() > 0 && !risk.isEmpty() && risk.lanesWithoutMajority().isEmpty();
   }
 
   /** Lets {@link #declare} make one more record. */
-  void beginAnotherRun() {
+  public void beginAnotherRun() {
     run = ThreadLocalRandom.current().nextInt();
     resumedAtMicros = 0;
   }
@@ -130,23 +142,30 @@ public final class RemoveGoneMembers {
    * What is left of a run that the nodes have finished by themselves: to remove the silent nodes.
    * It names none that answers, and accepts no loss.
    */
-  private ObjectNode finish(MembersClient.AlreadyRecorded refusal, boolean dryRun) {
-    List<String> silent = names.stream().filter(name -> !back.contains(name)).toList();
-    if (!acceptLoss || silent.equals(names)) {
+  private ObjectNode finish(MembersClient.AlreadyRecorded refusal) {
+    EventsAtRisk recorded = recordedLoss(refusal, waiting::say);
+    if (!neverAnswered().isEmpty()) {
+      var rest = new RemoveGoneMembers(client, neverAnswered(), false, waiting);
+      rest.back.addAll(back);
+      return rest.declare();
+    }
+    waiting.until(() -> awaited(client.poll(), new EventsAtRisk()));
+    return outcome(body(List.of()), List.of(), recorded).put("dry_run", false);
+  }
+
+  private EventsAtRisk recordedLoss(MembersClient.AlreadyRecorded refusal, Consumer<String> notes) {
+    if (!acceptLoss || back.isEmpty()) {
       throw refusal;
     }
     EventsAtRisk recorded = survey(list(), body(names).put("repeated", true).put("dry_run", true));
-    waiting.say(
+    notes.accept(
         "The loss of those disks is complete, as record number %d. These have run since, so nothing was changed for them: %s."
             .formatted(recorded.losses(), String.join(", ", back)));
-    if (!silent.isEmpty()) {
-      var rest = new RemoveGoneMembers(client, silent, false, waiting);
-      rest.back.addAll(back);
-      return dryRun ? rest.dryRun() : rest.declare();
-    } else if (!dryRun) {
-      waiting.until(() -> awaited(client.poll(), new EventsAtRisk()));
-    }
-    return outcome(body(List.of()), List.of(), recorded).put("dry_run", dryRun);
+    return recorded;
+  }
+
+  private List<String> neverAnswered() {
+    return names.stream().filter(name -> !back.contains(name)).toList();
   }
 
   private MembersResponse list() {
@@ -189,17 +208,19 @@ public final class RemoveGoneMembers {
     EventsAtRisk risk = lossAccepted ? survey(members, body) : lastingRisk(members, body);
     if (risk.isUnfinished() && !lossAccepted) {
       throw new SetupException(
-          "A loss has been accepted, and the nodes stand still until it is recorded. To finish that, run this with --accept-loss.");
+          "A loss has been accepted, and the nodes stand still until it is recorded. To finish that, see "
+              + recoverCommand());
     }
     if (risk.isEmpty() || lossAccepted) {
       return risk;
     } else if (!risk.hasEvents()) {
       throw new SetupException(
-          "No saved event is at stake, but those disks alone have some entries without events. To go on without them, run this again with --accept-loss.");
+          "No saved event is at stake, but those disks alone have some entries without events. To go on without them, see "
+              + recoverCommand());
     }
     List<String> unheard = unheard(members);
     throw new SetupException(
-        "Events that were confirmed as saved may be on those disks alone:%s%n%s%sIf one of those disks can be brought back, do that: it loses nothing. If not, run this again with --accept-loss. Windows from just before those times until two horizons after them may then be incomplete."
+        "Events that were confirmed as saved may be on those disks alone:%s%n%s%sIf one of those disks can be brought back, do that: it loses nothing. If not, see %s Windows from just before those times until two horizons after them may then be incomplete."
             .formatted(
                 risk.describe(),
                 risk.lanesWithoutMajority().isEmpty()
@@ -209,7 +230,12 @@ public final class RemoveGoneMembers {
                 unheard.isEmpty()
                     ? ""
                     : "First start %s, which did not answer and may have them. "
-                        .formatted(String.join(", ", unheard))));
+                        .formatted(String.join(", ", unheard)),
+                recoverCommand()));
+  }
+
+  private String recoverCommand() {
+    return "`tidemark recover lost " + String.join(" ", names) + "`.";
   }
 
   /**
@@ -281,19 +307,19 @@ public final class RemoveGoneMembers {
   }
 
   /** The named nodes that can be removed. It says why each of the others stays a member. */
-  private List<String> removable(MembersResponse members) {
+  private List<String> removable(MembersResponse members, Consumer<String> notes) {
     for (String name : names.stream().filter(back::contains).toList()) {
-      waiting.say(
+      notes.accept(
           members.answered(name)
               ? name + " runs again, and stays a member."
               : name + " answered earlier, and stays a member. If it is lost, run this again.");
     }
-    List<String> silent = names.stream().filter(name -> !back.contains(name)).toList();
+    List<String> silent = neverAnswered();
     Optional<String> objection = silent.isEmpty() ? Optional.empty() : removal(silent).objection();
     if (objection.isEmpty()) {
       return silent;
     }
-    waiting.say(
+    notes.accept(
         "Not removing %s, which stays a member and keeps its seat in each lane. Start it with an empty disk, or add a node and run this again. %s"
             .formatted(String.join(" or ", silent), objection.get()));
     return List.of();
@@ -304,10 +330,7 @@ public final class RemoveGoneMembers {
   }
 
   private List<String> unheard(MembersResponse members) {
-    return members.nodes().stream()
-        .map(row -> row.get("name").asText())
-        .filter(name -> !names.contains(name) && !members.answered(name))
-        .toList();
+    return members.silent().stream().filter(name -> !names.contains(name)).toList();
   }
 
   private RemoveMembers removal(List<String> nodes) {

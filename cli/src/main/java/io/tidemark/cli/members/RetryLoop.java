@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Repeats a step until it is done, and shows what it waits for whenever that changes. */
-final class RetryLoop {
+public final class RetryLoop {
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(300);
   private static final Duration BETWEEN_LINES = Duration.ofSeconds(2);
   private static final Duration BETWEEN_REMINDERS = Duration.ofSeconds(20);
@@ -19,7 +19,7 @@ final class RetryLoop {
   private @Nullable String lastLine;
   private long lastLineNanos;
 
-  RetryLoop(PrintWriter out) {
+  public RetryLoop(PrintWriter out) {
     this.out = out;
   }
 
@@ -29,7 +29,7 @@ final class RetryLoop {
   }
 
   /** The step returns what it still waits for, in words, or nothing once it is done. */
-  void until(Supplier<Optional<String>> step) {
+  public void until(Supplier<Optional<String>> step) {
     lastLine = null;
     while (true) {
       Optional<String> awaited;
@@ -54,7 +54,7 @@ final class RetryLoop {
     }
   }
 
-  void say(String line) {
+  public void say(String line) {
     lastLine = line;
     lastLineNanos = System.nanoTime();
     out.printf(Locale.ROOT, "%6.1f s  %s%n", (lastLineNanos - startedNanos) / 1e9, line);

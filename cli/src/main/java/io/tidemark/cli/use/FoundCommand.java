@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +57,7 @@ public final class FoundCommand implements Callable<Integer> {
           false, "Can't write " + note.get() + ", so give the --code that a waiting node shows.");
     }
     try {
-      String detail = word.give(Map.of()).path("detail").asText();
+      String detail = word.give().path("detail").asText();
       note.ifPresent(this::write);
       return report(true, detail);
     } catch (NodeHttp.Refused e) {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -29,14 +28,12 @@ final class FoundingWord {
     cluster = options.connect();
   }
 
-  /** Posts the code, with those further members, until all nodes answer. */
-  JsonNode give(Map<String, ?> members) throws IOException, InterruptedException {
+  /** Posts the code until all nodes answer. */
+  JsonNode give() throws IOException, InterruptedException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     for (boolean first = true; ; first = false) {
       try {
-        Map<String, Object> body = new HashMap<>(members);
-        body.put("code", code != null ? code : shownCode());
-        return cluster.post("/v1/found", body);
+        return cluster.post("/v1/found", Map.of("code", code != null ? code : shownCode()));
       } catch (SetupException e) {
         if (System.nanoTime() > deadline) {
           throw e;

@@ -5,6 +5,7 @@ import io.tidemark.cli.members.MembersClient;
 import io.tidemark.cli.members.MembersResponse;
 import io.tidemark.cli.members.RemoveGoneMembers;
 import io.tidemark.cli.members.RemoveMembers;
+import io.tidemark.cli.members.RetryLoop;
 import io.tidemark.server.local.LocalCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,16 +35,8 @@ final class MembersRemoveCommand implements Runnable {
   @Option(
       names = "--gone",
       description =
-          "Your word that their disks are lost for good. It works while finals are stalled, and refuses a node that answers and still has its data.")
+          "Your word that their disks are lost for good. It works while finals are stalled. It refuses a node that answers and still has its data, and any loss of saved events: see `recover`.")
   private boolean gone;
-
-  // Off by default, as it can give up saved events. It lets finals go on without them; the gain was
-  // not measured. Turn it on only if --gone refuses, and no copy can be brought back. See
-  // journal/one-record-for-a-loss.md.
-  @Option(
-      names = "--accept-loss",
-      description = "With --gone: goes on even if saved events may have been on those disks alone.")
-  private boolean acceptLoss;
 
   // Off by default, as the command is there to make the change. It shows the change first, a gain
   // that was not measured. Turn it on before a change that you are unsure of. See
@@ -53,15 +46,12 @@ final class MembersRemoveCommand implements Runnable {
 
   @Override
   public void run() {
-    if (acceptLoss && !gone) {
-      throw options.misspelt("--accept-loss goes with --gone.");
-    }
     MembersClient client = MembersCommand.connect(options);
     // Fails at once if no node answers, and finds the other nodes before the first one leaves.
     client.list();
     ObjectNode outcome;
     if (gone) {
-      var lostDisks = new RemoveGoneMembers(client, names, acceptLoss, options.err());
+      var lostDisks = new RemoveGoneMembers(client, names, false, new RetryLoop(options.err()));
       outcome = dryRun ? lostDisks.dryRun() : lostDisks.declare();
     } else {
       var removal = new RemoveMembers(client, names, options.err());

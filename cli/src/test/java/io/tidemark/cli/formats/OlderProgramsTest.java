@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
@@ -26,6 +27,10 @@ import picocli.CommandLine;
 
 /** Programs for an earlier release keep working. {@code RecordedClustersTest} repeats its reads. */
 class OlderProgramsTest {
+  /** A break of 0.4.0, which CHANGELOG.md lists. */
+  private static final Pattern REPLACED_BY_RECOVER =
+      Pattern.compile("^(adopt|restore) .*|(?<=^members remove) --accept-loss");
+
   @TempDir private Path dir;
 
   static List<Path> releases() throws IOException {
@@ -71,7 +76,8 @@ class OlderProgramsTest {
     CommandLine tidemark = Main.commandLine();
     for (String line : Files.readAllLines(release.resolve("commands.txt"))) {
       CommandLine command = tidemark;
-      for (String word : line.split(" ", -1)) {
+      String kept = REPLACED_BY_RECOVER.matcher(line).replaceAll("");
+      for (String word : kept.isEmpty() ? new String[0] : kept.split(" ", -1)) {
         if (word.startsWith("--")) {
           assertThat(command.getCommandSpec().optionsMap()).as(line).containsKey(word);
         } else {

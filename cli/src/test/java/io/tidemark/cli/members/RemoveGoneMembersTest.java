@@ -65,7 +65,7 @@ class RemoveGoneMembersTest {
   @Test
   void entriesThatStayMissingNeedTheOperatorsWord() {
     assertThatThrownBy(() -> declare(false, RemoveGoneMembersTest::withRisk))
-        .hasMessageContaining("--accept-loss");
+        .hasMessageContaining("recover lost c");
     assertThat(words).isEmpty();
   }
 
@@ -79,7 +79,7 @@ class RemoveGoneMembersTest {
                 : withRisk(answer);
 
     assertThatThrownBy(() -> run(false, failSecondSurvey, RemoveGoneMembers::dryRun))
-        .hasMessageContaining("--accept-loss");
+        .hasMessageContaining("recover lost c");
   }
 
   @Test
@@ -130,7 +130,8 @@ class RemoveGoneMembersTest {
     try {
       var client = new MembersClient(List.of(url), null, null);
       return command.apply(
-          new RemoveGoneMembers(client, List.of("c"), acceptLoss, new PrintWriter(said)));
+          new RemoveGoneMembers(
+              client, List.of("c"), acceptLoss, new RetryLoop(new PrintWriter(said))));
     } finally {
       server.stop(0);
     }

@@ -1,5 +1,7 @@
 package io.tidemark.cli.operate;
 
+import static io.tidemark.cli.operate.OperatorCalls.recover;
+import static io.tidemark.cli.operate.OperatorCalls.recovered;
 import static io.tidemark.cli.operate.OperatorCalls.succeed;
 import static io.tidemark.cli.operate.OperatorCalls.tidemark;
 import static io.tidemark.cli.operate.OperatorCalls.until;
@@ -50,27 +52,29 @@ class BackupsTest {
     assertThat(run(stepsUnder(RESTORE))).contains("These windows are incomplete");
 
     assertRestored(before, lost);
-    Outcome again = tidemark("restore", "--accept-loss", "--dir", cluster.dir());
+    Outcome again = recover("backup", "--dir", cluster.dir());
     assertThat(again.exit()).isEqualTo(1);
     assertThat(again.err()).contains("nothing to restore");
   }
 
   @Test
-  void aRestoreOfStoppedFoldersThatLookCurrentIsRefusedUntilTheyAreTouched() throws Exception {
+  void aRestoreOfStoppedFoldersThatLookCurrentIsRefusedUntilTheyAreSaidToBeReverted()
+      throws Exception {
     String before = startAndSave(3);
     run("./tidemark down --dir $D");
 
-    Outcome refused = tidemark("restore", "--accept-loss", "--dir", cluster.dir());
+    Outcome refused = recover("backup", "--dir", cluster.dir());
 
     assertThat(refused.exit()).isEqualTo(1);
-    assertThat(refused.err()).contains("nothing to restore", "touch lanes/seal-*");
+    assertThat(refused.err()).contains("nothing to restore", "recover reverted");
     assertThat(cluster.pids()).isEmpty();
     succeed("up", "--dir", cluster.dir(), "--detach");
     saveUntilFinal("after", 9);
     assertThat(status(0).get("incomplete")).isEmpty();
 
-    run("./tidemark down --dir $D; touch $D/data/*/lanes/seal-*");
-    succeed("restore", "--accept-loss", "--dir", cluster.dir());
+    run("./tidemark down --dir $D");
+    recovered("reverted", "--dir", cluster.dir());
+    assertThat(status(0).get("incomplete")).isNotEmpty();
     calls.awaitFinalSum(cluster.address(0), before, 7);
   }
 
@@ -79,11 +83,10 @@ class BackupsTest {
     var spec = new LocalSpec(top.resolve("cluster")).nodes(5).perProcess(5);
     cluster = LocalCluster.start(spec.settings(Map.of("survive", "two-nodes"))).awaitReady();
     saveUntilFinal("before", 7);
-    run(
-        "./tidemark down --dir $D; touch $D/data/london-0/lanes/seal-* $D/data/us-west-0/lanes/seal-*");
+    run("./tidemark down --dir $D");
+    recovered("reverted", "london-0", "us-west-0", "--dir", cluster.dir());
 
-    assertThat(tidemark("restore", "--accept-loss", "--dir", cluster.dir()).err())
-        .contains("nothing to restore");
+    assertThat(recover("backup", "--dir", cluster.dir()).err()).contains("nothing to restore");
   }
 
   @Test
@@ -91,19 +94,22 @@ class BackupsTest {
     String before = startAndSave(1);
     run(stepsUnder("Of a running cluster"));
     String lost = saveUntilFinal("lost", 1_200);
-    run(stepsUnder(RESTORE).replaceAll(".*tidemark restore.*", ""));
+    run(stepsUnder(RESTORE).replaceAll(".*tidemark recover.*", ""));
 
     Outcome up = tidemark("up", "--dir", cluster.dir(), "--detach");
 
     assertThat(up.exit()).isEqualTo(1);
-    assertThat(up.err()).contains("are copies", "adopt", "restore --accept-loss");
+    assertThat(up.err()).contains("are copies", "tidemark recover --dir");
     // The words depend on whether the seal was renewed after the backup.
     assertThat(tidemark("status", "--dir", cluster.dir()).out())
         .containsAnyOf("is an old copy", "is a copy or an original that is out of date")
-        .contains("tidemark restore --accept-loss --url " + cluster.address(0));
+        .contains("tidemark recover backup --url " + cluster.address(0));
     assertThat(totalsStatus(0, lost)).isNotEqualTo("final");
-    assertThat(tidemark("restore", "--url", cluster.address(0)).exit()).isEqualTo(2);
-    succeed("restore", "--accept-loss", "--url", cluster.address(0));
+    assertThat(tidemark("recover", "--url", cluster.address(0)).out())
+        .contains("recover backup")
+        .doesNotContain("recover moved");
+    assertThat(status(0).get("incomplete")).isEmpty();
+    recovered("backup", "--url", cluster.address(0));
     assertRestored(before, lost);
   }
 
@@ -118,7 +124,7 @@ class BackupsTest {
 
     assertThat(tidemark("up", "--dir", cluster.dir(), "--detach").err()).contains("are copies");
     assertThat(status(0).get("folder").asText()).isEqualTo("old-copy");
-    succeed("restore", "--accept-loss", "--dir", cluster.dir());
+    recovered("backup", "--dir", cluster.dir());
 
     assertRestored(before, lost);
   }
@@ -130,9 +136,9 @@ class BackupsTest {
     run(stepsUnder("Of a running cluster"));
     succeed("members", "add", "--dir", cluster.dir());
     run("./tidemark down --dir $D; rm -r $D/data");
-    run(stepsUnder(RESTORE).replaceAll(".*tidemark restore.*", ""));
+    run(stepsUnder(RESTORE).replaceAll(".*tidemark recover.*", ""));
 
-    Outcome restore = tidemark("restore", "--accept-loss", "--dir", cluster.dir());
+    Outcome restore = recover("backup", "--dir", cluster.dir());
 
     assertThat(restore.exit()).as(restore.err()).isZero();
     assertThat(restore.err()).contains("The backups have no member frankfurt-0");
@@ -144,17 +150,20 @@ class BackupsTest {
     String before = startAndSave(3);
     run(stepsUnder(MOVE));
     String between = saveUntilFinal("between", 8);
-    run(stepsUnder(MOVE).replaceAll(".*tidemark (adopt|up).*", ""));
+    run(stepsUnder(MOVE).replaceAll(".*tidemark (recover|up).*", ""));
     assertThat(tidemark("up", "--dir", cluster.dir(), "--detach").exit()).isEqualTo(1);
     String url = cluster.address(0);
     String all = "virginia-0,us-west-0,london-0";
-    String code = status(1).get("adopt_code").asText();
+    until(() -> tidemark("recover", "moved", "--url", url, all).exit() == 0);
+    String shown = tidemark("recover", "moved", "--url", url, all, "--json").out();
+    String code = OperatorCalls.JSON.readTree(shown).at("/plans/0/code").asText();
 
-    assertThat(tidemark("adopt", "--url", url, all).exit()).isEqualTo(2);
-    assertThat(tidemark("adopt", "--url", url, "--code", "wrong", all).exit()).isEqualTo(1);
+    assertThat(tidemark("recover", "moved", "--url", url, "--accept", "wrong", all).exit())
+        .isEqualTo(3);
     assertThat(status(0).get("folder").asText()).isEqualTo("copy");
-    succeed("adopt", "--url", url, "--code", code, all);
-    assertThat(tidemark("adopt", "--url", url, "--code", code, all).exit()).isEqualTo(1);
+    succeed("recover", "moved", "--url", url, "--accept", code, all);
+    assertThat(tidemark("recover", "moved", "--url", url, "--accept", code, all).exit())
+        .isEqualTo(1);
 
     saveUntilFinal("after", 9);
     calls.awaitFinalSum(url, before, 7);
@@ -184,10 +193,10 @@ class BackupsTest {
     run("./tidemark down --dir $D; cp -a $D $B; ./tidemark up --dir $D --detach");
     run("./tidemark down --dir $D");
     Path moved = top.resolve("backup");
-    assertThat(tidemark("adopt", "--dir", moved, "virginia-0").err()).contains("has run on");
+    assertThat(recover("moved", "--dir", moved, "virginia-0").err()).contains("has run on");
 
     run("rm -r $B; cp -a $D $B");
-    succeed("adopt", "--dir", moved, "virginia-0");
+    recovered("moved", "--dir", moved, "virginia-0");
 
     assertThat(tidemark("up", "--dir", cluster.dir(), "--detach").exit()).isEqualTo(1);
     assertThat(status(0).get("folder").asText()).isEqualTo("copy");
@@ -246,7 +255,12 @@ class BackupsTest {
         Pattern.compile("(?s)# " + heading + "\n.*?```sh\n(.*?)```")
             .matcher(Files.readString(Path.of("../docs/reference/recovery.md")));
     assertThat(block.find()).as(heading).isTrue();
-    return block.group(1);
+    // An operator pastes the command that is shown.
+    return block
+        .group(1)
+        .replaceAll(
+            "(?m)^(./tidemark recover .*) --accept CODE$",
+            "$1 --accept \\$($1 | sed -n 's/.* --accept //p')");
   }
 
   /** Its {@code ./tidemark} runs the classes under test. Returns all that the script printed. */

@@ -1,5 +1,7 @@
 package io.tidemark.cli.operate;
 
+import static io.tidemark.cli.operate.OperatorCalls.recover;
+import static io.tidemark.cli.operate.OperatorCalls.recovered;
 import static io.tidemark.cli.operate.OperatorCalls.succeed;
 import static io.tidemark.cli.operate.OperatorCalls.tidemark;
 import static io.tidemark.cli.operate.OperatorCalls.until;
@@ -60,11 +62,15 @@ class ColdRestoreTest {
       cluster.nodes().forEach(cluster::startNode);
       until(() -> calls.get(node + "/v1/status").hasNonNull("found_code"));
 
-      assertThat(tidemark("restore", "--cold", s3.url(), "--url", node).exit()).isEqualTo(2);
-      assertThat(tidemark("restore", "--cold", s3.url(), "--url", node, "--code", "0").err())
-          .contains("No waiting node shows that code");
-      String code = calls.get(node + "/v1/status").path("found_code").asText();
-      succeed("restore", "--cold", s3.url(), "--url", node, "--code", code);
+      assertThat(tidemark("recover", "--url", node).out()).contains("name it with --cold");
+      assertThat(tidemark("recover", "--cold", s3.url(), "--url", node).out())
+          .contains("recover cold-store");
+      assertThat(
+              tidemark("recover", "cold-store", "--cold", s3.url(), "--url", node, "--accept", "0")
+                  .exit())
+          .isEqualTo(3);
+      assertThat(calls.get(node + "/v1/status").hasNonNull("found_code")).isTrue();
+      recovered("cold-store", "--cold", s3.url(), "--url", node);
 
       assertThatAllGive(cluster, finals);
       calls.awaitSum(node, lost, "incomplete", 0);
@@ -97,13 +103,13 @@ class ColdRestoreTest {
     uploadAll(cluster);
     cluster.nodes().forEach(cluster::wipe);
 
-    succeed("restore", "--cold", url, "--dir", dir);
+    recovered("cold-store", "--cold", url, "--dir", dir);
     finals.putAll(finalsOf(added, saveAFinal(added, "second")));
     JsonNode incomplete = calls.get(added + "/v1/status").path("incomplete");
     uploadAll(cluster);
     cluster.stop();
     Folders.delete(dir);
-    succeed("restore", "--cold", url, "--dir", root.resolve("new"));
+    recovered("cold-store", "--cold", url, "--dir", root.resolve("new"));
 
     LocalCluster restored = LocalCluster.open(root.resolve("new"));
     assertThat(restored.nodes()).containsExactly(1, 2, 3);
@@ -148,7 +154,7 @@ class ColdRestoreTest {
     until(() -> calls.get(members).at("/nodes/0/answered").asBoolean());
     assertThat(calls.get(members).path("nodes")).hasSize(3);
 
-    succeed("members", "remove", "--gone", "--accept-loss", "--dir", dir, "frankfurt-0");
+    recovered("lost", "--dir", dir, "frankfurt-0");
     saveAFinal(first, "after");
   }
 
@@ -181,7 +187,7 @@ class ColdRestoreTest {
 
     assertThat(calls.get(added + "/v1/status").toString()).doesNotContain("stands still");
     assertThat(calls.get(first + "/v1/members").findValuesAsText("http")).doesNotContain(added);
-    succeed("members", "remove", "--gone", "--accept-loss", "--dir", dir, "frankfurt-0");
+    recovered("lost", "--dir", dir, "frankfurt-0");
     saveAFinal(first, "rehearsed");
     saveAFinal(added, "live");
     assertThat(calls.get(added + "/v1/status").path("incomplete")).isEmpty();
@@ -228,9 +234,7 @@ class ColdRestoreTest {
     until(() -> calls.get(node + "/v1/status").hasNonNull("found_code"));
     String code = calls.get(node + "/v1/status").path("found_code").asText();
 
-    var ofCopy =
-        tidemark(
-            "restore", "--cold", "file:" + root.resolve("copy"), "--url", node, "--code", code);
+    var ofCopy = recover("cold-store", "--cold", "file:" + root.resolve("copy"), "--url", node);
     String sawMore =
         "{\"code\": \"%s\", \"identity\": \"%s\", \"reached\": {\"lane-0/\": 1000}}"
             .formatted(
@@ -239,7 +243,7 @@ class ColdRestoreTest {
     assertThat(ofCopy.exit()).isEqualTo(1);
     assertThat(ofCopy.err()).contains("has cold set to " + url);
     assertThat(calls.call("POST", node + "/v1/found", sawMore).body()).contains("older copy");
-    succeed("restore", "--cold", url, "--url", node, "--code", code);
+    recovered("cold-store", "--cold", url, "--url", node);
   }
 
   @Test
@@ -249,7 +253,7 @@ class ColdRestoreTest {
     saveAFinal(cluster.address(0), "before");
     uploadAll(cluster);
 
-    var rehearsal = tidemark("restore", "--cold", url, "--dir", root.resolve("new"));
+    var rehearsal = recover("cold-store", "--cold", url, "--dir", root.resolve("new"));
 
     assertThat(rehearsal.exit()).isEqualTo(1);
     assertThat(rehearsal.err()).contains("still runs with this cold store");
@@ -263,7 +267,7 @@ class ColdRestoreTest {
     LocalCluster cluster = start(3, url);
     Map<String, JsonNode> finals = loseAllDisksAndRecentObjects(cluster);
 
-    succeed("restore", "--cold", url, "--dir", cluster.dir());
+    recovered("cold-store", "--cold", url, "--dir", cluster.dir());
 
     assertThatAllGive(cluster, finals);
     saveAFinal(cluster.address(0), "after");
@@ -288,14 +292,14 @@ class ColdRestoreTest {
     until(() -> calls.call("POST", node + "/v1/members/gone", oneRun).body().contains("lost more"));
     cluster.stop();
 
-    assertThat(tidemark("restore", "--cold", url, "--dir", cluster.dir()).err())
+    assertThat(recover("cold-store", "--cold", url, "--dir", cluster.dir()).err())
         .contains("`tidemark up`");
     LocalCluster again = LocalCluster.start(new LocalSpec(cluster.dir()));
     until(() -> tidemark("status", "--dir", again.dir()).out().contains("no running node has"));
     assertThatThrownBy(again::awaitReady)
         .isInstanceOf(OperatorNeededException.class)
-        .hasMessageContaining("restore --accept-loss --dir " + cluster.dir());
-    succeed("restore", "--accept-loss", "--dir", cluster.dir());
+        .hasMessageContaining("recover backup --dir " + cluster.dir());
+    recovered("backup", "--dir", cluster.dir());
 
     assertThatAllGive(cluster, finals);
     saveAFinal(node, "after");

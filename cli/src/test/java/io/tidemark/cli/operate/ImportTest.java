@@ -1,5 +1,6 @@
 package io.tidemark.cli.operate;
 
+import static io.tidemark.cli.operate.OperatorCalls.recovered;
 import static io.tidemark.cli.operate.OperatorCalls.succeed;
 import static io.tidemark.cli.operate.OperatorCalls.tidemark;
 import static io.tidemark.cli.operate.OperatorCalls.until;
@@ -47,7 +48,7 @@ class ImportTest {
 
     Path dir = root.resolve("new");
     try {
-      succeed("restore", "--cold", url(), "--dir", dir);
+      recovered("cold-store", "--cold", url(), "--dir", dir);
       String node = LocalCluster.open(dir).address(0);
       List<JsonNode> expected =
           results(Files.readString(EXPORTS.resolve(commit + "-finals.ndjson")));
@@ -80,7 +81,7 @@ class ImportTest {
     succeed("audit", "--cold", url());
     Path dir = root.resolve("new");
     try {
-      succeed("restore", "--cold", url(), "--dir", dir);
+      recovered("cold-store", "--cold", url(), "--dir", dir);
       JsonNode event =
           calls.get(
               LocalCluster.open(dir).address(0)
@@ -115,7 +116,7 @@ class ImportTest {
 
     Path dir = root.resolve("new");
     try {
-      succeed("restore", "--cold", url(), "--dir", dir);
+      recovered("cold-store", "--cold", url(), "--dir", dir);
       String node = LocalCluster.open(dir).address(0);
       for (int second = 5; second < 40; second++) {
         JsonNode totals =

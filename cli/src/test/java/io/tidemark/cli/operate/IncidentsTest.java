@@ -85,9 +85,11 @@ class IncidentsTest {
     start(other, LONDON);
 
     awaitStatus("finals are flowing; certificate refused: london-0\n");
-    assertThat(said).doesNotContain("--gone");
+    assertThat(said).doesNotContain("--gone", "recover lost");
     String own = statusOfLondon(other).out();
-    assertThat(own).contains("certificate refused: london-0\n").doesNotContain("--gone");
+    assertThat(own)
+        .contains("certificate refused: london-0\n")
+        .doesNotContain("--gone", "recover lost");
     assertThat(statusOfLondon(dir).err()).contains("runs, but its certificate does not fit");
 
     paste("tidemark init");
@@ -106,7 +108,7 @@ class IncidentsTest {
     start(dir, "virginia-0", "us-west-0");
     until(() -> tidemark("status", "--dir", dir).out().matches("(?s).*london-0 +no answer.*"));
     awaitStatus("finals are waiting; expired certificate: london-0\n");
-    assertThat(said).doesNotContain("--gone");
+    assertThat(said).doesNotContain("--gone", "recover lost");
     assertThat(statusOfLondon(dir).err()).contains("runs, but its certificate has expired");
 
     paste("tidemark init");
@@ -118,7 +120,7 @@ class IncidentsTest {
     try (var local = LocalCluster.start(new LocalSpec(dir).nodes(4).perProcess(4)).awaitReady()) {
       local.faults().cut(Set.of(0));
       awaitStatus("finals are flowing; cut off from the other nodes: virginia-0");
-      assertThat(said).contains("Repair the network").doesNotContain("--gone");
+      assertThat(said).contains("Repair the network").doesNotContain("--gone", "recover lost");
       local.faults().heal();
       awaitStatus("all 4 nodes ready");
     }

@@ -1,5 +1,6 @@
 package io.tidemark.cli.operate;
 
+import static io.tidemark.cli.operate.OperatorCalls.recovered;
 import static io.tidemark.cli.operate.OperatorCalls.succeed;
 import static io.tidemark.cli.operate.OperatorCalls.tidemark;
 import static io.tidemark.cli.operate.OperatorCalls.until;
@@ -80,9 +81,9 @@ class KubernetesTest {
     restartAllAfter("chmod", "-R", "g+rw", "data");
     until(() -> status().contains("copied data folders: tidemark-0, tidemark-1, tidemark-2"));
     assertThat(probe(0)).isEqualTo(503);
-    String adopt = status().replaceFirst("(?s).*tidemark (adopt [^\n]*).*", "$1");
+    String look = status().replaceFirst("(?s).*tidemark recover (moved [^\n]*).*", "$1");
     String token = new Credentials(dir).token(Permission.ADMINISTER);
-    succeed((Object[]) (adopt + " --token=" + token).split(" "));
+    recovered((Object[]) (look + " --token=" + token).split(" "));
     awaitWhole();
     admin.awaitFinalSum(file.clientUrl(1), result, 42);
     terminateAll();

@@ -1,5 +1,7 @@
 package io.tidemark.cli.operate;
 
+import static io.tidemark.cli.operate.OperatorCalls.recover;
+import static io.tidemark.cli.operate.OperatorCalls.recovered;
 import static io.tidemark.cli.operate.OperatorCalls.succeed;
 import static io.tidemark.cli.operate.OperatorCalls.tidemark;
 import static io.tidemark.cli.operate.OperatorCalls.until;
@@ -8,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.members.MembersClient;
 import io.tidemark.cli.members.RemoveGoneMembers;
+import io.tidemark.cli.members.RetryLoop;
 import io.tidemark.server.local.Folders;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
@@ -27,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code members remove --gone}, on real processes. */
+/** {@code members remove --gone} and {@code recover lost}, on real processes. */
 @Timeout(300)
 class LostDisksTest {
   private static final String RECORDED =
@@ -42,7 +45,7 @@ class LostDisksTest {
     try (LocalCluster cluster =
         LocalCluster.start(new LocalSpec(dir).nodes(3).settings(Map.of("horizon", "8s")))
             .awaitReady()) {
-      assertThat(gone("virginia-0", "--accept-loss").err())
+      assertThat(lost("virginia-0").err())
           .contains("virginia-0 answers and still has its data")
           .doesNotContain("may have lost");
       String before = calls.save(cluster.address(2), "a0", 7);
@@ -62,13 +65,13 @@ class LostDisksTest {
       OperatorCalls.Outcome refused = gone("virginia-0", "us-west-0");
       assertThat(refused.exit()).isEqualTo(1);
       assertThat(refused.err())
-          .contains("london-0, us-west-0, virginia-0 have lost a majority", "--accept-loss")
+          .contains("london-0, us-west-0, virginia-0 have lost a majority", "recover lost")
           .containsPattern("the lane of london-0, from 2\\S+Z on")
           .contains("may then be incomplete");
       assertThat(calls.send(cluster.address(2), "early", 1).path("status").asText())
           .isNotEqualTo("saved");
 
-      OperatorCalls.Outcome accepted = gone("virginia-0", "us-west-0", "--accept-loss");
+      OperatorCalls.Outcome accepted = lost("virginia-0,us-west-0");
       assertThat(accepted.exit()).as(accepted.err()).isZero();
       assertThat(accepted.err())
           .contains("virginia-0 runs again, and stays a member")
@@ -76,12 +79,12 @@ class LostDisksTest {
       cluster.awaitReady();
       String node = cluster.address(0);
       until(() -> calls.get(node + "/v1/members").get("whole").asBoolean());
-      OperatorCalls.Outcome again = gone("virginia-0", "us-west-0", "--accept-loss");
+      OperatorCalls.Outcome again = lost("virginia-0,us-west-0");
       assertThat(again.err()).contains("is complete, as record number 1", "nothing was changed");
       assertThat(again.exit()).as(again.err()).isZero();
       assertThat(again.err()).doesNotContainPattern(RECORDED);
       assertThat(gone("virginia-0", "us-west-0").exit()).isEqualTo(1);
-      assertThat(gone("virginia-0", "--accept-loss").exit()).isEqualTo(1);
+      assertThat(lost("virginia-0").exit()).isEqualTo(1);
       calls.awaitFinalSum(node, before, 7);
       long endMicros =
           calls.get(node + "/v1/status").findValues("until").stream()
@@ -165,7 +168,10 @@ class LostDisksTest {
       var client = new MembersClient(cluster.addresses(), null, null);
       var command =
           new RemoveGoneMembers(
-              client, List.of("london-0", "frankfurt-0"), true, new PrintWriter(progress));
+              client,
+              List.of("london-0", "frankfurt-0"),
+              true,
+              new RetryLoop(new PrintWriter(progress)));
       var outcome =
           CompletableFuture.supplyAsync(command::declare, task -> new Thread(task).start());
 
@@ -211,8 +217,8 @@ class LostDisksTest {
       OperatorCalls.Outcome first = gone(lost);
       assertThat(first.exit()).as(first.err()).isEqualTo(names.size() - 1);
       if (names.size() > 1) {
-        assertThat(first.err()).contains("--accept-loss");
-        succeed("members", "remove", "--dir", dir, "--gone", "--accept-loss", lost);
+        assertThat(first.err()).contains("recover lost");
+        recovered("lost", "--dir", dir, lost);
       }
 
       cluster.reload();
@@ -244,6 +250,10 @@ class LostDisksTest {
     return calls.get(cluster.address(asked) + "/v1/members").findValuesAsText("answered").stream()
         .filter("true"::equals)
         .count();
+  }
+
+  private OperatorCalls.Outcome lost(String names) {
+    return recover("lost", names, "--dir", dir);
   }
 
   private OperatorCalls.Outcome gone(String... words) {

@@ -15,6 +15,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 
@@ -46,6 +48,29 @@ final class OperatorCalls {
 
   static void succeed(Object... words) {
     Outcome outcome = tidemark(words);
+    assertThat(outcome.exit).as(outcome.err).isZero();
+  }
+
+  /** Has {@code recover} show a plan, and accepts it. It looks again if the cost has changed. */
+  static Outcome recover(Object... words) {
+    for (int looks = 1; ; looks++) {
+      Outcome shown = tidemark(Stream.concat(Stream.of("recover"), Stream.of(words)).toArray());
+      Matcher code = Pattern.compile("--accept ([0-9a-f-]+)").matcher(shown.out);
+      if (!code.find()) {
+        return shown;
+      }
+      Outcome done =
+          tidemark(
+              Stream.concat(Stream.of("recover", "--accept", code.group(1)), Stream.of(words))
+                  .toArray());
+      if (done.exit != 3 || looks == 5) {
+        return done;
+      }
+    }
+  }
+
+  static void recovered(Object... words) {
+    Outcome outcome = recover(words);
     assertThat(outcome.exit).as(outcome.err).isZero();
   }
 

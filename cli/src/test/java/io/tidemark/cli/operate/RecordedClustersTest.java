@@ -1,6 +1,7 @@
 package io.tidemark.cli.operate;
 
 import static io.tidemark.cli.operate.OperatorCalls.JSON;
+import static io.tidemark.cli.operate.OperatorCalls.recover;
 import static io.tidemark.cli.operate.OperatorCalls.tidemark;
 import static io.tidemark.cli.operate.OperatorCalls.until;
 import static java.util.stream.Collectors.counting;
@@ -114,7 +115,7 @@ class RecordedClustersTest {
     var recorded = new RecordedCluster("0.2.0/cold-store");
     recorded.unpack(exports);
     try {
-      var outcome = tidemark("restore", recorded.source(exports), "--dir", dir.resolve("new"));
+      var outcome = recover("cold-store", recorded.source(exports), "--dir", dir.resolve("new"));
       assertThat(outcome.exit()).as(outcome.err()).isZero();
 
       new RecordedAnswers(recorded).assertGivenBy(LocalCluster.open(dir.resolve("new")).address(0));

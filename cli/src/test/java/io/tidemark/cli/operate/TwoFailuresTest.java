@@ -1,5 +1,6 @@
 package io.tidemark.cli.operate;
 
+import static io.tidemark.cli.operate.OperatorCalls.recovered;
 import static io.tidemark.cli.operate.OperatorCalls.succeed;
 import static io.tidemark.cli.operate.OperatorCalls.tidemark;
 import static io.tidemark.cli.operate.OperatorCalls.until;
@@ -93,8 +94,8 @@ class TwoFailuresTest {
                   .toString()
                   .contains("has lost most of its disks"));
       assertThat(tidemark("members", "remove", "--dir", dir, "--gone", "virginia-0").err())
-          .contains("have lost a majority", "--accept-loss");
-      succeed("members", "remove", "--dir", dir, "--gone", "virginia-0", "--accept-loss");
+          .contains("have lost a majority", "recover lost virginia-0");
+      recovered("lost", "--dir", dir, "virginia-0");
 
       awaitWhole(cluster);
       calls.awaitFinalSum(node, before, 7);

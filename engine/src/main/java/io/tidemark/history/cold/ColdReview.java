@@ -165,7 +165,7 @@ record ColdReview(
 
   private MalformedException otherEntries(long position) {
     return new MalformedException(
-        "The cold store has other entries of %s than this node, up to entry %d. If the disks were restored, see 'tidemark restore --help'."
+        "The cold store has other entries of %s than this node, up to entry %d. If the disks were restored, see 'tidemark recover --help'."
             .formatted(catalog.id(), position));
   }
 

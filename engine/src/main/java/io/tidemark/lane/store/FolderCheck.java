@@ -58,6 +58,21 @@ public final class FolderCheck {
     return refusal;
   }
 
+  /** Empty if the folder is empty, or does not say whose it is. */
+  public static Optional<FolderReport> report(Disk disk) throws IOException {
+    Optional<SavedCluster> saved = SavedCluster.readBeforeStart(disk);
+    if (saved.isEmpty()) {
+      return Optional.empty();
+    }
+    JournalReplay replay = JournalReplay.read(disk, JournalSegment.SecondCopy.NONE);
+    long madeNanos = disk.times(SavedCluster.PATH).map(Disk.FileTimes::changedNanos).orElse(0L);
+    return Optional.of(
+        new FolderReport(
+            nextFinding(disk, saved.get(), replay),
+            lastFrontierMicros(replay).orElse(Micros.BEGINNING),
+            madeNanos + "/" + serial(disk).orElse(0)));
+  }
+
   /** Whether a start would find a folder that its node last wrote, with a sound journal. */
   public static boolean looksCurrent(Disk disk) throws IOException {
     Optional<SavedCluster> saved = SavedCluster.readBeforeStart(disk);
@@ -79,14 +94,14 @@ public final class FolderCheck {
   }
 
   /**
-   * Takes an operator's word that the folder of a stopped node is a backup, which a block snapshot
-   * does not show. The caller must have locked it.
+   * Takes an operator's word that the folder of a stopped node is not current, which a block
+   * snapshot does not show. The caller must have locked it.
    */
-  public static void declareBackup(Disk disk) throws IOException {
+  public static void declare(Disk disk, FolderFinding finding) throws IOException {
     if (SavedCluster.readBeforeStart(disk).isPresent()) {
       Seal seal = Seal.read(disk).orElse(Seal.NONE);
       FolderFormat.mark(disk);
-      seal.renew(disk, seal.facts().with(seal.facts().finding().orWorse(FolderFinding.COPY)));
+      seal.renew(disk, seal.facts().with(seal.facts().finding().orWorse(finding)));
     }
   }
 

@@ -328,7 +328,7 @@ public final class FolderGuard {
     if (!hasWarnedOfNote) {
       hasWarnedOfNote = true;
       LOG.warn(
-          "{}: Can't note its seal outside its data folder, so an older folder in that place may pass for current. See TIDEMARK_NOTE_DIR in docs/reference/recovery.md. {}",
+          "{}: Can't note its seal outside its data folder, so an older folder in that place may pass for current. See TIDEMARK_NOTE_DIR in docs/reference/copied-folders.md. {}",
           host.layout().cluster().name(host.self()),
           why);
     }

@@ -167,7 +167,7 @@ public final class FoundingPoll {
       done.accept(
           new FoundOutcome(
               Kind.ALREADY_FOUNDED,
-              "These nodes know of changes to a cluster that is founded already. If all its disks are lost, see 'tidemark restore --help'. Nothing was changed."));
+              "These nodes know of changes to a cluster that is founded already. If all its disks are lost, see 'tidemark recover --help'. Nothing was changed."));
       return;
     }
     int offer = SavedIdentity.draw(host.random());

@@ -162,7 +162,7 @@ final class ColdSurvey {
       return Optional.empty();
     }
     throw new MalformedException(
-        "That store has a restore or a loss that these nodes have outlived, so there are two histories. If the other is a rehearsal's, stop that for good, and %s. To keep the other instead, use empty folders and 'restore --cold'."
+        "That store has a restore or a loss that these nodes have outlived, so there are two histories. If the other is a rehearsal's, stop that for good, and %s. To keep the other instead, use empty folders and 'recover cold-store'."
             .formatted(descriptions.howToGiveUp()));
   }
 

@@ -655,7 +655,7 @@ class FolderGuardTest {
     begin();
     revertOneEntry();
 
-    FolderCheck.declareBackup(disk);
+    FolderCheck.declare(disk, FolderFinding.COPY);
 
     assertStartFinds(FolderFinding.COPY);
   }

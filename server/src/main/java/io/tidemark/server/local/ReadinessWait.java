@@ -49,14 +49,14 @@ final class ReadinessWait {
       }
       if (waiting.values().stream().anyMatch(why -> why.contains(CopiedFolder.TOO_MANY_COPIES))) {
         throw new OperatorNeededException(
-            "Too many data folders are copies, so the nodes wait. If they were only moved: ./tidemark adopt --dir %1$s NODE... If they are backups: ./tidemark restore --accept-loss --dir %1$s"
+            "Too many data folders are copies, so the nodes wait. Only you know whether they were moved, or are backups: ./tidemark recover --dir %s"
                 .formatted(local.dir()));
       }
       if (!lackEntries(waiting.values())) {
         lackingSinceNanos = System.nanoTime();
       } else if (System.nanoTime() - lackingSinceNanos > PATIENCE_FOR_ENTRIES.toNanos()) {
         throw new OperatorNeededException(
-            "The nodes run, but finals wait for entries that none of them has. Bring back the cold store's objects, or a folder that has them. If they are lost for good: ./tidemark restore --accept-loss --dir %s"
+            "The nodes run, but finals wait for entries that none of them has. Bring back the cold store's objects, or a folder that has them. If they are lost for good: ./tidemark recover backup --dir %s"
                 .formatted(local.dir()));
       }
       if (System.nanoTime() > deadline) {

@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The file {@code places} in a data folder: each path at which a node has opened it, on a line of
- * its own. A copy takes the file along, so {@code adopt} knows where to look for the original. It
- * is only a hint, and may be missing or damaged.
+ * its own. A copy takes the file along, so {@code recover moved} knows where to look for the
+ * original. It is only a hint, and may be missing or damaged.
  */
 public final class FolderPlaces {
   private static final String NAME = "places";

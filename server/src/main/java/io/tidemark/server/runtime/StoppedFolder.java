@@ -4,6 +4,8 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.store.FolderCheck;
+import io.tidemark.lane.store.FolderFinding;
+import io.tidemark.lane.store.FolderReport;
 import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.membership.SavedChanges;
 import java.io.Closeable;
@@ -71,11 +73,25 @@ public final class StoppedFolder {
     return whileLocked(() -> SavedChanges.read(disk).map(SavedChanges::layout));
   }
 
-  /** As {@link FolderCheck#declareBackup}. */
+  /** As {@link FolderCheck#report}. */
+  public Optional<FolderReport> report() {
+    return whileLocked(() -> FolderCheck.report(disk));
+  }
+
+  /** From now on it counts as a copy. */
   public void declareBackup() {
+    declare(FolderFinding.COPY);
+  }
+
+  /** From now on it counts as an old copy, which can't be adopted. */
+  public void declareReverted() {
+    declare(FolderFinding.OLD_COPY);
+  }
+
+  private void declare(FolderFinding finding) {
     whileLocked(
         () -> {
-          FolderCheck.declareBackup(disk);
+          FolderCheck.declare(disk, finding);
           return true;
         });
   }

@@ -139,7 +139,7 @@ public final class MemberCalls {
     String node = name(loss.intact().get(0));
     int records = loss.accepted().list().size();
     return records == 0 || loss.needsRecord()
-        ? "%s answers and still has its data, so its disk is not gone. To remove a node that runs, leave out --gone."
+        ? "%s answers and still has its data, so its disk is not gone. To remove a node that runs, use `members remove` without --gone."
             .formatted(node)
         : "The last loss that was accepted is complete, as record number %d, and `tidemark status` names its incomplete windows. No further events are lost, and %s runs and has caught up, so nothing was changed. If another named node is still gone, run this again without %s."
             .formatted(records, node, node);

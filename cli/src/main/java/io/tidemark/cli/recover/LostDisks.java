@@ -1,0 +1,58 @@
+package io.tidemark.cli.recover;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.cli.members.EventsAtRisk;
+import io.tidemark.cli.members.RemoveGoneMembers;
+import io.tidemark.server.runtime.SetupException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The plan {@code lost}: running nodes accept the loss of some disks. */
+final class LostDisks {
+  static final String INCOMPLETE =
+      "The windows from just before then until two horizons after this command may become incomplete, for good.";
+
+  private LostDisks() {}
+
+  static Plan plan(Situation situation, PlanKind kind, List<String> nodes) {
+    if (nodes.isEmpty()) {
+      throw new SetupException("Name the nodes whose disks are lost.");
+    }
+    // Finds the other nodes before the first one leaves.
+    situation.members();
+    var loss = new RemoveGoneMembers(situation.client(), nodes, true, situation.progress());
+    return new Plan(
+        kind,
+        nodes,
+        "",
+        costOf(situation, loss.forecast()),
+        () -> {
+          ObjectNode outcome = loss.declare();
+          situation.local().ifPresent(local -> local.forget(loss.removedIn(outcome)));
+          return outcome;
+        });
+  }
+
+  /** The times at risk move as nodes learn from each other, so only the lanes go into the code. */
+  static Plan.Cost costOf(Situation situation, RemoveGoneMembers.Forecast forecast) {
+    EventsAtRisk risk = forecast.risk();
+    List<String> lines = new ArrayList<>();
+    if (risk.hasEvents()) {
+      boolean hasStore = situation.client().status().hasNonNull("cold");
+      lines.add(
+          "These saved events may be lost%s:%s"
+              .formatted(hasStore ? ", unless the cold store has them" : "", risk.describe()));
+      lines.add(INCOMPLETE);
+    } else if (risk.isUnfinished()) {
+      lines.add("It finishes the record of a loss that has been accepted already.");
+    } else {
+      lines.add("No saved event is at stake, if all other members have their disks.");
+    }
+    lines.addAll(forecast.notes());
+    return new Plan.Cost(
+        String.join("\n", lines),
+        risk.hasEvents() || risk.isUnfinished(),
+        List.of(
+            "losses " + risk.losses(), "at risk " + risk.lanes(), "removes " + forecast.removed()));
+  }
+}

@@ -1,0 +1,148 @@
+package io.tidemark.cli.recover;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cli.members.MembersClient;
+import io.tidemark.cli.members.MembersResponse;
+import io.tidemark.cli.members.RetryLoop;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.SetupException;
+import io.tidemark.server.runtime.StoppedFolder;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code recover} can see: the stopped folders on this machine, and the nodes that answer. It
+ * connects only when a plan needs that, since a node's own machine may have no token.
+ */
+public final class Situation {
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  private final Optional<Path> dir;
+  private final Supplier<MembersClient> connect;
+  private final RetryLoop progress;
+  private @Nullable MembersClient client;
+  private @Nullable MembersResponse members;
+
+  /** {@code dir} has the cluster file, or is where a local cluster is to be made. */
+  public Situation(Optional<Path> dir, Supplier<MembersClient> connect, PrintWriter progress) {
+    this.dir = dir;
+    this.connect = connect;
+    this.progress = new RetryLoop(progress);
+  }
+
+  Optional<Path> dir() {
+    return dir;
+  }
+
+  RetryLoop progress() {
+    return progress;
+  }
+
+  boolean isNewFolder() {
+    return dir.filter(folder -> !Files.exists(folder.resolve(ClusterFile.NAME))).isPresent();
+  }
+
+  /** Empty if the cluster was named by its address. */
+  Optional<LocalCluster> local() {
+    return dir.map(LocalCluster::open);
+  }
+
+  /** A cluster of this machine's processes, if none of them runs. */
+  Optional<LocalCluster> stoppedLocal() {
+    return local().filter(local -> local.file().simulated() && local.pids().isEmpty());
+  }
+
+  /** By name, the data folders on this machine in which no node runs. */
+  SortedMap<String, StoppedFolder> stoppedFolders() {
+    SortedMap<String, StoppedFolder> folders = new TreeMap<>();
+    local()
+        .ifPresent(
+            local -> {
+              Path config = local.dir().resolve(ClusterFile.NAME);
+              boolean someRun = local.file().simulated() && !local.pids().isEmpty();
+              for (int node : local.nodes()) {
+                String name = local.cluster().name(node);
+                // Looking takes the folder's lock, which a process that is just starting needs.
+                if (!someRun || !local.running(node)) {
+                  StoppedFolder.of(local.file(), config, name)
+                      .ifPresent(folder -> folders.put(name, folder));
+                }
+              }
+            });
+    return folders;
+  }
+
+  MembersClient client() {
+    if (client == null) {
+      client = connect.get();
+    }
+    return client;
+  }
+
+  /** Fails by {@link SetupException} if no node answers. */
+  MembersResponse members() {
+    if (members == null) {
+      if (stoppedLocal().isPresent()) {
+        throw new SetupException("No node runs. Start the cluster with `tidemark up`.");
+      }
+      members = client().list();
+    }
+    return members;
+  }
+
+  /** The same, with some patience for nodes that have just been started. Some may stay silent. */
+  MembersResponse awaitMembers() {
+    long untilNanos = System.nanoTime() + PATIENCE.toNanos();
+    progress.until(
+        () -> {
+          if (System.nanoTime() - untilNanos > 0) {
+            return Optional.empty();
+          }
+          members = client().poll();
+          return members.silent().stream()
+              .findFirst()
+              .map(name -> "Waiting to hear from " + name + ".");
+        });
+    return members();
+  }
+
+  /** Empty if no node answers, and stopped folders are all that there is to go by. */
+  Optional<MembersResponse> membersIfAny() {
+    try {
+      return Optional.of(members());
+    } catch (SetupException silence) {
+      if (stoppedLocal().isEmpty() && stoppedFolders().isEmpty()) {
+        throw silence;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** The nodes that the diagnosis blames for an incident with that code, if it has one. */
+  Optional<List<String>> incident(String code) {
+    return membersIfAny().stream()
+        .flatMap(seen -> seen.json().at("/diagnosis/incidents").valueStream())
+        .filter(incident -> incident.path("code").asText().equals(code))
+        .map(incident -> MembersResponse.texts(incident.path("nodes")))
+        .findFirst();
+  }
+
+  /** One line. */
+  public String summary() {
+    return isNewFolder()
+        ? "the folder has no cluster"
+        : membersIfAny()
+            .map(seen -> seen.json().at("/diagnosis/summary"))
+            .map(JsonNode::asText)
+            .orElse("no node answers");
+  }
+}
