@@ -3,9 +3,9 @@ package io.tidemark.node;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.host.Host;
-import io.tidemark.lane.fenced.CopiedFolder;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.recovery.RecoveryFacts;
+import io.tidemark.recovery.folder.CopiedFolder;
 import io.tidemark.recovery.identity.ClusterIdentity;
 import io.tidemark.recovery.identity.FoundingPoll;
 import io.tidemark.recovery.loss.ColdTakeover;
@@ -16,13 +16,14 @@ record FactSources(
     Host host,
     ClusterIdentity identity,
     FoundingPoll founding,
+    CopiedFolder folder,
     FencedLanes lanes,
     LossAgreement agreement,
     ColdTakeover takeover) {
 
   /** It runs for every batch and every answer, so each fact must be cheap on a sound node. */
   RecoveryFacts gather() {
-    CopiedFolder folder = lanes.folder();
+
     return new RecoveryFacts(
         new RecoveryFacts.Identity(
             founding.whyWaiting(), founding.code(), identity.isConfirmed(), identity.conflict()),

@@ -36,6 +36,7 @@ import io.tidemark.recovery.RecoveryState.StoreInDoubt;
 import io.tidemark.recovery.RecoveryState.Unfounded;
 import io.tidemark.recovery.RecoveryState.Waiting;
 import io.tidemark.recovery.RecoveryTable.Verdict;
+import io.tidemark.recovery.folder.CopiedFolder;
 import io.tidemark.recovery.identity.ClusterIdentity;
 import io.tidemark.recovery.loss.LossAgreement;
 import io.tidemark.route.Feeds;
@@ -76,6 +77,7 @@ final class NodeHealth {
   private final ClusterProgress progress;
   private final History history;
   private final Journal store;
+  private final CopiedFolder folder;
   private final FencedLanes lanes;
   private final LossAgreement losses;
   private final Ingest ingest;
@@ -94,6 +96,7 @@ final class NodeHealth {
       ClusterProgress progress,
       History history,
       Journal store,
+      CopiedFolder folder,
       FencedLanes lanes,
       LossAgreement losses,
       Ingest ingest,
@@ -110,6 +113,7 @@ final class NodeHealth {
     this.progress = progress;
     this.history = history;
     this.store = store;
+    this.folder = folder;
     this.lanes = lanes;
     this.losses = losses;
     this.ingest = ingest;
@@ -124,7 +128,7 @@ final class NodeHealth {
     return new NodeStatus(
         name(host.self()),
         copies(List.of()),
-        lanes.folder().state(),
+        folder.state(),
         verdict.find(AwaitsOperator.class).flatMap(AwaitsOperator::code).orElse(null),
         feeds.map(Feeds::frontier).orElse(Frontier.UNKNOWN).micros(),
         changes.knownBeforeMicros(),
@@ -384,7 +388,7 @@ final class NodeHealth {
    */
   private boolean hasItsData() {
     Layout layout = host.layout();
-    return !store.folder().finding().countsAsLost()
+    return !folder.countsAsLost()
         && lanes.all().stream()
             .noneMatch(lane -> lane.stranded() || (store.hasSetAsideData() && !lane.caughtUp()))
         && IntStream.of(layout.lanesHeldBy(host.self()))

@@ -6,7 +6,7 @@ import io.tidemark.history.ScrubProgress;
 import io.tidemark.history.cold.ColdStatus;
 import io.tidemark.ingest.Holds;
 import io.tidemark.lane.UnavailableEntries;
-import io.tidemark.lane.fenced.CopiedFolder;
+import io.tidemark.recovery.folder.CopiedFolder;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.survey.ReplicaStatus;
 import io.tidemark.time.Stamp;

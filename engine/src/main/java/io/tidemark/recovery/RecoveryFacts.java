@@ -1,6 +1,6 @@
 package io.tidemark.recovery;
 
-import io.tidemark.lane.fenced.CopiedFolder;
+import io.tidemark.recovery.folder.CopiedFolder;
 import java.util.Optional;
 
 /** All that decides what a node may do, at one moment. Each text is for an operator. */

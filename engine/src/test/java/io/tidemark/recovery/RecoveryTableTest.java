@@ -12,10 +12,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.host.Permits;
 import io.tidemark.host.Permits.Action;
-import io.tidemark.lane.fenced.CopiedFolder;
 import io.tidemark.recovery.RecoveryFacts.Folder;
 import io.tidemark.recovery.RecoveryFacts.Identity;
 import io.tidemark.recovery.RecoveryFacts.Loss;
+import io.tidemark.recovery.folder.CopiedFolder;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;

@@ -15,10 +15,12 @@ import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.lane.fenced.LaneFounding;
 import io.tidemark.lane.store.Journal;
+import io.tidemark.recovery.folder.OpenFolder;
 import io.tidemark.testkit.world.NodeProgram;
 import io.tidemark.testkit.world.World;
 import io.tidemark.wire.WireReader;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,7 +66,7 @@ class NeedlessTakeoverTest {
     FencedLanes lanes =
         new FencedLanes(
             host,
-            Journal.open(host, History.open(host), Journal.SEGMENT_BYTES),
+            OpenFolder.open(host, History.open(host), Journal.SEGMENT_BYTES, List.of()).journal(),
             () -> World.EPOCH_MICROS,
             node -> true,
             lane -> false,

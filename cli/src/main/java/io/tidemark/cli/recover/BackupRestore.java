@@ -5,7 +5,7 @@ import io.tidemark.cli.members.MembersClient;
 import io.tidemark.cli.members.MembersResponse;
 import io.tidemark.cli.members.RemoveGoneMembers;
 import io.tidemark.cluster.Layout;
-import io.tidemark.lane.store.FolderReport;
+import io.tidemark.recovery.folder.FolderReport;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.SetupException;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cli.members.MembersClient;
-import io.tidemark.lane.store.FolderReport;
+import io.tidemark.recovery.folder.FolderReport;
 import io.tidemark.server.runtime.OriginalFolder;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.StoppedFolder;

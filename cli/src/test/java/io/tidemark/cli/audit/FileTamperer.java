@@ -23,6 +23,7 @@ import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.lane.store.SavedLane;
 import io.tidemark.lane.store.StoredEntry;
 import io.tidemark.owner.archive.Archive;
+import io.tidemark.recovery.folder.OpenFolder;
 import io.tidemark.result.Result;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.testkit.world.SimulatedDisk;
@@ -59,7 +60,9 @@ public final class FileTamperer {
         .machine(saved.node())
         .install(
             host -> {
-              Journal journal = Journal.open(host, History.open(host), Journal.SEGMENT_BYTES);
+              Journal journal =
+                  OpenFolder.open(host, History.open(host), Journal.SEGMENT_BYTES, List.of())
+                      .journal();
               for (int lane : original.lanes()) {
                 SavedLane entries = original.lane(lane);
                 for (long number = 1; number <= entries.last(); number++) {

@@ -13,6 +13,7 @@ import io.tidemark.lane.Lane;
 import io.tidemark.lane.SeenEntries;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
+import io.tidemark.lane.store.Standing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -47,7 +48,7 @@ public final class FencedLanes {
   private final BitSet heardSinceWord = new BitSet();
 
   private final FencedLane home;
-  private final CopiedFolder folder;
+
   private int layoutVersion = -1;
   private boolean replicaDiskFull;
   private boolean stopping;
@@ -97,8 +98,6 @@ public final class FencedLanes {
             directory,
             () -> archivedBeforeMicros.getAsLong(),
             () -> coldWitness);
-    store.folder().takeTrustedTime(passedMicros);
-    folder = new CopiedFolder(host, store.folder(), byNumber.values());
     home = open(host.self());
     followLayout();
     host.loop().every(Timing.TICK_MICROS, this::tick);
@@ -340,9 +339,22 @@ public final class FencedLanes {
     return !isBlank(lane) && store.log(lane).committed() > 0;
   }
 
-  /** What the lanes make of a data folder that is not known to be current. */
-  public CopiedFolder folder() {
-    return folder;
+  /** The lanes in which this node would vote, if its data folder were taken for current. */
+  public List<Lane> waitingOnFolder() {
+    return byNumber.values().stream()
+        .filter(lane -> lane.replica.log.standing().isDistrusted())
+        .filter(lane -> lane.holders.isVoter() && !lane.recovery.admitted())
+        .map(Lane.class::cast)
+        .toList();
+  }
+
+  /** Takes an operator's word that the logs which may be old are current. */
+  public void trustUnprovenLogs() {
+    for (FencedLane lane : byNumber.values()) {
+      if (lane.replica.log.standing() == Standing.UNPROVEN) {
+        lane.replica.markWhole();
+      }
+    }
   }
 
   /** Frees, when it suits, entries whose reach and frontier are both before {@code timeMicros}. */

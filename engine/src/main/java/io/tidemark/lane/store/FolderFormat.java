@@ -18,12 +18,12 @@ import java.util.TreeSet;
  * other. A start raises both before it writes anything else, and older releases then refuse the
  * folder.
  */
-final class FolderFormat {
+public final class FolderFormat {
   private static final String PREFIX = "format-";
   private static final String PATH = JournalSegment.FOLDER + "/" + PREFIX + Format.FOLDER.version();
 
   /** A folder that began in that format keeps this file. */
-  static final String PATH_OF_FORMAT_8 = JournalSegment.FOLDER + "/" + PREFIX + 8;
+  public static final String PATH_OF_FORMAT_8 = JournalSegment.FOLDER + "/" + PREFIX + 8;
 
   private FolderFormat() {}
 
@@ -80,7 +80,7 @@ final class FolderFormat {
   }
 
   /** Durably marks a folder that {@link #require} has passed. */
-  static void mark(Disk disk) throws IOException {
+  public static void mark(Disk disk) throws IOException {
     disk.open(PATH).close();
   }
 }

@@ -9,8 +9,8 @@ import java.util.Optional;
  * A file that is kept open. If it is deleted or replaced, writes and syncs still succeed, but no
  * start will find them. Its calls block, and any thread may make them.
  */
-record HeldFile(Disk disk, String path, Disk.File file, Optional<Object> identity) {
-  static HeldFile open(Disk disk, String path) throws IOException {
+public record HeldFile(Disk disk, String path, Disk.File file, Optional<Object> identity) {
+  public static HeldFile open(Disk disk, String path) throws IOException {
     Disk.File file = disk.open(path);
     try {
       return new HeldFile(disk, path, file, disk.identity(path));
@@ -21,7 +21,7 @@ record HeldFile(Disk disk, String path, Disk.File file, Optional<Object> identit
   }
 
   /** Whether its name is known to lead to another file now, or to none. */
-  boolean isDisplaced() throws IOException {
+  public boolean isDisplaced() throws IOException {
     try {
       return identity.isEmpty() || !identity.equals(disk.identity(path));
     } catch (DiskUnavailableException e) {
@@ -31,7 +31,7 @@ record HeldFile(Disk disk, String path, Disk.File file, Optional<Object> identit
   }
 
   /** For the file that stands for the whole folder. In a job, the exception halts the node. */
-  void requireFolder() throws IOException {
+  public void requireFolder() throws IOException {
     if (isDisplaced()) {
       throw new IOException(
           "%s was deleted or replaced while the node ran, so its disk counts as lost. Start the node again."

@@ -9,7 +9,6 @@ import io.tidemark.history.Range;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Counter;
-import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.Markers;
@@ -27,7 +26,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -97,7 +95,7 @@ public final class Journal {
   private final Map<Integer, LaneLog> logs = new TreeMap<>();
   private final LaneLog.Shared shared;
   private final ChunkRules rules;
-  private final FolderGuard folder;
+  private final JournalWatch.Listener listener;
   private final TailCheck tailCheck;
   private final IncarnationNotes incarnationNotes;
   private final boolean hasSetAsideData;
@@ -118,20 +116,41 @@ public final class Journal {
   private boolean isNearlyOutOfRoom;
   private long renewsMarkerRoomAtMicros = Long.MIN_VALUE;
 
+  /** A journal that has been read, and not yet written to. */
+  public static final class Unopened {
+    private final Host host;
+    private final History history;
+    private final JournalReplay replay;
+    private final Map<Integer, LaneState> lanes;
+
+    private Unopened(Host host, History history, JournalReplay replay) {
+      this.host = host;
+      this.history = history;
+      this.replay = replay;
+      lanes = replay.lanes();
+    }
+
+    public JournalReplay replay() {
+      return replay;
+    }
+
+    /** Blocks. It takes at most one cut of a lane. */
+    public Journal open(long segmentBytes, List<LogCut> cuts, JournalWatch watch)
+        throws IOException {
+      boolean hasOtherCopies = host.layout().cluster().replicas() > 1;
+      Map<Integer, SetAsideTail> tails = replay.recover(host.disk(), hasOtherCopies);
+      host.counters().add(Counter.ENTRIES_REPAIRED, replay.scan().mended().size());
+      return new Journal(host, history, segmentBytes, replay, watch, lanes, tails, cuts);
+    }
+  }
+
   /**
-   * Blocks while it reads the folder.
+   * Claims the folder for this node, and reads its journal. It blocks.
    *
-   * @param segmentBytes {@link #SEGMENT_BYTES}, or less so that a short run closes many files
    * @throws UnusableFolderException if the folder is another node's, or has other settings or
    *     another format
    */
-  public static Journal open(Host host, History history, long segmentBytes) throws IOException {
-    return open(host, history, segmentBytes, List.of());
-  }
-
-  /** The same, for a start that installs an accepted loss. It takes at most one cut of a lane. */
-  public static Journal open(Host host, History history, long segmentBytes, List<LogCut> cuts)
-      throws IOException {
+  public static Unopened read(Host host, History history) throws IOException {
     history.requireLanes();
     SavedCluster.of(host).claim(host);
     JournalReplay replay =
@@ -140,12 +159,7 @@ public final class Journal {
             (lane, number) ->
                 Chunks.read(history.catalog(SeriesId.lane(lane)), number - 1, number, 0).stream()
                     .findFirst());
-    Map<Integer, LaneState> lanes = replay.lanes();
-    boolean hasOtherCopies = host.layout().cluster().replicas() > 1;
-    Seal seal = FolderGuard.judge(host, replay);
-    Map<Integer, SetAsideTail> tails = replay.recover(host.disk(), hasOtherCopies);
-    host.counters().add(Counter.ENTRIES_REPAIRED, replay.scan().mended().size());
-    return new Journal(host, history, segmentBytes, replay, seal, lanes, tails, cuts);
+    return new Unopened(host, history, replay);
   }
 
   private Journal(
@@ -153,7 +167,7 @@ public final class Journal {
       History history,
       long segmentBytes,
       JournalReplay replay,
-      Seal seal,
+      JournalWatch watch,
       Map<Integer, LaneState> lanes,
       Map<Integer, SetAsideTail> tails,
       List<LogCut> cuts)
@@ -171,19 +185,12 @@ public final class Journal {
     tornPaths = QuarantinedSegments.tornPaths(host.disk());
     clusterFile = HeldFile.open(host.disk(), SavedCluster.PATH);
     incarnationNotes = new IncarnationNotes(clusterFile, housekeeping);
-    Optional<OuterMark> outerMark = Optional.empty();
-    Optional<Disk> markFolder = host.disk().markFolder();
-    if (markFolder.isPresent()) {
-      // A damaged segment has not been synced by this start, and its own mark says how far it was.
-      SyncedMark synced = replay.damaged() ? SyncedMark.read(host.disk()) : replay.end();
-      outerMark = Optional.of(OuterMark.begin(markFolder.get(), seal.facts().markId(), synced));
-    }
     appender =
         new JournalAppender(
             host,
             clusterFile,
             replay,
-            outerMark,
+            watch.beginWitness(),
             housekeeping,
             this::afterBatch,
             this::replaceIfUnsound);
@@ -216,9 +223,9 @@ public final class Journal {
     for (String path : QuarantinedSegments.allPaths(host.disk())) {
       resume(QuarantinedSegments.tails(host.disk(), path));
     }
-    folder = new FolderGuard(host, seal, clusterFile, appender, logs);
+    listener = watch.applyTo(logs, appender, clusterFile);
     var salvage = new GapSalvage(host, history, maintenance, this::isStalled);
-    tailCheck = new TailCheck(host, logs, salvage, folder);
+    tailCheck = new TailCheck(host, logs, salvage, listener);
     scrubber.start();
     history.register(SeriesKind.LANE, rules);
     reserveMarkerRoom();
@@ -349,11 +356,6 @@ public final class Journal {
     tailCheck.receive(from, message);
   }
 
-  /** Says whether the data folder is the one that this node last wrote. */
-  public FolderGuard folder() {
-    return folder;
-  }
-
   /** Takes the end of another holder's log, as the first report of its process gives it. */
   public void noteFirstEnd(int lane, int node, long last) {
     tailCheck.tellIfGoneBack(lane, log(lane), node, last);
@@ -437,7 +439,7 @@ public final class Journal {
 
   private void afterBatch() {
     writeStalls.finished();
-    folder.noteSyncedEvents();
+    listener.onBatchSynced();
     chargeMemory();
     onWrite.accept(appender.writeDelayMicros());
     if (appender.syncedBytes() - bytesAtLastLook > LOOK_AFTER_BYTES) {
@@ -533,7 +535,7 @@ public final class Journal {
     logs.values().forEach(LaneLog::trim);
     chargeMemory();
     tailCheck.ask();
-    folder.review();
+    listener.review();
     replaceIfUnsound();
     deleteTornIfSettled();
     if (appender.added() == addedAtLastMaintenance) {

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * The journal's end, on the node's loop. One batch is on its way to the disk at a time, and the
  * next collects meanwhile, so batches grow when the disk is busy.
  */
-final class JournalAppender {
+public final class JournalAppender {
   private static final Logger LOG = LoggerFactory.getLogger(JournalAppender.class);
 
   /**
@@ -80,7 +80,7 @@ final class JournalAppender {
       Host host,
       HeldFile clusterFile,
       JournalReplay replay,
-      Optional<OuterMark> outerMark,
+      Optional<JournalWatch.Witness> witness,
       Worker housekeeping,
       Runnable onBatch,
       Runnable onCheckpointNeeded)
@@ -97,7 +97,7 @@ final class JournalAppender {
     end = replay.scan().end();
     writer =
         new SegmentWriter(
-            clusterFile, replay, outerMark, host.tuning().get(SizeLimit.JOURNAL_WRITE_BYTES));
+            clusterFile, replay, witness, host.tuning().get(SizeLimit.JOURNAL_WRITE_BYTES));
     syncedUpTo = new SyncedMark(segment, end);
     recordsInSegment = replay.scan().records().size();
     if (replay.damaged()) {
@@ -133,7 +133,7 @@ final class JournalAppender {
     return record;
   }
 
-  void sync(Runnable done) {
+  public void sync(Runnable done) {
     syncWithin(0, done);
   }
 
@@ -181,7 +181,7 @@ final class JournalAppender {
   }
 
   /** As {@link #distrust} of the present segment. Calls back once its successor is synced. */
-  void replace(String what, Runnable done) {
+  public void replace(String what, Runnable done) {
     long number = segment;
     distrust(number, what);
     whenSyncedBeyond(number, done);
@@ -195,7 +195,7 @@ final class JournalAppender {
     }
   }
 
-  boolean needsCheckpoint() {
+  public boolean needsCheckpoint() {
     return unsoundSegment == segment;
   }
 
@@ -211,11 +211,11 @@ final class JournalAppender {
     return salt;
   }
 
-  SyncedMark syncedUpTo() {
+  public SyncedMark syncedUpTo() {
     return syncedUpTo;
   }
 
-  SyncedMark eventsSyncedUpTo() {
+  public SyncedMark eventsSyncedUpTo() {
     return eventsSyncedUpTo;
   }
 

@@ -2,11 +2,13 @@ package io.tidemark.lane.store;
 
 import io.tidemark.host.Disk;
 import io.tidemark.host.UnusableFolderException;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -20,12 +22,13 @@ import org.slf4j.LoggerFactory;
  * @param damaged whether records that were once synced are missing after the scan's end
  * @param later the records from there on, if the damage is in the bytes of an entry
  */
-record JournalReplay(
+public record JournalReplay(
     long segment, JournalSegment.Scan scan, boolean damaged, List<JournalRecord> later) {
   private static final Logger LOG = LoggerFactory.getLogger(JournalReplay.class);
 
   /** It blocks, and changes nothing. */
-  static JournalReplay read(Disk disk, JournalSegment.SecondCopy secondCopy) throws IOException {
+  public static JournalReplay read(Disk disk, JournalSegment.SecondCopy secondCopy)
+      throws IOException {
     SyncedMark synced = SyncedMark.read(disk);
     NavigableSet<Long> segments = JournalSegment.list(disk);
     for (long number : segments.descendingSet()) {
@@ -54,6 +57,29 @@ record JournalReplay(
     return new JournalReplay(1, JournalSegment.Scan.EMPTY, synced.isBeyond(1, 0), List.of());
   }
 
+  /** The same for one who has no chunks at hand to mend a record with. */
+  public static JournalReplay readAlone(Disk disk) throws IOException {
+    return read(disk, JournalSegment.SecondCopy.NONE);
+  }
+
+  public boolean hasRecords() {
+    return !scan.records().isEmpty();
+  }
+
+  /** Whether some log has entries, and is not blank. */
+  public boolean hasCurrentEntries() {
+    return lanes().values().stream()
+        .anyMatch(lane -> lane.last() > 0 && !Standing.ofVote(lane.votedFor()).isBlank());
+  }
+
+  /** The furthest of any lane that is not closed. */
+  public OptionalLong lastFrontierMicros() {
+    return lanes().values().stream()
+        .mapToLong(lane -> lane.boundaryAt(lane.last()).frontierMicros())
+        .filter(micros -> micros > Micros.BEGINNING && micros < Micros.NEVER)
+        .max();
+  }
+
   /**
    * A damaged entry ends only its own lane's log. Other lanes, and all votes, go on past it.
    *
@@ -80,7 +106,7 @@ record JournalReplay(
   }
 
   /** Where the sound records end. */
-  SyncedMark end() {
+  public SyncedMark end() {
     return new SyncedMark(segment, scan.end());
   }
 
@@ -89,7 +115,7 @@ record JournalReplay(
   }
 
   /** Why a cluster of one does not start on a damaged journal. */
-  UnusableFolderException lacksOtherCopies() {
+  public UnusableFolderException lacksOtherCopies() {
     return new UnusableFolderException(
         "%s is damaged at byte %d, and no other node has a copy. Restore the data folder from a backup."
             .formatted(path(), scan.end()));

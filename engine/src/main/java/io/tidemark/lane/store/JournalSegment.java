@@ -17,14 +17,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One file of the journal: headers and bodies, back to back. Its calls block. */
-final class JournalSegment implements Closeable {
-  static final String FOLDER = "lanes";
+public final class JournalSegment implements Closeable {
+  public static final String FOLDER = "lanes";
 
   private static final Pattern NAME = Pattern.compile("(\\d{10})\\.log");
   private static final int SEARCH_BYTES = 1 << 18;
 
   /** Another place where an entry may be found, if its bytes in the journal are damaged. */
-  interface SecondCopy {
+  public interface SecondCopy {
     SecondCopy NONE = (lane, number) -> Optional.empty();
 
     Optional<StoredEntry> find(int lane, long number) throws IOException;
@@ -63,7 +63,7 @@ final class JournalSegment implements Closeable {
     this.file = disk.open(path);
   }
 
-  static String path(long number) {
+  public static String path(long number) {
     return String.format(Locale.ROOT, "%s/%010d.log", FOLDER, number);
   }
 

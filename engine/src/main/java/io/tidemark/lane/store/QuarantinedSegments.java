@@ -134,7 +134,7 @@ public final class QuarantinedSegments {
     }
   }
 
-  static List<String> damagedPaths(Disk disk) throws IOException {
+  public static List<String> damagedPaths(Disk disk) throws IOException {
     return paths(disk, SUFFIX);
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param committed the lane's committed number when the record was made
  * @param intoBatch bytes since the start of its write. All before those had been synced
  */
-record RecordHeader(
+public record RecordHeader(
     long segment,
     long offset,
     int salt,
@@ -30,7 +30,7 @@ record RecordHeader(
     int lengthBytes,
     int bodyChecksum) {
 
-  static final int BYTES = 46;
+  public static final int BYTES = 46;
 
   private static final int VERSION = Format.JOURNAL.version();
 

@@ -30,7 +30,7 @@ import java.util.function.Supplier;
  *     Later changes leave it as it is
  */
 public record SavedCluster(String clusterId, Cluster cluster, int node) {
-  static final String PATH = JournalSegment.FOLDER + "/cluster";
+  public static final String PATH = JournalSegment.FOLDER + "/cluster";
 
   private static final StateFile<SavedCluster> FILE =
       new StateFile<>(PATH, Format.FOLDER, SavedCluster::decode, SavedCluster::encode);

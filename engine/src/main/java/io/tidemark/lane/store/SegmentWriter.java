@@ -23,7 +23,7 @@ final class SegmentWriter {
 
   private final HeldFile clusterFile;
   private final Map<Integer, TermEnd> ends = new TreeMap<>();
-  private final Optional<OuterMark> outerMark;
+  private final Optional<JournalWatch.Witness> witness;
   private HeldFile held;
   private @Nullable HeldFile markFile;
   private boolean markIsSynced;
@@ -34,9 +34,12 @@ final class SegmentWriter {
 
   /** Blocks. It goes on where the replay's records end. */
   SegmentWriter(
-      HeldFile clusterFile, JournalReplay replay, Optional<OuterMark> outerMark, int bufferBytes)
+      HeldFile clusterFile,
+      JournalReplay replay,
+      Optional<JournalWatch.Witness> witness,
+      int bufferBytes)
       throws IOException {
-    this.outerMark = outerMark;
+    this.witness = witness;
     this.clusterFile = clusterFile;
     segment = replay.segment();
     size = replay.scan().end();
@@ -63,8 +66,8 @@ final class SegmentWriter {
       previous.file().close();
     }
     // Until then, this may be a backup or a mount point, which only waits for the real folder.
-    if (outerMark.isPresent() && batch.stream().anyMatch(JournalRecord::outdatesOtherFolders)) {
-      outerMark.get().deleteOthers();
+    if (witness.isPresent() && batch.stream().anyMatch(JournalRecord::outdatesOtherFolders)) {
+      witness.get().outdateOtherFolders();
     }
     SyncedMark end = new SyncedMark(last.segment(), last.end());
     // Written again, the zeros after each piece would for a moment hide records that a mark covers.
@@ -79,9 +82,9 @@ final class SegmentWriter {
     noteEnds(batch);
     boolean hasEvents = batch.stream().anyMatch(JournalRecord::hasEvents);
     mark(end, hasEvents);
-    if (outerMark.isPresent()) {
+    if (witness.isPresent()) {
       // The batch waits for this one, since an old one would vouch for an old snapshot.
-      outerMark.get().write(end, hasEvents);
+      witness.get().write(end, hasEvents);
     }
     return true;
   }
@@ -142,7 +145,7 @@ final class SegmentWriter {
    * events that a killed process wrote last.
    */
   private void mark(SyncedMark end, boolean hasEvents) throws IOException {
-    boolean isRequired = outerMark.isEmpty() && (hasEvents || !markIsSynced);
+    boolean isRequired = witness.isEmpty() && (hasEvents || !markIsSynced);
     try {
       if (markFile == null || markFile.isDisplaced()) {
         clusterFile.requireFolder();

@@ -34,7 +34,7 @@ public enum Standing {
     return this != CURRENT;
   }
 
-  /** Whether it is blank because of a {@link FolderFinding}. */
+  /** Whether it is blank because its folder was not taken for current. */
   public boolean isDistrusted() {
     return this == UNPROVEN || this == OUTDATED;
   }

@@ -33,19 +33,19 @@ import java.util.stream.Stream;
  * other write touches that copy. So any sound line covers every receipt, and no power cut leaves
  * none. The furthest counts.
  */
-record SyncedMark(long segment, long offset) {
-  static final String PATH = JournalSegment.FOLDER + "/synced";
+public record SyncedMark(long segment, long offset) {
+  public static final String PATH = JournalSegment.FOLDER + "/synced";
 
-  static final SyncedMark START = new SyncedMark(1, 0);
+  public static final SyncedMark START = new SyncedMark(1, 0);
 
-  static final int BYTES = 20;
+  public static final int BYTES = 20;
 
   private static final int MAX_ENDS_BYTES = 1 << 20;
 
   /** In another sector than the first copy, but in the same page, so that it adds no disk write. */
   private static final long LEAST_SECOND_COPY_OFFSET = 2 << 10;
 
-  static SyncedMark read(Disk disk) throws IOException {
+  public static SyncedMark read(Disk disk) throws IOException {
     // A mark is only written after a sync, so even a garbled one shows that the log is not empty.
     SyncedMark least =
         Arrays.equals(firstLine(disk), new byte[BYTES]) ? START : new SyncedMark(1, 1);
@@ -53,12 +53,12 @@ record SyncedMark(long segment, long offset) {
   }
 
   /** Whether it is missing or overwritten, or has no sound line. No power cut brings that about. */
-  static boolean isLost(Disk disk) throws IOException {
+  public static boolean isLost(Disk disk) throws IOException {
     return isOverwritten(firstLine(disk)) || readLines(disk).furthest().isEmpty();
   }
 
   /** Whether a first line has bytes that no mix of two marks, and so no tear, can give. */
-  static boolean isOverwritten(byte[] line) {
+  public static boolean isOverwritten(byte[] line) {
     WireReader in = new WireReader(line);
     in.int32();
     long segment = in.int64();
@@ -67,12 +67,12 @@ record SyncedMark(long segment, long offset) {
   }
 
   /** Whether it once said where the lanes' logs ended, and no longer does. */
-  static boolean hasLostEnds(Disk disk) throws IOException {
+  public static boolean hasLostEnds(Disk disk) throws IOException {
     return read(disk).isBeyond(START) && readLines(disk).ends().isEmpty();
   }
 
   /** Gives the file the times of a fresh write. A mark that is lost begins again. */
-  static void rewrite(Disk disk) throws IOException {
+  public static void rewrite(Disk disk) throws IOException {
     if (isLost(disk)) {
       START.replace(disk);
       return;
@@ -106,7 +106,7 @@ record SyncedMark(long segment, long offset) {
   }
 
   /** What {@link #writeAt} wrote there. Zeros if the file is too short. */
-  static byte[] bytesAt(Disk.File file, long position) throws IOException {
+  public static byte[] bytesAt(Disk.File file, long position) throws IOException {
     byte[] bytes = new byte[BYTES];
     if (file.sizeBytes() >= position + BYTES) {
       file.read(position, bytes, 0, BYTES);
@@ -114,7 +114,7 @@ record SyncedMark(long segment, long offset) {
     return bytes;
   }
 
-  static Optional<SyncedMark> parse(byte[] bytes) {
+  public static Optional<SyncedMark> parse(byte[] bytes) {
     try {
       WireReader in = Checksums.verified(bytes);
       return Optional.of(new SyncedMark(in.int64(), in.int64()));
@@ -124,7 +124,7 @@ record SyncedMark(long segment, long offset) {
   }
 
   /** Writes the first line alone. */
-  void writeAt(Disk.File file, long position) throws IOException {
+  public void writeAt(Disk.File file, long position) throws IOException {
     file.write(position, encode().toBytes(), 0, BYTES);
   }
 
@@ -133,12 +133,12 @@ record SyncedMark(long segment, long offset) {
   }
 
   /** Where each lane's log ended when the journal had come to that place. */
-  record Ends(SyncedMark place, Map<Integer, TermEnd> byLane) {
+  public record Ends(SyncedMark place, Map<Integer, TermEnd> byLane) {
     static final Ends NONE = new Ends(START, Map.of());
   }
 
   /** None if they are torn or damaged in both copies. */
-  static Ends readEnds(Disk disk) throws IOException {
+  public static Ends readEnds(Disk disk) throws IOException {
     return readLines(disk).ends().stream()
         .reduce((one, other) -> other.place().isBeyond(one.place()) ? other : one)
         .orElse(Ends.NONE);
@@ -192,9 +192,12 @@ record SyncedMark(long segment, long offset) {
   }
 
   /**
+   * Writes this mark, with where each lane ends.
+   *
    * @param mustLast whether it writes both copies, and syncs them
    */
-  void writeTo(Disk.File file, Map<Integer, TermEnd> ends, boolean mustLast) throws IOException {
+  public void writeTo(Disk.File file, Map<Integer, TermEnd> ends, boolean mustLast)
+      throws IOException {
     WireWriter list = new WireWriter().varint(ends.size());
     ends.forEach((lane, end) -> end.writeTo(list.varint(lane)));
     list.int64(segment).int64(offset);
@@ -217,11 +220,11 @@ record SyncedMark(long segment, long offset) {
     }
   }
 
-  SyncedMark orFurther(SyncedMark other) {
+  public SyncedMark orFurther(SyncedMark other) {
     return other.isBeyond(this) ? other : this;
   }
 
-  boolean isBeyond(SyncedMark other) {
+  public boolean isBeyond(SyncedMark other) {
     return isBeyond(other.segment, other.offset);
   }
 

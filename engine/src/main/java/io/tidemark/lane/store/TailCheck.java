@@ -29,7 +29,7 @@ import java.util.function.Consumer;
  * TERMS     lane  (term  its positions)*
  * SALVAGED  lane  after  term  bytes*
  * GAP_END   lane  {@link Boundary}           for {@link UnconfirmedEntries}
- * HAD       lane  number                     for the {@link FolderGuard}
+ * HAD       lane  number                     for the {@link JournalWatch}
  * </pre>
  */
 final class TailCheck {
@@ -52,11 +52,12 @@ final class TailCheck {
   private final Host host;
   private final Map<Integer, LaneLog> logs;
   private final GapSalvage salvage;
-  private final FolderGuard folder;
+  private final JournalWatch.Listener listener;
 
   /** The map is the journal's own, and gains lanes as they come. */
-  TailCheck(Host host, Map<Integer, LaneLog> logs, GapSalvage salvage, FolderGuard folder) {
-    this.folder = folder;
+  TailCheck(
+      Host host, Map<Integer, LaneLog> logs, GapSalvage salvage, JournalWatch.Listener listener) {
+    this.listener = listener;
     this.salvage = salvage;
     this.host = host;
     this.logs = logs;
@@ -133,7 +134,7 @@ final class TailCheck {
     } else if (kind == Kind.GAP_END) {
       log.confirmBy(Boundary.read(in));
     } else if (kind == Kind.HAD) {
-      folder.noteOnceSynced(lane, TermEnd.readNumber(in));
+      listener.noteOnceSynced(lane, TermEnd.readNumber(in));
     } else if (kind == Kind.FETCH) {
       answerFetch(from, lane, log, TermEnd.readNumber(in));
     } else if (kind == Kind.ENTRY) {

@@ -15,6 +15,7 @@ import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.lane.store.GivenUpEntries;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LogCut;
+import io.tidemark.recovery.folder.OpenFolder;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -118,16 +119,17 @@ public final class LossStore {
   }
 
   /** The rest of that work. It blocks, and comes before anything else uses the logs or archives. */
-  public void install(Journal journal, History history) throws IOException {
+  public void install(OpenFolder folder, History history) throws IOException {
+    Journal journal = folder.journal();
     if (isUpgrade) {
       InheritedLosses.setAside(host.disk());
     }
-    if (journal.folder().isNewlyLost() && isFrozen()) {
+    if (folder.guard().isNewlyLost() && isFrozen()) {
       forgetOwnPart();
     }
     if (!(state.stage() instanceof LossState.Installing installing)) {
       deleteStagedIfRunning();
-      if (!isFrozen() && journal.folder().finding().countsAsLost()) {
+      if (!isFrozen() && folder.guard().finding().countsAsLost()) {
         catchUpWithRecords(journal);
       }
       return;

@@ -5,6 +5,8 @@ import io.tidemark.history.NodeConditions;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.fenced.FencedLanes;
+import io.tidemark.recovery.folder.FolderGuard;
+import io.tidemark.recovery.folder.OpenFolder;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
@@ -15,7 +17,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 
 /** A journal and the history beneath it, put together as a node does. */
-public record JournalFixture(Journal journal, History history) {
+public record JournalFixture(Journal journal, History history, FolderGuard guard) {
   public static JournalFixture open(Host host, long segmentBytes) throws IOException {
     return open(host, segmentBytes, node -> false);
   }
@@ -28,12 +30,13 @@ public record JournalFixture(Journal journal, History history) {
   public static JournalFixture open(
       Host host, long segmentBytes, IntPredicate isAway, List<LogCut> cuts) throws IOException {
     History history = History.open(host);
-    Journal journal = Journal.open(host, history, segmentBytes, cuts);
+    OpenFolder folder = OpenFolder.open(host, history, segmentBytes, cuts);
+    Journal journal = folder.journal();
     var conditions = new NodeConditions(isAway, node -> false, journal::diskFull);
     journal.takeHints(() -> Micros.BEGINNING, conditions);
     history.restoreRemoved(Micros.NEVER);
     history.start(conditions);
-    return new JournalFixture(journal, history);
+    return new JournalFixture(journal, history, folder.guard());
   }
 
   /** What an audit of the synced files finds wrong with the journal and the chunks. */

@@ -1,7 +1,7 @@
 package io.tidemark.server.local;
 
 import io.tidemark.lane.UnavailableEntries;
-import io.tidemark.lane.fenced.CopiedFolder;
+import io.tidemark.recovery.folder.CopiedFolder;
 import io.tidemark.server.runtime.RemovalMark;
 import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.tidemark.simulator.fault;
 
-import io.tidemark.lane.fenced.CopiedFolder;
+import io.tidemark.recovery.folder.CopiedFolder;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;

@@ -7,10 +7,12 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.history.History;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.Journal;
+import io.tidemark.recovery.folder.OpenFolder;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +30,7 @@ class SyncedJournalTest {
   void fill() {
     world.boot(
         host -> {
-          journal = Journal.open(host, History.open(host), 16 << 10);
+          journal = OpenFolder.open(host, History.open(host), 16 << 10, List.of()).journal();
           return (from, message) -> {};
         });
     for (long number = 1; number <= LAST; number++) {

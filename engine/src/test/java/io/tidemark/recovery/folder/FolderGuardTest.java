@@ -1,4 +1,4 @@
-package io.tidemark.lane.store;
+package io.tidemark.recovery.folder;
 
 import static io.tidemark.time.Micros.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -9,6 +9,16 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.host.Disk;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.store.Journal;
+import io.tidemark.lane.store.JournalFixture;
+import io.tidemark.lane.store.JournalReplay;
+import io.tidemark.lane.store.JournalSegment;
+import io.tidemark.lane.store.LaneLog;
+import io.tidemark.lane.store.QuarantinedSegments;
+import io.tidemark.lane.store.RecordHeader;
+import io.tidemark.lane.store.Standing;
+import io.tidemark.lane.store.SyncedMark;
+import io.tidemark.lane.store.TermEnd;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -31,13 +41,15 @@ class FolderGuardTest {
   private final SimulatedMachine machine = world.machine(0);
   private final SimulatedDisk disk = machine.disk();
   private @Nullable Journal journal;
+  private @Nullable FolderGuard guard;
 
   FolderGuardTest() {
     machine.install(
         host -> {
           JournalFixture fixture = JournalFixture.open(host, Journal.SEGMENT_BYTES);
           journal = fixture.journal();
-          journal.folder().takeTrustedTime(world::nowMicros);
+          guard = fixture.guard();
+          guard.takeTrustedTime(world::nowMicros);
           return fixture::receive;
         });
   }
@@ -714,7 +726,7 @@ class FolderGuardTest {
   private void assertStartFinds(FolderFinding finding) {
     machine.crash();
     machine.start();
-    assertThat(requireNonNull(journal).folder().finding()).isEqualTo(finding);
+    assertThat(requireNonNull(guard).finding()).isEqualTo(finding);
     assertThat(log().standing()).isEqualTo(finding.standing);
   }
 

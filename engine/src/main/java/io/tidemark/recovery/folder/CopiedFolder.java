@@ -1,14 +1,11 @@
-package io.tidemark.lane.fenced;
+package io.tidemark.recovery.folder;
 
 import io.tidemark.host.Host;
 import io.tidemark.host.OneTimeCode;
-import io.tidemark.lane.store.FolderCheck;
-import io.tidemark.lane.store.FolderGuard;
-import io.tidemark.lane.store.Standing;
-import java.util.Collection;
+import io.tidemark.lane.Lane;
+import io.tidemark.lane.fenced.FencedLanes;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * How a node's lanes are doing, if its data folder is a copy or counts as lost for another reason.
@@ -30,22 +27,28 @@ public final class CopiedFolder {
     CATCHING_UP
   }
 
+  private final Host host;
   private final FolderGuard guard;
-  private final Collection<FencedLane> lanes;
+  private final FencedLanes lanes;
   private final OneTimeCode code;
 
-  /** {@code lanes} is a view, which gains lanes as they are opened. */
-  CopiedFolder(Host host, FolderGuard guard, Collection<FencedLane> lanes) {
+  public CopiedFolder(Host host, FolderGuard guard, FencedLanes lanes) {
+    this.host = host;
     code = new OneTimeCode(host);
     this.guard = guard;
     this.lanes = lanes;
   }
 
+  /** Whether the node counts as one whose disk was emptied. */
+  public boolean countsAsLost() {
+    return guard.finding().countsAsLost();
+  }
+
   public State state() {
-    if (!guard.finding().countsAsLost()) {
+    if (!countsAsLost()) {
       return State.CURRENT;
     }
-    if (waiting().findAny().isEmpty()) {
+    if (lanes.waitingOnFolder().isEmpty()) {
       return State.CATCHING_UP;
     }
     return guard.finding().isAdoptable() ? State.COPY : State.OLD_COPY;
@@ -67,11 +70,11 @@ public final class CopiedFolder {
     }
     return Optional.of(
         found
-            + waiting()
-                .filter(FencedLane::stranded)
+            + lanes.waitingOnFolder().stream()
+                .filter(Lane::stranded)
                 .findFirst()
-                .map(
-                    lane -> "Most holders of %s's lane %s.".formatted(lane.name(), TOO_MANY_COPIES))
+                .map(lane -> host.layout().cluster().name(lane.id()))
+                .map(name -> "Most holders of %s's lane %s.".formatted(name, TOO_MANY_COPIES))
                 .orElse("It catches up once it has heard the other holders of its lanes."));
   }
 
@@ -94,17 +97,7 @@ public final class CopiedFolder {
       return;
     }
     code.spend();
-    for (FencedLane lane : lanes) {
-      if (lane.replica.log.standing() == Standing.UNPROVEN) {
-        lane.replica.markWhole();
-      }
-    }
+    lanes.trustUnprovenLogs();
     guard.adopt(() -> done.accept(Optional.empty()));
-  }
-
-  private Stream<FencedLane> waiting() {
-    return lanes.stream()
-        .filter(lane -> lane.replica.log.standing().isDistrusted())
-        .filter(lane -> lane.holders.isVoter() && !lane.recovery.admitted());
   }
 }

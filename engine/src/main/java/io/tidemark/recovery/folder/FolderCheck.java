@@ -1,7 +1,12 @@
-package io.tidemark.lane.store;
+package io.tidemark.recovery.folder;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Disk;
+import io.tidemark.lane.store.FolderFormat;
+import io.tidemark.lane.store.JournalReplay;
+import io.tidemark.lane.store.QuarantinedSegments;
+import io.tidemark.lane.store.SavedCluster;
+import io.tidemark.lane.store.SyncedMark;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.Optional;
@@ -44,7 +49,7 @@ public final class FolderCheck {
       return Optional.of("Its data folder is empty, or does not say whose it is.");
     }
     Seal seal = Seal.read(disk).orElse(Seal.NONE);
-    JournalReplay replay = JournalReplay.read(disk, JournalSegment.SecondCopy.NONE);
+    JournalReplay replay = JournalReplay.readAlone(disk);
     Optional<String> refusal = refusalToAdopt(nextFinding(disk, saved.get(), replay));
     if (refusal.isEmpty() && !dryRun) {
       FolderFormat.mark(disk);
@@ -64,12 +69,12 @@ public final class FolderCheck {
     if (saved.isEmpty()) {
       return Optional.empty();
     }
-    JournalReplay replay = JournalReplay.read(disk, JournalSegment.SecondCopy.NONE);
+    JournalReplay replay = JournalReplay.readAlone(disk);
     long madeNanos = disk.times(SavedCluster.PATH).map(Disk.FileTimes::changedNanos).orElse(0L);
     return Optional.of(
         new FolderReport(
             nextFinding(disk, saved.get(), replay),
-            lastFrontierMicros(replay).orElse(Micros.BEGINNING),
+            replay.lastFrontierMicros().orElse(Micros.BEGINNING),
             madeNanos + "/" + serial(disk).orElse(0)));
   }
 
@@ -79,10 +84,9 @@ public final class FolderCheck {
     if (saved.isEmpty() || QuarantinedSegments.exists(disk)) {
       return false;
     }
-    JournalReplay replay = JournalReplay.read(disk, JournalSegment.SecondCopy.NONE);
+    JournalReplay replay = JournalReplay.readAlone(disk);
     return !replay.damaged()
-        && replay.lanes().values().stream()
-            .anyMatch(lane -> lane.last() > 0 && !Standing.ofVote(lane.votedFor()).isBlank())
+        && replay.hasCurrentEntries()
         && !nextFinding(disk, saved.get(), replay).countsAsLost();
   }
 
@@ -148,7 +152,7 @@ public final class FolderCheck {
     if (!replay.damaged() && (endsBeforeOuter || known.isBeyond(replay.end()))) {
       return FolderFinding.OLD_COPY;
     }
-    boolean hasRecords = !replay.scan().records().isEmpty();
+    boolean hasRecords = replay.hasRecords();
     boolean hasGoneBack = seal.isPresent() && hasRunSinceNote(disk, settings, seal.get(), replay);
     boolean isBehindNote =
         hasRecords && !hasGoneBack && seal.isPresent() && seal.get().serial() < SealNote.read(disk);
@@ -194,7 +198,7 @@ public final class FolderCheck {
         TimeUnit.NANOSECONDS.toMicros(made.get().changedNanos())
             - settings.graceMicros()
             - settings.maxUncertaintyMicros();
-    return lastFrontierMicros(replay).orElse(Micros.NEVER) < firstFrontierMicros;
+    return replay.lastFrontierMicros().orElse(Micros.NEVER) < firstFrontierMicros;
   }
 
   /**
@@ -204,15 +208,8 @@ public final class FolderCheck {
   private static boolean hasRunSinceNote(
       Disk disk, Settings settings, Seal seal, JournalReplay replay) {
     return seal.serial() == 0
-        && lastFrontierMicros(replay).orElse(Micros.BEGINNING) - settings.maxUncertaintyMicros()
+        && replay.lastFrontierMicros().orElse(Micros.BEGINNING) - settings.maxUncertaintyMicros()
             > SealNote.writtenMicros(disk);
-  }
-
-  private static OptionalLong lastFrontierMicros(JournalReplay replay) {
-    return replay.lanes().values().stream()
-        .mapToLong(lane -> lane.boundaryAt(lane.last()).frontierMicros())
-        .filter(micros -> micros > Micros.BEGINNING && micros < Micros.NEVER)
-        .max();
   }
 
   /** This needs no seal, so it also shows most copies of a folder that has never had one. */

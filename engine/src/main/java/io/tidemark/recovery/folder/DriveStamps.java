@@ -1,7 +1,8 @@
-package io.tidemark.lane.store;
+package io.tidemark.recovery.folder;
 
 import io.tidemark.history.Hash;
 import io.tidemark.host.Disk;
+import io.tidemark.lane.store.JournalSegment;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;

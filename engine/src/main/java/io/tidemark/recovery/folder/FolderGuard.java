@@ -1,10 +1,15 @@
-package io.tidemark.lane.store;
+package io.tidemark.recovery.folder;
 
-import io.tidemark.host.Disk;
-import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
+import io.tidemark.lane.store.HeldFile;
+import io.tidemark.lane.store.JournalAppender;
+import io.tidemark.lane.store.JournalWatch;
+import io.tidemark.lane.store.LaneLog;
+import io.tidemark.lane.store.QuarantinedSegments;
+import io.tidemark.lane.store.Standing;
+import io.tidemark.lane.store.SyncedMark;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,11 +25,10 @@ import org.slf4j.LoggerFactory;
  * Acts on what {@link FolderCheck} finds at a start, and keeps the folder's {@link Seal} fresh from
  * then on. It belongs to the node's loop.
  *
- * <p>A finding is saved in the seal before anything else is written, since writing destroys the
- * evidence. It then makes each lane's log blank, and deletes nothing. It ends when the node has
- * caught up in all the lanes that it holds, or when an operator adopts the folder.
+ * <p>A finding makes each lane's log blank, and deletes nothing. It ends when the node has caught
+ * up in all the lanes that it holds, or when an operator adopts the folder.
  */
-public final class FolderGuard {
+public final class FolderGuard implements JournalWatch.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(FolderGuard.class);
 
   private static final long RENEW_PERIOD_MICROS = Timing.GIVE_UP_MICROS;
@@ -57,54 +61,10 @@ public final class FolderGuard {
   private boolean hasAgreedTime;
   private LongSupplier passedMicros = () -> Micros.BEGINNING;
 
-  /** For a start, before it changes the journal. It blocks, and needs room only if it has news. */
-  static Seal judge(Host host, JournalReplay replay) throws IOException {
-    Disk disk = host.disk();
-    Optional<Seal> found = Seal.read(disk);
-    Seal seal = found.orElse(Seal.NONE);
-    Seal.Facts old = seal.facts();
-    FolderFinding news = FolderCheck.examine(disk, host.layout().settings(), found, replay);
-    if (replay.damaged() && host.layout().cluster().replicas() == 1) {
-      // A backup of a running node often looks damaged. Only an accepted loss lets it go on.
-      if (!old.finding().orWorse(news).countsAsLost()) {
-        throw replay.lacksOtherCopies();
-      }
-      news = news.orWorse(FolderFinding.OLD_COPY);
-    }
-    Optional<Disk> markFolder = disk.markFolder();
-    boolean keepsMark = old.hasOuterMark() && markFolder.isPresent() && !news.countsAsLost();
-    boolean beginsMark = markFolder.isPresent() && !keepsMark;
-    var facts =
-        new Seal.Facts(
-            old.finding().orWorse(news),
-            // Damage may have taken the records of the standings.
-            old.isInJournal() && !news.countsAsLost() && !replay.damaged(),
-            // What a killed process wrote last is not synced yet.
-            news.countsAsLost() || replay.damaged() ? SyncedMark.START : old.synced(),
-            news == FolderFinding.SET_ASIDE_REMOVED ? List.of() : old.neededFiles(),
-            beginsMark ? host.random().nextLong() : old.markId(),
-            keepsMark);
-    if (beginsMark && !news.countsAsLost() && replay.end().isBeyond(SyncedMark.START)) {
-      // After a crash, a mark under the former id would pass for that of another folder.
-      OuterMark.deleteAll(markFolder.get());
-    }
-    try {
-      seal = seal.renew(disk, facts);
-    } catch (DiskUnavailableException e) {
-      if (!facts.equals(old)) {
-        throw e;
-      }
-    }
-    if (news.countsAsLost() || SyncedMark.isLost(disk)) {
-      SyncedMark.rewrite(disk);
-    }
-    return seal;
-  }
-
   /**
    * Blocks.
    *
-   * @param seal what {@link #judge} gave
+   * @param seal as the {@link FolderVerdict} has left it
    * @param appender has begun the {@link OuterMark}, if there is one
    * @param logs the journal's own map, which gains lanes as they come
    */
@@ -190,8 +150,8 @@ public final class FolderGuard {
     review();
   }
 
-  /** Takes another holder's word that an earlier process of this node had synced that entry. */
-  void noteOnceSynced(int lane, long number) {
+  @Override
+  public void noteOnceSynced(int lane, long number) {
     if (finding.isAdoptable() && number > lastAtStart.getOrDefault(lane, 0L)) {
       finding = FolderFinding.OLD_COPY;
       change(Standing.UNPROVEN, Standing.OUTDATED);
@@ -199,8 +159,12 @@ public final class FolderGuard {
     }
   }
 
-  /** Call it after each batch. */
-  void noteSyncedEvents() {
+  @Override
+  public void onBatchSynced() {
+    noteSyncedEvents();
+  }
+
+  private void noteSyncedEvents() {
     SyncedMark synced = appender.eventsSyncedUpTo();
     if (journalNote.isPresent() && isNoted && !isNoting && synced.isBeyond(notedUpTo)) {
       isNoting = true;
@@ -216,8 +180,9 @@ public final class FolderGuard {
     }
   }
 
-  /** Renews the seal if it is old, or says what is no longer so. Call it often. */
-  void review() {
+  /** Renews the seal if it is old, or says what is no longer so. */
+  @Override
+  public void review() {
     if (finding != FolderFinding.NONE
         && logs.values().stream()
             .noneMatch(log -> log.isHeldHere() && log.standing().isDistrusted())) {
@@ -336,7 +301,7 @@ public final class FolderGuard {
 
   private List<String> neededFiles() {
     return !damagedPaths.isEmpty()
-            && logs.values().stream().anyMatch(log -> log.setAside().reachesBeyondLog())
+            && logs.values().stream().anyMatch(log -> log.needsDamagedFiles())
         ? damagedPaths
         : List.of();
   }

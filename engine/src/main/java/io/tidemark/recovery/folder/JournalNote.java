@@ -1,7 +1,9 @@
-package io.tidemark.lane.store;
+package io.tidemark.recovery.folder;
 
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.lane.store.HeldFile;
+import io.tidemark.lane.store.SyncedMark;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Supplier;

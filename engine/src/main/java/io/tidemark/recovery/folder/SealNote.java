@@ -1,4 +1,4 @@
-package io.tidemark.lane.store;
+package io.tidemark.recovery.folder;
 
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;

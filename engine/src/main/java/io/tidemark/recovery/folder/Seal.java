@@ -1,8 +1,10 @@
-package io.tidemark.lane.store;
+package io.tidemark.recovery.folder;
 
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.StateFile;
+import io.tidemark.lane.store.JournalSegment;
+import io.tidemark.lane.store.SyncedMark;
 import io.tidemark.wire.Format;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;

@@ -1,4 +1,6 @@
-package io.tidemark.lane.store;
+package io.tidemark.recovery.folder;
+
+import io.tidemark.lane.store.Standing;
 
 /** Why a node does not take its data folder for current. The order is part of the format. */
 public enum FolderFinding {

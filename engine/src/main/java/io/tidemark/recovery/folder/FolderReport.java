@@ -1,4 +1,4 @@
-package io.tidemark.lane.store;
+package io.tidemark.recovery.folder;
 
 /**
  * What an operator's command can see in the data folder of a stopped node.

@@ -1,6 +1,9 @@
-package io.tidemark.lane.store;
+package io.tidemark.recovery.folder;
 
 import io.tidemark.host.Disk;
+import io.tidemark.lane.store.HeldFile;
+import io.tidemark.lane.store.JournalWatch;
+import io.tidemark.lane.store.SyncedMark;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -18,7 +21,7 @@ import java.util.Optional;
  * on which a receipt rests. Each synced mark is in its slot twice, so that a flipped bit does not
  * bring the one before it back.
  */
-final class OuterMark {
+final class OuterMark implements JournalWatch.Witness {
   private static final String PREFIX = "synced-";
   private static final int SLOTS = 3;
   private static final int UNSYNCED_SLOT = 2;
@@ -78,7 +81,8 @@ final class OuterMark {
   }
 
   /** From then on, no other data folder of this node passes for current. */
-  void deleteOthers() throws IOException {
+  @Override
+  public void outdateOtherFolders() throws IOException {
     if (isAlone) {
       return;
     }
@@ -96,8 +100,8 @@ final class OuterMark {
     }
   }
 
-  /** It may be repeated after a failure. */
-  void write(SyncedMark mark, boolean mustLast) throws IOException {
+  @Override
+  public void write(SyncedMark mark, boolean mustLast) throws IOException {
     if (held.isDisplaced()) {
       HeldFile previous = held;
       held = fill(held.disk(), held.path(), mark);
