@@ -21,9 +21,10 @@ Only one showed its cost first. `--accept-loss` could be pasted from a runbook, 
 | On stopped folders | Each folder's change time and the serial of its seal | once a folder is marked, adopted, started or copied again |
 | `moved`, running | The nodes' own codes | with the adoption, or a restart |
 | `cold-store`, running | The code of the waiting node that was asked | likewise |
-| A loss, running | The number of accepted losses, the lanes at risk, and who would be removed | with the record, or if other lanes come to be at risk |
+| A loss, running | The members' addresses, the number of accepted losses, the lanes at risk, the hour from which they are, and who would be removed | with the record, or if other lanes come to be at risk |
 
-The times at risk are shown, but are not in the code. They move while nodes learn from each other, so such a code might never be accepted.
+The exact times at risk are shown, but are not in the code. They can move while nodes learn from each other, so such a code might never be accepted.
+The first version had neither the addresses nor the hour. Two unrelated clusters then showed the same code for `backup`, so that of a drill would have fitted a real loss.
 A code is no secret, and a script can read it from `--json`. It only ensures that a word which was given for one cost is not taken for another. It is checked when the run begins: if a further disk is emptied while the run waits for its node, that is accepted too.
 
 ## Smaller decisions

@@ -89,6 +89,13 @@ public final class EventsAtRisk {
     return tails.isEmpty() && history.isEmpty();
   }
 
+  /** The hour from which on the newest events are at risk, if they are. */
+  public Optional<Instant> firstHour() {
+    return tails.values().stream()
+        .min(Long::compare)
+        .map(micros -> time(micros).truncatedTo(ChronoUnit.HOURS));
+  }
+
   public Set<String> lanes() {
     return all().map(Span::lane).collect(Collectors.toCollection(TreeSet::new));
   }

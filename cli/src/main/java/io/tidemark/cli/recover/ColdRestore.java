@@ -91,18 +91,22 @@ final class ColdRestore {
   /** Refuses nodes that can't become the stored cluster. */
   private List<String> basis() throws IOException {
     if (situation.isNewFolder()) {
-      return List.of(situation.dir().orElseThrow().toAbsolutePath().normalize().toString());
+      return List.of(place());
     } else if (situation.local().isPresent()) {
       requireSameCluster(situation.local().get());
     }
     if (situation.stoppedLocal().isPresent()) {
       BackupRestore.requireRestorable(situation, settings());
-      return BackupRestore.fingerprints(situation.stoppedFolders());
+      return List.of(place(), BackupRestore.fingerprints(situation.stoppedFolders()).toString());
     }
     situation.awaitMembers();
     String code = foundCode();
     // Nodes that have an identity are left from an interrupted run, or have no need of one.
     return code.isEmpty() ? BackupRestore.costOfRunning(situation).basis() : List.of(code);
+  }
+
+  private String place() {
+    return situation.dir().orElseThrow().toAbsolutePath().normalize().toString();
   }
 
   private void requireSameCluster(LocalCluster local) throws IOException {

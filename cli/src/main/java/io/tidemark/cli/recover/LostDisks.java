@@ -33,7 +33,10 @@ final class LostDisks {
         });
   }
 
-  /** The times at risk move as nodes learn from each other, so only the lanes go into the code. */
+  /**
+   * The times at risk move as nodes learn from each other, so the code has only their hour. That
+   * and the addresses keep the code of a drill from fitting a real loss.
+   */
   static Plan.Cost costOf(Situation situation, RemoveGoneMembers.Forecast forecast) {
     EventsAtRisk risk = forecast.risk();
     List<String> lines = new ArrayList<>();
@@ -53,6 +56,9 @@ final class LostDisks {
         String.join("\n", lines),
         risk.hasEvents() || risk.isUnfinished(),
         List.of(
-            "losses " + risk.losses(), "at risk " + risk.lanes(), "removes " + forecast.removed()));
+            "at " + situation.members().urls(),
+            "losses " + risk.losses(),
+            "at risk " + risk.lanes() + risk.firstHour(),
+            "removes " + forecast.removed()));
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.members.MembersClient;
 import io.tidemark.cli.members.MembersResponse;
 import io.tidemark.cli.members.RetryLoop;
+import io.tidemark.recovery.folder.FolderReport;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.SetupException;
@@ -143,6 +144,19 @@ public final class Situation {
         : membersIfAny()
             .map(seen -> seen.json().at("/diagnosis/summary"))
             .map(JsonNode::asText)
-            .orElse("no node answers");
+            .orElseGet(this::summaryOfFolders);
+  }
+
+  private String summaryOfFolders() {
+    List<FolderReport> reports =
+        stoppedFolders().values().stream().flatMap(folder -> folder.report().stream()).toList();
+    if (reports.isEmpty()) {
+      return "no node answers, and no folder here has data";
+    }
+    long doubted = reports.stream().filter(FolderReport::isDoubted).count();
+    return doubted == 0
+        ? "no node answers; the folders here look current, so just start the nodes unless a disk was reverted"
+        : "no node answers; copies among the folders here: %d of %d"
+            .formatted(doubted, reports.size());
   }
 }
