@@ -38,6 +38,17 @@ def view(name: str, select: str, step: int, size: int, group: str, having: str, 
 
 SPREE = partial(view, "spree", "COUNT(*) AS n, COUNT(DISTINCT key) AS shops, SUM(amount) AS total", 1, 5, "card")
 REFUNDS = view("refunds", "SUM(score) FILTER (WHERE amount < 0) AS risk", 2, 6, "key, kind", "risk < -1 OR risk > 2")
+SHAPES = view(
+    "shapes",
+    "AVG(amount) AS mean, MAX(amount) - MIN(amount / 7) AS width, STDDEV_SAMP(amount) AS spread, "
+    "SUM(CASE WHEN amount < 0 THEN 1 ELSE 0 END) / COUNT(score) AS share, "
+    "TIMESTAMPDIFF(SECOND, MIN(event_time), MAX(event_time)) AS lasted",
+    2,
+    4,
+    "SUBSTRING(card, 1, 2)",
+    "mean >= 450 OR share > 0.5 OR (spread > 380 AND MAX(amount) > 700)",
+    "card LIKE 'c%'",
+).replace("'4' SECOND", "'4' SECOND, INTERVAL '-1' SECOND")
 
 
 def run_sql(cluster: Cluster, text: str) -> dict[str, int]:
@@ -126,9 +137,14 @@ class Users:
     def ask(self) -> None:
         pick = self.pick
         key = pick.choice(
-            [("spree", "keys", pick.choice(CARDS)), ("refunds", "keys", f"m{pick.randrange(13)}", "authorization")]
+            [
+                ("spree", "keys", pick.choice(CARDS)),
+                ("refunds", "keys", f"m{pick.randrange(13)}", "authorization"),
+                ("shapes", "keys", f"c{pick.randrange(10)}"),
+            ]
         )
         end = (now() // (2 * SECOND) - pick.choice([-1, 0, 1, 2, pick.randrange(30)])) * 2 * SECOND
+        end += SECOND if key[0] == "shapes" else 0
         target = web.path("views", *key, window_end=pick.choice([end, end, None]))
         reply = self.v.cluster.call(pick.choice(self.v.cluster.names), target, timeout=1)
         self.read.append({"status": reply.status, "body": reply.body, "target": target, "end": end})
@@ -166,10 +182,14 @@ def judge(
         results = {(*result["key"], result["window_end"]): result for _, result in right}
         for got in (each["body"] for each in read if each["status"] == 200 and each["body"]["view"] == name):
             if got["status"] == "final":
-                idle = got | {"grade": "none", "values": {n: {"value": 0, "low": 0, "high": 0} for n in got["values"]}}
+                # The last result of all is of an empty window.
+                idle = got | {"grade": "none", "values": right[-1][1]["values"]}
                 yield same("a final", got, results.get((*got["key"], got["window_end"]), idle))
             else:
-                ordered = all(each["low"] <= each["value"] <= each["high"] for each in got["values"].values())
+                ordered = all(
+                    each["value"] is None or each["low"] <= each["value"] <= each["high"]
+                    for each in got["values"].values()
+                )
                 yield ordered and got["complete_before"] < got["window_end"], got
 
     yield len(alerts) > 50, f"{name} had only {len(alerts)} alerts"
@@ -180,10 +200,10 @@ def through_faults(v: Visitor) -> Evidence:
     cluster, users = v.cluster, Users(v)
     first, second = SPREE("n >= 4 AND shops >= 4"), SPREE("total > 1500 OR COUNT(DISTINCT score) > 3")
     since = run_sql(
-        cluster, f"ALTER TABLE events ADD card STRING; ALTER TABLE events ADD score INT; {first}; {REFUNDS}"
+        cluster, f"ALTER TABLE events ADD card STRING; ALTER TABLE events ADD score INT; {first}; {REFUNDS}; {SHAPES}"
     )
-    spree, refunds, late = (Subscriber(cluster, name) for name in ("spree", "refunds", "spree"))
-    with repeating(spree.listen, refunds.listen, users.ask):
+    spree, refunds, shapes, late = (Subscriber(cluster, name) for name in ("spree", "refunds", "shapes", "spree"))
+    with repeating(spree.listen, refunds.listen, shapes.listen, users.ask):
         with repeating(users.send, users.flood):
             time.sleep(6)
             asked = now()
@@ -192,7 +212,8 @@ def through_faults(v: Visitor) -> Evidence:
             fail_in_turn(cluster, v.random)
         end = now() + 9 * SECOND
         with repeating(late.listen):
-            yield web.eventually(lambda: all(each.has_passed(end) for each in (spree, refunds, late))), "alerts stall"
+            subscribers = (spree, refunds, shapes, late)
+            yield web.eventually(lambda: all(each.has_passed(end) for each in subscribers)), "alerts stall"
     yield same("alerts that are computed again", late.alerts, spree.alerts)
     for each in users.read:
         yield each["status"] in (200, 503, None) or (each["status"] == 404 and each["end"] <= since["spree"]), each
@@ -207,6 +228,7 @@ def through_faults(v: Visitor) -> Evidence:
         "spree", [{since["spree"]: first, edge: second} for edge in edges], events, spree.alerts, users.read
     )
     yield from judge("refunds", [{since["refunds"]: REFUNDS}], events, refunds.alerts, users.read)
+    yield from judge("shapes", [{since["shapes"]: SHAPES}], events, shapes.alerts, users.read)
 
 
 def one_name(v: Visitor) -> Evidence:

@@ -2,64 +2,44 @@
 """The rules of views by brute force: saved records in (NDJSON), what `replay` writes out (NDJSON).
 
 Usage: views.py rows|alerts STATEMENTS.sql < records.ndjson
-It trusts the statements to be lawful. SQLite judges the conditions.
+It trusts the statements to be lawful. expressions.py gives their values, and bounds.py their bounds and grades.
 """
 
 import json
+import math
 import re
-import sqlite3
 import sys
 from collections.abc import Iterator
 from typing import Any
 
+from bounds import Window
+from expressions import SECONDS, STRINGS, Event, Tree, is_decimal, of_event, of_events, parse, rounded
 from results import counted, midpoint
 
-Event = dict[str, Any]
-Bounds = dict[str, int]
-SECONDS = {"SECOND": 1, "MINUTE": 60, "HOUR": 3600, "DAY": 86400}
-BRACKETS = r"[^()]*"
-for _ in range(32):
-    BRACKETS = rf"[^()]*(?:\({BRACKETS}\)[^()]*)*"
-AGGREGATE = rf"(COUNT|SUM) ?\((DISTINCT )?(.+?)\)(?: FILTER ?\(WHERE ({BRACKETS})\))?"
-VIEW = r"VIEW (\w+) AS SELECT (.*) FROM (.*?)(?: WHERE (.*))? GROUP BY (.*?)(?: HAVING (.*))?$"
-SQLITE = sqlite3.connect(":memory:")
-STRINGS: dict[str, str] = {}
+VIEW = r"VIEW (\w+) AS SELECT (.*) FROM TABLE(.*?)(?: WHERE (.*))? GROUP BY (.*?)(?: HAVING (.*))?$"
 
 
-def evaluate(expression: str, event: Event) -> Any:
-    columns = "".join(f', :{name} AS "{name}"' for name in event)
-    return SQLITE.execute(f"SELECT {expression} FROM (SELECT 1{columns})", STRINGS | event).fetchone()[0]
+def items(text: str) -> list[str]:
+    """Divides a list at the commas that are outside all brackets."""
+    found: list[str] = []
+    for piece in text.split(","):
+        is_open = found and found[-1].count("(") > found[-1].count(")")
+        found.append(f"{found.pop()},{piece}" if is_open else piece.strip())
+    return found
 
 
-def bounds(aggregate: str, events: list[Event], start: int, end: int) -> Bounds:
-    """Tries each event that straddles an edge of the window as in and as out."""
-    _, distinct, column, condition = re.findall(AGGREGATE, aggregate, re.I)[0]
-    filed: Any = frozenset() if distinct else 0
-    outcomes = {filed}
-    for e in events:
-        x = evaluate(f"CASE WHEN {condition or 1} THEN {column.replace('*', '1')} END", e)
-        if x is None:
-            continue
-        with_it = {each | {x} if distinct else each + x for each in outcomes}
-        outcomes = with_it if start <= e["earliest"] and e["latest"] < end else with_it | outcomes
-        if start <= midpoint(e) < end:
-            filed = filed | {x} if distinct else filed + x
-    numbers = [len(each) if distinct else each for each in outcomes]
-    return {"value": len(filed) if distinct else filed, "low": min(numbers), "high": max(numbers)}
+def shown(number: Any, tree: Tree) -> int | float | None:
+    """A decimal gets six places, and then at most 15 digits."""
+    if number is None or abs(number) == math.inf:
+        return None
+    if is_decimal(tree):
+        number = rounded(rounded(number), 15 - len(str(int(abs(rounded(number))))))
+    return int(number) if number == int(number) else float(number)
 
 
-def grade(having: str, values: dict[str, Bounds], events: list[Event], start: int, end: int) -> str:
-    def holds(for_above: str, for_below: str) -> bool:
-        def number(match: re.Match[str]) -> str:
-            these = values.get(match[0]) or bounds(match[0], events, start, end)
-            above = having[match.end() :].lstrip().startswith(">") or having[: match.start()].rstrip(" =").endswith("<")
-            return str(these[for_above if above else for_below])
-
-        pattern = "|".join([AGGREGATE, *(rf"\b{name}\b" for name in values)])
-        return bool(evaluate(re.sub(pattern, number, having, flags=re.I), {}))
-
-    ways = [("certain", "low", "high"), ("likely", "value", "value"), ("possible", "high", "low")]
-    return next((name for name, for_above, for_below in ways if having and holds(for_above, for_below)), "none")
+def bounds(tree: Tree, window: Window) -> dict[str, int | float | None]:
+    low, high = window.span(tree).range() or (None, None)
+    return {"value": shown(of_events(tree, window.filed), tree), "low": shown(low, tree), "high": shown(high, tree)}
 
 
 def results(statement: str, events: list[Event]) -> Iterator[tuple[str, Event]]:
@@ -68,12 +48,16 @@ def results(statement: str, events: list[Event]) -> Iterator[tuple[str, Event]]:
     intervals = re.findall(r"INTERVAL :(\w+) (SECOND|MINUTE|HOUR|DAY)", source, re.I)
     lengths = [round(float(STRINGS[n]) * SECONDS[unit.upper()] * 1_000_000) for n, unit in intervals]
     step, size, offset = [*lengths[: 1 if "TUMBLE" in source.upper() else 0], *lengths, 0][:3]
-    aggregates = {match["name"]: match[0] for match in re.finditer(AGGREGATE + r" AS (?P<name>\w+)", select, re.I)}
-    grouping = [column for column in re.findall(r"\w+", group) if column not in ("window_start", "window_end")]
+    grouping = [parse(item) for item in items(group) if item not in ("window_start", "window_end")]
+    selected: dict[str, Tree] = {}
+    for text, alias in (pair for item in items(select) for pair in re.findall(r"(.*) AS (\w+)$", item, re.I)):
+        if parse(text) not in grouping:
+            selected[alias] = parse(text, selected)
+    condition, rule = parse(where or "TRUE"), parse(having, selected) if having else None
     by_key: dict[tuple[Any, ...], list[Event]] = {}
     for e in events:
-        key = tuple(e[column] for column in grouping)
-        if None not in key and evaluate(where or "1", e):
+        key = tuple(json.dumps(x) if isinstance(x := of_event(part, e), bool) else x for part in grouping)
+        if None not in key and of_event(condition, e):
             by_key.setdefault(key, []).append(e)
     for key, own in by_key.items():
         before = "none"
@@ -81,8 +65,12 @@ def results(statement: str, events: list[Event]) -> Iterator[tuple[str, Event]]:
         for end in range(first - (first - offset) % step, last + size + 2 * step, step):
             start = end - size
             touching = [e for e in own if e["earliest"] < end and e["latest"] >= start]
-            values = {alias: bounds(aggregate, touching, start, end) for alias, aggregate in aggregates.items()}
-            now = grade(having, values, touching, start, end)
+            sure = [e for e in touching if start <= e["earliest"] and e["latest"] < end]
+            filed = [e for e in touching if start <= midpoint(e) < end]
+            window = Window(sure, [e for e in touching if e not in sure], filed)
+            window.verify(list(selected.values()), rule)
+            values = {alias: bounds(tree, window) for alias, tree in selected.items()}
+            now = window.grade(rule) if rule else "none"
             result = {"view": name, "key": list(key), "window_start": start, "window_end": end}
             result |= {"status": "final", "grade": now, "values": values}
             yield "all", result
@@ -129,7 +117,7 @@ def main(wanted: str, sql_file: str) -> None:
         sql = plain(file.read())
     fields = re.findall(r"ADD COLUMN (\w+)", sql, re.I)
     records = [{k: v for k, v in json.loads(line).items() if v is not None} for line in sys.stdin.buffer]
-    events = [dict.fromkeys(["amount", "device", *fields]) | e for e in counted(records, fields)]
+    events = list(counted(records, fields))
     views = [statement.strip() for statement in sql.split(";") if re.search(VIEW, statement, re.I)]
     found = [(rank, r) for rank, view in enumerate(views) for kind, r in results(view, events) if kind == wanted]
     for _, result in sorted(found, key=lambda each: (each[1]["window_end"], each[0], each[1]["key"])):

@@ -9,12 +9,13 @@ const GRADE_HEIGHT = 8;
 const short = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 
 // A browser's numbers round a larger one, so its last digits are not shown.
-const number = (value) => (Number.isSafeInteger(value) ? count(value) : `about ${value.toPrecision(6)}`);
+const whole = (value) => (Number.isSafeInteger(value) ? count(value) : `about ${value.toPrecision(6)}`);
+const number = (value) => (Number.isInteger(value) ? whole(value) : String(value));
 
 export const withBounds = ({ value, low, high }) =>
-  number(value) + (low === high ? "" : ` (${number(low)} to ${number(high)})`);
+  number(value) + (low === value && high === value ? "" : ` (${number(low)} to ${number(high)})`);
 
-// Each result is drawn over the step that ends with it. They are in order, with none missing between.
+// Each result is drawn over the step that ends with it, and NULL at 0. They are in order, with none missing between.
 export function drawPlot(results, name, step) {
   const from = results[0].window_end - step;
   const to = results.at(-1).window_end;
@@ -27,7 +28,7 @@ export function drawPlot(results, name, step) {
   const y = (level) => BOTTOM - ((BOTTOM - TOP) * (level - levels[0])) / (levels.at(-1) - levels[0]);
   const stairs = (measure) =>
     results.flatMap((result) =>
-      [result.window_end - step, result.window_end].map((time) => `${x(time)},${y(bounds(result)[measure])}`),
+      [result.window_end - step, result.window_end].map((time) => `${x(time)},${y(bounds(result)[measure] ?? 0)}`),
     );
   const level = (value) => [
     svg("line", { class: "axis", x1: LEFT, x2: WIDTH, y1: y(value), y2: y(value) }),

@@ -1,18 +1,28 @@
 package io.tidemark.connect;
 
 import io.tidemark.result.Bounds;
+import io.tidemark.result.ValueType;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
+import org.jspecify.annotations.Nullable;
 
 /** A view's alerts as records' keys and values, with the contract's field names. */
 final class AlertRecords {
-  private static final Schema BOUNDS =
-      ResultRecords.numbers("Bounds", "value", "low", "high").optional().build();
+  private static final List<String> MEASURES = List.of("value", "low", "high");
+  private static final Map<ValueType, Schema> BOUNDS =
+      Map.of(
+          ValueType.INTEGER, bounds("Bounds", Schema.INT64_SCHEMA),
+          ValueType.OPTIONAL_INTEGER, bounds("OptionalBounds", Schema.OPTIONAL_INT64_SCHEMA),
+          ValueType.DECIMAL, bounds("DecimalBounds", Schema.OPTIONAL_FLOAT64_SCHEMA));
 
   private final ViewOutline view;
   private final Schema schema;
@@ -20,7 +30,9 @@ final class AlertRecords {
   AlertRecords(ViewOutline view) {
     this.view = view;
     SchemaBuilder values = SchemaBuilder.struct().name("io.tidemark.AlertValues");
-    view.valueNames().forEach(name -> values.field(name, BOUNDS));
+    for (int place = 0; place < view.valueNames().size(); place++) {
+      values.field(view.valueNames().get(place), BOUNDS.get(view.valueTypes().get(place)));
+    }
     schema =
         SchemaBuilder.struct()
             .name("io.tidemark.Alert")
@@ -57,19 +69,33 @@ final class AlertRecords {
     Map<String, Bounds> named = view.named(alert);
     named.forEach(
         (name, bounds) -> {
-          if (Math.max(bounds.low().bitLength(), bounds.high().bitLength()) < Long.SIZE) {
-            values.put(name, toStruct(bounds));
-          } else {
+          try {
+            values.put(name, toStruct(bounds, values.schema().field(name).schema()));
+          } catch (ArithmeticException tooLarge) {
             whole.put("error", "A sum does not fit in 64 bits: " + named + ".");
           }
         });
     return whole.put("values", values);
   }
 
-  private static Struct toStruct(Bounds bounds) {
-    return new Struct(BOUNDS)
-        .put("value", bounds.value().longValueExact())
-        .put("low", bounds.low().longValueExact())
-        .put("high", bounds.high().longValueExact());
+  private static Schema bounds(String name, Schema number) {
+    SchemaBuilder struct = SchemaBuilder.struct().name("io.tidemark." + name);
+    MEASURES.forEach(measure -> struct.field(measure, number));
+    return struct.optional().build();
+  }
+
+  /** A decimal has at most 15 digits, so a double holds it. */
+  private static Struct toStruct(Bounds bounds, Schema schema) {
+    Struct struct = new Struct(schema);
+    List<@Nullable BigDecimal> numbers = Arrays.asList(bounds.value(), bounds.low(), bounds.high());
+    for (Field field : schema.fields()) {
+      BigDecimal number = numbers.get(field.index());
+      if (number != null && field.schema().type() == Schema.Type.FLOAT64) {
+        struct.put(field, number.doubleValue());
+      } else if (number != null) {
+        struct.put(field, number.longValueExact());
+      }
+    }
+    return struct;
   }
 }

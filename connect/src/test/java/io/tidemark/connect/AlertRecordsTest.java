@@ -6,21 +6,36 @@ import io.tidemark.event.Field;
 import io.tidemark.result.AlertGrade;
 import io.tidemark.result.Bounds;
 import io.tidemark.result.Status;
+import io.tidemark.result.ValueType;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
-import java.math.BigInteger;
+import java.math.BigDecimal;
 import java.util.List;
 import org.apache.kafka.connect.data.Struct;
 import org.junit.jupiter.api.Test;
 
 class AlertRecordsTest {
   @Test
-  void anAlertWithMixedKeysAndAHugeSumIsStillWritten() {
+  void anAlertWithMixedKeysNullsDecimalsAndAHugeSumIsStillWritten() {
     List<Field> columns =
         List.of(new Field("card", Field.Type.STRING), new Field("till", Field.Type.BIGINT));
-    var view = new ViewOutline("spend", 1, 0, 1, 10, 0, columns, List.of("n", "total"));
-    BigInteger huge = BigInteger.ONE.shiftLeft(63);
+    var view =
+        new ViewOutline(
+            "spend",
+            1,
+            0,
+            1,
+            10,
+            0,
+            columns,
+            List.of("n", "total", "none", "mean"),
+            List.of(
+                ValueType.INTEGER,
+                ValueType.INTEGER,
+                ValueType.OPTIONAL_INTEGER,
+                ValueType.DECIMAL));
+    BigDecimal huge = BigDecimal.valueOf(2).pow(63);
     var alert =
         new ViewResult(
             ViewKey.of(List.of("a/%", 7L)),
@@ -28,8 +43,10 @@ class AlertRecordsTest {
             Status.FINAL,
             AlertGrade.LIKELY,
             List.of(
-                new Bounds(BigInteger.TWO, BigInteger.ONE, BigInteger.TEN),
-                new Bounds(BigInteger.ONE, BigInteger.ONE, huge)));
+                Bounds.of(2, 1, 10),
+                new Bounds(BigDecimal.ONE, BigDecimal.ONE, huge),
+                new Bounds(null, BigDecimal.ZERO, BigDecimal.TEN),
+                new Bounds(new BigDecimal("0.333333"), null, null)));
 
     Struct value = new AlertRecords(view).toValue(alert);
 
@@ -39,6 +56,9 @@ class AlertRecordsTest {
     assertThat(value.getBoolean("partial")).isTrue();
     assertThat(value.getStruct("values").getStruct("n").getInt64("high")).isEqualTo(10);
     assertThat(value.getStruct("values").get("total")).isNull();
+    assertThat(value.getStruct("values").getStruct("none").get("value")).isNull();
+    assertThat(value.getStruct("values").getStruct("none").getInt64("high")).isEqualTo(10);
+    assertThat(value.getStruct("values").getStruct("mean").getFloat64("value")).isEqualTo(0.333333);
     assertThat(value.getString("error")).contains(huge.toString());
   }
 }

@@ -243,7 +243,7 @@ class AlertsStartTest {
 
   @Test
   void alertsGoOnFromAnOffsetThatWasKeptUnderTheViewsIdentity() {
-    var view = new ViewOutline("V", 7, 1_000, 1_000, 1_000, 0, List.of(), List.of());
+    var view = new ViewOutline("V", 7, 1_000, 1_000, 1_000, 0, List.of(), List.of(), List.of());
     AlertPosition reached = AlertPosition.before(9_000);
     var stored =
         (OffsetStorageReader)
@@ -255,7 +255,8 @@ class AlertsStartTest {
                         ? Map.of("position", "9000-")
                         : null);
 
-    var successor = new ViewOutline("V", 8, 20_000, 1_000, 1_000, 0, List.of(), List.of());
+    var successor =
+        new ViewOutline("V", 8, 20_000, 1_000, 1_000, 0, List.of(), List.of(), List.of());
     assertThat(AlertOffsets.read(stored, List.of(view, successor), any -> AlertPosition.before(0)))
         .contains(new AlertOffsets.Place(view, reached));
   }

@@ -8,15 +8,17 @@ import io.tidemark.batch.IdSpelling;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.AddedFields;
 import io.tidemark.result.ViewKey;
-import io.tidemark.views.Condition;
+import io.tidemark.time.Stamp;
 import io.tidemark.views.MergedView;
 import io.tidemark.views.Partial;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
+import io.tidemark.views.expr.Expression;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +36,12 @@ final class EventRow implements Partial.Values {
   private final boolean[] takesKind = new boolean[2];
 
   private final View.Amounts amounts;
-  private final Condition[] otherConditions;
+  private final Expression[] otherConditions;
+
+  /** Those of the key that are plain columns. */
   private final int[] keyColumns;
+
+  private final Expression[] keys;
   private final @Nullable Object[] objects;
 
   /**
@@ -54,11 +60,16 @@ final class EventRow implements Partial.Values {
     merged = plan.merged;
     settings = plan.settings;
     amounts = view.possibleAmounts();
-    keyColumns = view.keyColumns().stream().mapToInt(column -> column).toArray();
-    objects = new Object[ViewCatalog.FIRST_FIELD + AddedFields.MAX_FIELDS];
+    keys = view.keys().toArray(Expression[]::new);
+    keyColumns =
+        Stream.of(keys)
+            .filter(Expression.Column.class::isInstance)
+            .mapToInt(key -> ((Expression.Column) key).index())
+            .toArray();
+    objects = ViewCatalog.newRow();
     computed =
         IntStream.of(view.computedColumns()).filter(column -> column != ViewCatalog.KIND).toArray();
-    otherConditions = view.conditionsBeyondKind().toArray(Condition[]::new);
+    otherConditions = view.conditionsBeyondKind().toArray(Expression[]::new);
     for (int signal = 0; signal < takesKind.length; signal++) {
       takesKind[signal] = view.mayTake(kindOf(signal));
     }
@@ -97,8 +108,13 @@ final class EventRow implements Partial.Values {
       signalInObjects = events.signal(index);
       objects[ViewCatalog.KIND] = kindOf(signalInObjects);
     }
-    for (Condition condition : otherConditions) {
+    for (Expression condition : otherConditions) {
       if (!condition.accepts(objects)) {
+        return false;
+      }
+    }
+    for (Expression key : keys) {
+      if (key instanceof Expression.Call && key.of(objects) == null) {
         return false;
       }
     }
@@ -106,8 +122,12 @@ final class EventRow implements Partial.Values {
   }
 
   void writeKey(WireWriter out) {
-    for (int column : keyColumns) {
-      write(column, out);
+    for (Expression key : keys) {
+      if (key instanceof Expression.Column column) {
+        write(column.index(), out);
+      } else {
+        ViewKey.writeValue(requireNonNull(key.of(objects)), out);
+      }
     }
   }
 
@@ -123,7 +143,7 @@ final class EventRow implements Partial.Values {
   @Override
   public boolean has(int column) {
     return switch (column) {
-      case ViewCatalog.ID, ViewCatalog.KEY, ViewCatalog.KIND -> true;
+      case ViewCatalog.ID, ViewCatalog.KEY, ViewCatalog.KIND, ViewCatalog.EVENT_TIME -> true;
       case ViewCatalog.AMOUNT -> events.signal(row) == 0;
       case ViewCatalog.DEVICE -> events.devices().length(row) > 0;
       default -> hasField(column - ViewCatalog.FIRST_FIELD);
@@ -163,6 +183,8 @@ final class EventRow implements Partial.Values {
       case ViewCatalog.KIND -> kindOf(events.signal(row));
       case ViewCatalog.AMOUNT -> Long.valueOf(events.amounts()[row]);
       case ViewCatalog.DEVICE -> events.devices().text(row);
+      case ViewCatalog.EVENT_TIME ->
+          Long.valueOf(Stamp.midpoint(events.earliest()[row], events.latest()[row]));
       default ->
           requireNonNull(
               ViewKey.readValue(fields.at(fieldStarts[column - ViewCatalog.FIRST_FIELD])));

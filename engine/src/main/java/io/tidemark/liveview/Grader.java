@@ -261,7 +261,7 @@ final class Grader {
   private boolean grade(WatchedKeys.Watched one, AlertLog.Window alerts) throws IOException {
     AlertGrade grade = one.totals.grade(rule);
     if (grade != one.grade) {
-      alerts.add(one.key, grade, one.totals.bounds(plan.outline.valueNames().size()));
+      alerts.add(one.key, grade, plan.view.values(one.totals));
       one.grade = grade;
     }
     return grade != AlertGrade.NONE || (screen.isNear(one.hash) && !one.totals.isZero());
@@ -350,9 +350,7 @@ final class Grader {
           return one;
         }
       }
-      keys.add(
-          new WatchedKeys.Watched(
-              hash, Entry.key(entry, offset), new ViewTotals(plan.aggregates())));
+      keys.add(new WatchedKeys.Watched(hash, Entry.key(entry, offset), new ViewTotals(plan.view)));
       return keys.get(keys.size() - 1);
     }
   }

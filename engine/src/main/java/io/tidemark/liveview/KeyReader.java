@@ -3,6 +3,7 @@ package io.tidemark.liveview;
 import io.tidemark.event.Field;
 import io.tidemark.owner.archive.Run;
 import io.tidemark.result.ViewKey;
+import io.tidemark.views.View;
 import io.tidemark.views.ViewTotals;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -119,7 +120,7 @@ final class KeyReader {
     ViewTotals part;
 
     private final ViewTotals sum;
-    private final int aggregates;
+    private final View view;
     private final long firstStep;
     private final long lastStep;
     private final boolean areFew;
@@ -127,9 +128,9 @@ final class KeyReader {
     Count(ViewPlan plan, long firstStep, long lastStep) {
       this.firstStep = firstStep;
       this.lastStep = lastStep;
-      aggregates = plan.aggregates();
-      part = new ViewTotals(aggregates);
-      sum = new ViewTotals(aggregates);
+      view = plan.view;
+      part = new ViewTotals(view);
+      sum = new ViewTotals(view);
       long steps = lastStep - firstStep + 1;
       areFew =
           steps < plan.stepsInWindow()
@@ -148,7 +149,7 @@ final class KeyReader {
       WireWriter measures = new WireWriter();
       part.writeMeasures(measures);
       sum.addMeasures(new WireReader(measures.array()));
-      part = new ViewTotals(aggregates);
+      part = new ViewTotals(view);
     }
 
     ViewTotals finish() {

@@ -199,11 +199,7 @@ final class ViewAnswers {
                   context.memory.keyBytes());
       return Optional.of(
           new ViewResult(
-              key,
-              endMicros,
-              status,
-              totals.grade(plan.ruleOf(step)),
-              totals.bounds(plan.outline.valueNames().size())));
+              key, endMicros, status, totals.grade(plan.ruleOf(step)), plan.view.values(totals)));
     }
 
     private void attemptAlerts(ViewShard live, AlertPosition from) {

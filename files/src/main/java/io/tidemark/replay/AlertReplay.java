@@ -1,7 +1,5 @@
 package io.tidemark.replay;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Field;
@@ -16,7 +14,6 @@ import io.tidemark.views.MergedView;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -87,8 +84,7 @@ public final class AlertReplay {
   public final class Inlet {
     private final StepRows.Maker maker =
         new StepRows.Maker(catalog.views(), steps.inlet(inlets.getAndIncrement()));
-    private final @Nullable Object[] row = new Object[catalog.columns().size()];
-    private final List<Object> key = new ArrayList<>();
+    private final @Nullable Object[] row = ViewCatalog.newRow();
 
     private Inlet() {}
 
@@ -102,7 +98,7 @@ public final class AlertReplay {
             && stamp.latest() >= target.neededFromMicros()
             && stamp.earliest() < target.lastEndMicros()
             && view.takes(row)
-            && hasWantedKey(view)) {
+            && isWantedKey.test(view.keyOf(row))) {
           maker.add(index, stamp, target.lastEndMicros(), row);
         }
       }
@@ -114,16 +110,11 @@ public final class AlertReplay {
       row[ViewCatalog.KIND] = settings.nameOf(event.kind());
       row[ViewCatalog.AMOUNT] = event.kind() == Kind.SIGNAL ? null : event.amount();
       row[ViewCatalog.DEVICE] = event.device();
+      row[ViewCatalog.EVENT_TIME] = event.savedStamp().midpoint();
       for (int field = 0; field < catalog.fields().size(); field++) {
         row[ViewCatalog.FIRST_FIELD + field] =
             field < event.fields().size() ? event.fields().get(field) : null;
       }
-    }
-
-    private boolean hasWantedKey(View view) {
-      key.clear();
-      view.keyColumns().forEach(column -> key.add(requireNonNull(row[column])));
-      return isWantedKey.test(key);
     }
   }
 
@@ -160,7 +151,7 @@ public final class AlertReplay {
               row.endMicros(),
               Status.FINAL,
               row.totals().grade(view.ruleAt(edgeMicros)),
-              row.totals().bounds(view.view().valueNames().size())));
+              view.view().values(row.totals())));
     }
   }
 }

@@ -67,7 +67,7 @@ final class CopyRows {
 
   /** Passes on each copy that does not follow another of its event by at most two horizons. */
   void countOnce(ExternalSorter.Source sorted, Counted counted) throws IOException {
-    @Nullable Object[] row = new Object[columns.size()];
+    @Nullable Object[] row = ViewCatalog.newRow();
     byte[] counting = {};
     long lastEarliest = 0;
     for (byte[] copy; (copy = sorted.next()) != null; ) {
@@ -86,6 +86,7 @@ final class CopyRows {
       } else {
         counting = copy;
         readContent(in, isSignal, row);
+        row[ViewCatalog.EVENT_TIME] = stamp.midpoint();
         counted.accept(stamp, row);
       }
       lastEarliest = stamp.earliest();
@@ -109,7 +110,7 @@ final class CopyRows {
     row[ViewCatalog.KIND] = isSignal ? settings.signalKind() : settings.authorizationKind();
     row[ViewCatalog.AMOUNT] = isSignal ? null : amount;
     row[ViewCatalog.DEVICE] = "".equals(device) ? null : device;
-    for (int column = ViewCatalog.FIRST_FIELD; column < row.length; column++) {
+    for (int column = ViewCatalog.FIRST_FIELD; column < columns.size(); column++) {
       row[column] = in.tail().remaining() > 0 && in.flag() ? read(column, in) : null;
     }
   }

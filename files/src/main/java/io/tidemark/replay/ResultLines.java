@@ -22,13 +22,13 @@ final class ResultLines {
 
   private record Text(ByteArrayOutputStream rows, ByteArrayOutputStream alerts) {}
 
-  private final ViewCatalog catalog;
+  private final ResultRows decoder;
   private final List<ViewJson> formats;
   private final @Nullable OutputStream rows;
   private final @Nullable OutputStream alerts;
 
   ResultLines(ViewCatalog catalog, @Nullable OutputStream rows, @Nullable OutputStream alerts) {
-    this.catalog = catalog;
+    decoder = new ResultRows(catalog);
     formats = catalog.views().stream().map(ViewJson::new).toList();
     this.rows = rows;
     this.alerts = alerts;
@@ -65,7 +65,6 @@ final class ResultLines {
 
   private Text format(List<byte[]> batch) throws IOException {
     Text text = new Text(new ByteArrayOutputStream(), new ByteArrayOutputStream());
-    ResultRows decoder = new ResultRows(catalog);
     try (JsonGenerator rowLines = JSON.createGenerator(text.rows());
         JsonGenerator alertLines = JSON.createGenerator(text.alerts())) {
       for (byte[] result : batch) {

@@ -8,9 +8,8 @@ import io.tidemark.views.ViewTotals;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Results as rows that sort by window, view and key. An instance decodes them for one thread. */
+/** Results as rows that sort by window, view and key. */
 final class ResultRows {
-  /** Its totals are used again for the view's next row. */
   record Row(
       long endMicros,
       int view,
@@ -20,13 +19,11 @@ final class ResultRows {
       ViewTotals totals) {}
 
   private final List<View> views;
-  private final List<Field> columns;
-  private final ViewTotals[] totalsByView;
+  private final List<List<Field>> keyFields;
 
   ResultRows(ViewCatalog catalog) {
     views = catalog.views();
-    columns = catalog.columns();
-    totalsByView = new ViewTotals[views.size()];
+    keyFields = catalog.keyFields();
   }
 
   static SortKey encode(
@@ -46,16 +43,12 @@ final class ResultRows {
     long endMicros = in.number();
     int index = in.tail().int8();
     List<Object> key = new ArrayList<>(4);
-    for (int column : views.get(index).keyColumns()) {
-      key.add(CopyRows.readValue(columns.get(column), in));
+    for (Field column : keyFields.get(index)) {
+      key.add(CopyRows.readValue(column, in));
     }
     boolean isRow = in.flag();
     boolean isAlert = in.flag();
-    if (totalsByView[index] == null) {
-      totalsByView[index] = new ViewTotals(views.get(index).aggregates().size());
-    }
-    ViewTotals totals = totalsByView[index];
-    totals.clearMeasures();
+    ViewTotals totals = new ViewTotals(views.get(index));
     totals.addMeasures(in.tail());
     return new Row(endMicros, index, key, isRow, isAlert, totals);
   }

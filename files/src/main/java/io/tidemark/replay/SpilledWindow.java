@@ -23,9 +23,6 @@ final class SpilledWindow {
 
   private static final int SLICE_BITS = 16;
 
-  /** When the values enter that the window in memory had. Its measures include them. */
-  private static final long ALREADY_COUNTED = Long.MIN_VALUE;
-
   private final View view;
   private final ExternalSorter bySlice;
   private final ExternalSorter changes;
@@ -37,10 +34,10 @@ final class SpilledWindow {
     this.view = view;
     bySlice = new ExternalSorter(resources.scratch(), resources.windowBytes() / 4);
     changes = new ExternalSorter(resources.scratch(), resources.windowBytes() / 4);
-    addChange(endMicros, window.totals());
+    addChange(endMicros, window.totals().onlySums());
     for (int aggregate = 0; aggregate < view.aggregates().size(); aggregate++) {
       for (Partial value : window.totals().distinctValues(aggregate)) {
-        addPieces(value, ALREADY_COUNTED, true);
+        addPieces(value, endMicros, true);
       }
     }
     for (SlidingWindow.Step step : window.steps()) {
@@ -60,13 +57,13 @@ final class SpilledWindow {
 
   /** Has the totals given at that end too. */
   void stopAt(long endMicros) throws IOException {
-    addChange(endMicros, new ViewTotals(view.aggregates().size()));
+    addChange(endMicros, new ViewTotals(view));
   }
 
   /** Gives the totals at each end where they may have changed, in order. */
   void sweep(Results results) throws IOException {
     findChanges();
-    ViewTotals totals = new ViewTotals(view.aggregates().size());
+    ViewTotals totals = new ViewTotals(view);
     ExternalSorter.Source sorted = changes.sorted();
     boolean hasFiled = false;
     for (byte[] row = sorted.next(), next; row != null; row = next) {
@@ -107,9 +104,9 @@ final class SpilledWindow {
 
   /** All of a slice's values have left before the next slice begins. */
   private void findChanges() throws IOException {
-    ViewTotals slice = new ViewTotals(view.aggregates().size());
+    ViewTotals slice = new ViewTotals(view);
     ExternalSorter.Source sorted = bySlice.sorted();
-    for (byte[] row; (row = sorted.next()) != null; ) {
+    for (byte[] row = sorted.next(), next; row != null; row = next) {
       SortKey.Fields in = Shuffle.fieldsOf(row);
       long endMicros = in.number();
       boolean enters = in.flag();
@@ -120,10 +117,12 @@ final class SpilledWindow {
       } else {
         slice.leave(piece);
       }
-      if (endMicros != ALREADY_COUNTED) {
+      next = sorted.next();
+      // The changes of one end come back in any order, and those of one extreme must not.
+      if (next == null || !Shuffle.beginAlike(row, next, Integer.BYTES + Long.BYTES)) {
         addChange(endMicros, slice);
+        slice.clearMeasures();
       }
-      slice.clearMeasures();
     }
   }
 }

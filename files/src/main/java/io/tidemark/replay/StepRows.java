@@ -68,8 +68,8 @@ final class StepRows {
         throws IOException {
       View view = views.get(index);
       Shuffle.beginGroup(out).tail().int8(index);
-      for (int i = 0; i < view.keyColumns().size(); i++) {
-        CopyRows.writeValue(requireNonNull(row[view.keyColumns().get(i)]), out);
+      for (int i = 0; i < view.keys().size(); i++) {
+        CopyRows.writeValue(requireNonNull(view.keys().get(i).of(row)), out);
       }
       Shuffle.endGroup(out).number(end);
       Partial.writeEvent(view, row, roles, out.tail());
@@ -78,8 +78,7 @@ final class StepRows {
   }
 
   private final ExternalSorter.Source sorted;
-  private final List<View> views;
-  private final List<Field> columns;
+  private final List<List<Field>> keyFields;
   private byte @Nullable [] next;
   private byte[] firstOfKey = {};
   private int groupLength;
@@ -88,8 +87,7 @@ final class StepRows {
 
   StepRows(ExternalSorter.Source sorted, ViewCatalog catalog) throws IOException {
     this.sorted = sorted;
-    views = catalog.views();
-    columns = catalog.columns();
+    keyFields = catalog.keyFields();
     next = sorted.next();
   }
 
@@ -100,8 +98,8 @@ final class StepRows {
     }
     firstOfKey = next;
     fields = Shuffle.fieldsOf(next);
-    for (int column : views.get(fields.tail().int8()).keyColumns()) {
-      if (columns.get(column).type() == Field.Type.STRING) {
+    for (Field column : keyFields.get(fields.tail().int8())) {
+      if (column.type() == Field.Type.STRING) {
         fields.skipText();
       } else {
         fields.number();

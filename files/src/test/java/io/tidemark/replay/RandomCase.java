@@ -52,7 +52,7 @@ final class RandomCase {
 
   /** The last two sort one way as code points, and the other way as UTF-16. */
   private static final List<String> TEXTS =
-      List.of("a", "ab", "O'Neil; \"x\"", "two\nlines", "é", "\uFB01", "\uD83D\uDCB3");
+      List.of("a", "ab", "5%", "O'Neil; \"x\"", "two\nlines", "é", "\uFB01", "\uD83D\uDCB3");
 
   private static final long SECOND = 1_000_000;
 
@@ -123,10 +123,20 @@ final class RandomCase {
   }
 
   private RandomView view(String name) {
-    List<String> key = new ArrayList<>(List.of("key", "kind", "device", "card", "items"));
+    List<String> key =
+        new ArrayList<>(
+            List.of(
+                "key",
+                "kind",
+                "device",
+                "card",
+                "items",
+                "SUBSTRING(card, 1, 1)",
+                "items * 2 - amount",
+                "amount > 2"));
     Collections.shuffle(key, random);
     List<String> aggregates =
-        Stream.generate(this::aggregate).limit(1 + random.nextInt(4)).toList();
+        Stream.generate(() -> formula(pick(0, 0, 1, 2))).limit(1 + random.nextInt(4)).toList();
     int step = pick(1, 1, 2, 3);
     return new RandomView(
         name,
@@ -136,18 +146,85 @@ final class RandomCase {
         pick("1 = 1", "(" + condition(3) + " OR " + condition(1) + ")"),
         key.subList(0, pick(1, 1, 1, 2, 4)),
         aggregates,
-        random.nextInt(8) == 0 ? "" : "\nHAVING COUNT(*) > 0 AND " + having(aggregates.size(), 2));
+        random.nextInt(8) == 0
+            ? ""
+            : "\nHAVING " + pick("COUNT(*) > 0 AND " + having(aggregates.size(), 2), overValues()));
+  }
+
+  /** It is false for an empty window only since its aggregate is NULL there. */
+  private String overValues() {
+    return numeric() + pick(" < ", " <= ", " > ", " >= ") + integer();
+  }
+
+  private String formula(int depth) {
+    if (depth == 0) {
+      return aggregate();
+    }
+    String a = formula(depth - 1);
+    String b = formula(depth - 1);
+    String linear = pick(count(), "SUM(" + number(1) + ")" + filter());
+    return pick(
+        "(" + a + pick(" + ", " - ", " * ", " / ") + b + ")",
+        "(" + a + pick(" + ", " - ", " * ", " / ") + constant() + ")",
+        "(" + linear + " * " + constant() + " - " + pick(count(), "SUM(items)") + ")",
+        "(" + linear + " / " + count() + ")",
+        "COALESCE(" + a + ", " + pick("0", b) + ")",
+        "CASE WHEN " + judgement() + " THEN " + a + pick("", " ELSE " + b, " ELSE 1") + " END",
+        "TIMESTAMPDIFF(SECOND, MIN(event_time)" + filter() + ", MAX(event_time))");
+  }
+
+  private String judgement() {
+    String one =
+        aggregate() + pick(" = ", " <> ", " < ", " >= ") + pick(aggregate(), "" + integer());
+    return pick(
+        one, "NOT " + one, aggregate() + " IS NULL", one + pick(" AND ", " OR ") + overValues());
+  }
+
+  private String constant() {
+    return pick("2", "3", "-4", "0.5", "1.25", "100000000000");
+  }
+
+  private String count() {
+    return "COUNT(" + pick("*", "*", "1", "device", "items") + ")" + filter();
+  }
+
+  private String numeric() {
+    return pick("SUM(", "SUM(", "AVG(", "MIN(", "MAX(", "STDDEV_SAMP(")
+        + number(pick(0, 0, 1, 2))
+        + ")"
+        + filter();
+  }
+
+  private String filter() {
+    return pick("", "", " FILTER (WHERE " + condition(2) + ")");
+  }
+
+  private String number(int depth) {
+    if (depth == 0) {
+      return column(false);
+    }
+    String a = number(depth - 1);
+    return switch (random.nextInt(6)) {
+      case 0, 1 ->
+          "(" + a + pick(" + ", " - ", " * ", " / ") + pick(number(depth - 1), constant()) + ")";
+      case 2 -> "CASE WHEN " + condition(0) + " THEN " + a + pick("", " ELSE 1") + " END";
+      case 3 -> "CASE items WHEN 1 THEN " + a + " WHEN 2 THEN -1 ELSE amount END";
+      case 4 -> "COALESCE(" + a + ", 2)";
+      default -> "(- " + a + ")";
+    };
   }
 
   private String aggregate() {
     String column = pick("key", "amount", "device", "card", "items");
-    return pick(
-            "COUNT(*)",
-            "SUM(amount)",
-            "SUM(items)",
-            "COUNT(DISTINCT " + column + ")",
-            "COUNT(DISTINCT card)")
-        + pick("", "", " FILTER (WHERE " + condition(2) + ")");
+    return switch (random.nextInt(6)) {
+      case 0 -> count();
+      case 1 ->
+          "COUNT(DISTINCT "
+              + pick(column, column, "amount / 2", "SUBSTRING(device, 2)")
+              + ")"
+              + filter();
+      default -> numeric();
+    };
   }
 
   private String having(int named, int depth) {
@@ -158,15 +235,22 @@ final class RandomCase {
           + having(named, depth - 1)
           + ")";
     }
-    String compared = pick("a" + random.nextInt(named), aggregate());
+    String compared = pick("a" + random.nextInt(named), aggregate(), formula(1));
     String comparison = pick(" < ", " <= ", " > ", " >= ");
-    return pick(compared + comparison + integer(), integer() + comparison + compared);
+    return pick(
+        compared + comparison + integer(),
+        integer() + comparison + compared,
+        compared + comparison + formula(pick(0, 1)),
+        compared + " BETWEEN 1 AND 5 / 2");
   }
 
   private String condition(int depth) {
     if (depth > 0 && random.nextInt(3) > 0) {
       String both = condition(depth - 1) + pick(" AND ", " OR ") + condition(depth - 1);
       return pick(both, "(" + both + ")", "NOT (" + both + ")");
+    }
+    if (random.nextInt(4) == 0) {
+      return computedCondition();
     }
     boolean isText = random.nextBoolean();
     String left = column(isText);
@@ -179,6 +263,20 @@ final class RandomCase {
         left + not + "BETWEEN " + literal(isText) + " AND " + literal(isText),
         left + not + "IN (" + literal(isText) + ", " + literal(isText) + ")",
         left + " IS" + not + "NULL");
+  }
+
+  private String computedCondition() {
+    return switch (random.nextInt(4)) {
+      case 0 ->
+          column(true)
+              + pick(" ", " NOT ")
+              + "LIKE "
+              + pick("'a%'", "'_'", "'%i_%'", "'%b'", "'%!%%' ESCAPE '!'");
+      case 1 ->
+          "SUBSTRING(card FROM " + pick("1", "2") + pick("", " FOR 1") + ") >= " + literal(true);
+      case 2 -> "(items > 1) IS " + pick("", "NOT ") + pick("TRUE", "FALSE");
+      default -> number(1) + pick(" > ", " = ") + integer();
+    };
   }
 
   private String column(boolean isText) {

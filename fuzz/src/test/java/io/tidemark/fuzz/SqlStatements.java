@@ -3,6 +3,7 @@ package io.tidemark.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
 import io.tidemark.event.Field;
 import io.tidemark.replay.Replay;
 import io.tidemark.result.AlertGrade;
@@ -11,6 +12,7 @@ import io.tidemark.views.Partial;
 import io.tidemark.views.SlidingWindow;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
+import io.tidemark.views.ViewCodec;
 import io.tidemark.views.sql.SqlFault;
 import io.tidemark.views.sql.SqlScript;
 import java.util.Arrays;
@@ -55,12 +57,18 @@ final class SqlStatements implements FuzzTarget {
           .equals(List.of(view))) {
         throw new AssertionError("Its own text makes another view: " + view.sql());
       }
-      run(view, new Object[catalog.columns().size()]);
-      run(
-          view,
-          catalog.columns().stream()
-              .map(c -> c.type() == Field.Type.STRING ? "a" : (Object) 7L)
-              .toArray());
+      run(view, ViewCatalog.newRow());
+      for (long number : new long[] {0, 7, 1 - Event.AMOUNT_LIMIT}) {
+        Object[] row = ViewCatalog.newRow();
+        for (int i = 0; i < catalog.columns().size(); i++) {
+          row[i] = catalog.columns().get(i).type() == Field.Type.STRING ? "a" : (Object) number;
+        }
+        row[ViewCatalog.EVENT_TIME] = number;
+        run(view, row);
+      }
+      if (!ViewCodec.decode(ViewCodec.encode(view)).equals(view)) {
+        throw new AssertionError("It is not read back as it was saved: " + view.sql());
+      }
     }
   }
 
@@ -82,6 +90,15 @@ final class SqlStatements implements FuzzTarget {
         group by key, window_start, window_end
         """
             .getBytes(UTF_8),
+        """
+        CREATE VIEW d AS SELECT SUBSTRING(id FROM 2 FOR amount), AVG(amount / 3) AS a, STDDEV_SAMP(amount) AS s,
+          TIMESTAMPDIFF(SECOND, MIN(event_time), MAX(TO_TIMESTAMP_LTZ(amount, 0))) AS t,
+          CASE WHEN COUNT(device) = 0 THEN 0.5 ELSE SUM(CASE kind WHEN 'a' THEN -amount END) / s END AS c
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' DAY, INTERVAL '-8' HOUR))
+        WHERE (key LIKE 'a%!_' ESCAPE '!') IS NOT TRUE GROUP BY SUBSTRING(id FROM 2 FOR amount), window_start, window_end
+        HAVING a * 2 >= 7 OR COALESCE(c, 0) > t + MAX(amount * amount)
+        """
+            .getBytes(UTF_8),
         "CREATE VIEW c AS SELECT #ab('1', 2) #cd #ef '3' FROM #gh".getBytes(UTF_8));
   }
 
@@ -93,10 +110,15 @@ final class SqlStatements implements FuzzTarget {
     long step = view.hop().stepMicros();
     Partial partial = new Partial();
     if (view.takes(row)) {
-      partial.add(view, row, view.hop().roles(new Stamp(0, 0), 0, step));
+      partial.add(
+          view,
+          row,
+          view.hop().roles(new Stamp(0, 0), view.hop().stepOf(0), view.hop().stepOf(0) + step));
     }
     SlidingWindow window = new SlidingWindow(view);
     window.moveTo(step, partial);
+    view.values(window.totals());
+    window.totals().grade(view.having());
     window.moveTo(window.nextLeaveMicros(), null);
     if (window.totals().grade(view.having()) != AlertGrade.NONE) {
       throw new AssertionError("An empty window alerts: " + view.sql());

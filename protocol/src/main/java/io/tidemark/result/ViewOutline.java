@@ -25,7 +25,8 @@ public record ViewOutline(
     long sizeMicros,
     long offsetMicros,
     List<Field> keyColumns,
-    List<String> valueNames) {
+    List<String> valueNames,
+    List<ValueType> valueTypes) {
   /** Every partition sends to each that has keys of the view, so the pairs are limited. */
   private static final int MOST_PAIRS = 1 << 16;
 

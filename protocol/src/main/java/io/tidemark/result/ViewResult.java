@@ -18,9 +18,7 @@ public record ViewResult(
     return out.bytes(key.bytes())
         .int64(endMicros)
         .varint(grade.ordinal())
-        .list(
-            values,
-            (to, one) -> to.wideZigzag(one.value()).wideZigzag(one.low()).wideZigzag(one.high()));
+        .list(values, (to, one) -> one.writeTo(to));
   }
 
   public static ViewResult read(WireReader in, Status status) {
@@ -29,7 +27,7 @@ public record ViewResult(
         Micros.read(in),
         status,
         in.oneOf(AlertGrade.values()),
-        in.list(one -> new Bounds(one.wideZigzag(), one.wideZigzag(), one.wideZigzag())));
+        in.list(Bounds::read));
   }
 
   public ViewResult with(Status other) {

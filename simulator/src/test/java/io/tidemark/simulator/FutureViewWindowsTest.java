@@ -17,7 +17,7 @@ import io.tidemark.result.ViewOutline;
 import io.tidemark.testkit.world.World;
 import io.tidemark.views.LiveViews;
 import io.tidemark.views.sql.SqlChange;
-import java.math.BigInteger;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +58,7 @@ class FutureViewWindowsTest {
         LongStream.range(0, 15).mapToObj(back -> idsAt(newestEnd - back * STEP_MICROS)).toList();
 
     assertThat(counts)
-        .allSatisfy(ids -> assertThat(ids.low()).isBetween(BigInteger.ZERO, ids.value()));
+        .allSatisfy(ids -> assertThat(ids.low()).isBetween(BigDecimal.ZERO, ids.value()));
     assertThat(counts).anyMatch(ids -> ids.low().signum() == 0 && ids.high().signum() > 0);
     assertThat(counts.get(14).low()).isPositive();
   }

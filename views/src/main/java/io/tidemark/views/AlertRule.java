@@ -1,14 +1,20 @@
 package io.tidemark.views;
 
+import io.tidemark.views.expr.Operator;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A view's HAVING. It has no NOT, so a more favourable bound can never make it false. */
 public sealed interface AlertRule {
   /** The numbers that a rule is about. */
-  interface Measures {
-    /** Negative, zero or positive, as the number is below, at or above the limit. */
+  interface Totals {
+    /** Negative, zero or positive, as a sum or a count is below, at or above the limit. */
     int compare(int aggregate, Measure measure, long limit);
+
+    /** As {@link Computed#isMet}. What knows only how large the sums can be can't rule it out. */
+    default boolean meets(Computed rule, Measure forAbove) {
+      return true;
+    }
   }
 
   /**
@@ -16,26 +22,57 @@ public sealed interface AlertRule {
    *
    * @param forAbove the measure that {@code >} and {@code >=} compare. The others take its opposite
    */
-  boolean holds(Measures totals, Measure forAbove);
+  boolean holds(Totals totals, Measure forAbove);
 
-  record Threshold(int aggregate, Comparison comparison, long limit) implements AlertRule {
+  /** The same rule about aggregates that have other numbers. */
+  AlertRule renumbered(int[] numbers);
+
+  /** Compares a sum or a count. Every linear rule is made of these. */
+  record Threshold(int aggregate, Operator comparison, long limit) implements AlertRule {
     public Threshold {
-      if (comparison == comparison.mirrored()) {
+      if (!comparison.isInequality()) {
         throw new IllegalArgumentException(comparison + " has no more favourable bound.");
       }
     }
 
     @Override
-    public boolean holds(Measures totals, Measure forAbove) {
+    public boolean holds(Totals totals, Measure forAbove) {
       Measure measure = comparison.holds(1) ? forAbove : forAbove.opposite();
       return comparison.holds(totals.compare(aggregate, measure, limit));
+    }
+
+    @Override
+    public AlertRule renumbered(int[] numbers) {
+      return new Threshold(numbers[aggregate], comparison, limit);
+    }
+  }
+
+  /** Any other comparison, which is judged by the bounds of its two sides. */
+  record Computed(Formula comparison) implements AlertRule {
+    @Override
+    public boolean holds(Totals totals, Measure forAbove) {
+      return totals.meets(this, forAbove);
+    }
+
+    /** {@code LOW} asks whether it surely holds, and {@code HIGH} whether it may. */
+    public boolean isMet(Measures totals, Measure forAbove) {
+      return switch (forAbove) {
+        case VALUE -> comparison.value(totals) instanceof Boolean truth && truth;
+        case LOW -> comparison.interval(totals).isSurely(true);
+        case HIGH -> comparison.interval(totals).mayBe(true);
+      };
+    }
+
+    @Override
+    public AlertRule renumbered(int[] numbers) {
+      return new Computed(comparison.renumbered(numbers));
     }
   }
 
   /** AND if all parts must hold, and otherwise OR. */
   record Junction(boolean all, List<AlertRule> parts) implements AlertRule {
     @Override
-    public boolean holds(Measures totals, Measure forAbove) {
+    public boolean holds(Totals totals, Measure forAbove) {
       for (int i = 0; i < parts.size(); i++) {
         if (parts.get(i).holds(totals, forAbove) != all) {
           return !all;
@@ -43,23 +80,15 @@ public sealed interface AlertRule {
       }
       return all;
     }
-  }
 
-  /** The same rule about aggregates that have other numbers. */
-  default AlertRule renumbered(int[] aggregates) {
-    if (this instanceof Threshold one) {
-      return new Threshold(aggregates[one.aggregate()], one.comparison(), one.limit());
+    @Override
+    public AlertRule renumbered(int[] numbers) {
+      List<AlertRule> others = new ArrayList<>();
+      for (AlertRule part : parts) {
+        others.add(part.renumbered(numbers));
+      }
+      return new Junction(all, List.copyOf(others));
     }
-    Junction junction = (Junction) this;
-    return new Junction(
-        junction.all(),
-        junction.parts().stream().map(part -> part.renumbered(aggregates)).toList());
-  }
-
-  default Stream<Threshold> thresholds() {
-    return this instanceof Threshold one
-        ? Stream.of(one)
-        : ((Junction) this).parts().stream().flatMap(AlertRule::thresholds);
   }
 
   /** The rule of a view without HAVING. */

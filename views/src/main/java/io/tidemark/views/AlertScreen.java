@@ -1,7 +1,11 @@
 package io.tidemark.views;
 
+import io.tidemark.views.expr.Expression.Literal;
+import io.tidemark.views.expr.Operator;
 import io.tidemark.wire.WireReader;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Tells the many keys for which a rule can't hold from the few for which it may, in about 16 bytes
@@ -36,9 +40,9 @@ public final class AlertScreen {
   /** For each of the {@link #places}, below what its ceiling decides no comparison. */
   private final long[] decidingFrom;
 
-  private final AlertRule.Measures ceilings =
+  private final AlertRule.Totals ceilings =
       (aggregate, measure, limit) -> Long.compare(extreme(aggregate, measure), limit);
-  private final AlertRule.Measures nearCeilings =
+  private final AlertRule.Totals nearCeilings =
       (aggregate, measure, limit) -> Long.compare(extreme(aggregate, measure), limit - limit / 4);
 
   /** Each begins with the used bits of its hash, plus one. */
@@ -55,19 +59,17 @@ public final class AlertScreen {
   @SuppressWarnings("UnusedVariable")
   private int prefetched;
 
-  public AlertScreen(View view, AlertRule rule) {
-    this.rule = rule;
+  public AlertScreen(View view, AlertRule having) {
+    List<AlertRule.Threshold> thresholds = new ArrayList<>();
+    rule = loosened(having, view, thresholds);
     isWide = new boolean[view.aggregates().size()];
     places = new int[2 * isWide.length];
     Arrays.fill(places, NO_CEILING);
     decidingFrom = new long[places.length];
     Arrays.fill(decidingFrom, Long.MAX_VALUE);
     int ints = 1;
-    for (AlertRule.Threshold one : rule.thresholds().toList()) {
-      Aggregate aggregate = view.aggregates().get(one.aggregate());
-      isWide[one.aggregate()] =
-          aggregate.function() == Aggregate.Function.SUM
-              && aggregate.operand() instanceof Condition.Column;
+    for (AlertRule.Threshold one : thresholds) {
+      isWide[one.aggregate()] = mayBeLarge(view.aggregates().get(one.aggregate()));
       int side = 2 * one.aggregate() + (one.comparison().holds(1) ? 0 : 1);
       boolean holdsWhenEmpty = one.comparison().holds(Long.compare(0, one.limit()));
       if (!holdsWhenEmpty) {
@@ -80,6 +82,39 @@ public final class AlertScreen {
     }
     slotInts = ints;
     slots = new int[capacity * slotInts];
+  }
+
+  /**
+   * A rule of thresholds alone that holds wherever that one does. It adds them to the list. A
+   * formula can differ from that of an empty window only if one of its aggregates does.
+   */
+  private static AlertRule loosened(
+      AlertRule rule, View view, List<AlertRule.Threshold> thresholds) {
+    List<AlertRule> parts = new ArrayList<>();
+    if (rule instanceof AlertRule.Threshold threshold) {
+      thresholds.add(threshold);
+      return rule;
+    } else if (rule instanceof AlertRule.Junction junction) {
+      for (AlertRule part : junction.parts()) {
+        parts.add(loosened(part, view, thresholds));
+      }
+      return new AlertRule.Junction(junction.all(), parts);
+    } else if (rule.holds(new ViewTotals(view), Measure.HIGH)) {
+      return new AlertRule.Junction(true, List.of());
+    }
+    for (int aggregate : ((AlertRule.Computed) rule).comparison().aggregates()) {
+      parts.add(new AlertRule.Threshold(aggregate, Operator.GREATER, 0));
+      if (mayBeLarge(view.aggregates().get(aggregate))) {
+        parts.add(new AlertRule.Threshold(aggregate, Operator.LESS, 0));
+      }
+    }
+    return loosened(new AlertRule.Junction(false, parts), view, thresholds);
+  }
+
+  /** If not, an event adds just 1 to its ceiling. */
+  private static boolean mayBeLarge(Aggregate aggregate) {
+    return aggregate.function() == Aggregate.Function.SUM
+        && !aggregate.operand().equals(Literal.ONE);
   }
 
   /** Makes room for so many more hashes. To stay within {@code mostBytes} it gives up bits. */
@@ -141,7 +176,7 @@ public final class AlertScreen {
   /** No rule holds for an empty window, so some comparison must come out otherwise than there. */
   private boolean mayHoldHere() {
     for (int side = 0; side < places.length; side++) {
-      if (get(slots, at, side) >= decidingFrom[side]) {
+      if (ceiling(side) >= decidingFrom[side]) {
         return rule.holds(ceilings, Measure.HIGH);
       }
     }
@@ -164,9 +199,13 @@ public final class AlertScreen {
   }
 
   private long extreme(int aggregate, Measure measure) {
-    return measure == Measure.LOW
-        ? -get(slots, at, 2 * aggregate + 1)
-        : get(slots, at, 2 * aggregate);
+    return measure == Measure.LOW ? -ceiling(2 * aggregate + 1) : ceiling(2 * aggregate);
+  }
+
+  /** A full one has lost count, and so rules nothing out. */
+  private long ceiling(int side) {
+    long ceiling = get(slots, at, side);
+    return ceiling == Integer.MAX_VALUE && !isWide[side / 2] ? Long.MAX_VALUE : ceiling;
   }
 
   private long get(int[] table, int slot, int side) {
@@ -183,7 +222,11 @@ public final class AlertScreen {
     for (int head = partial.natural(); !Partial.isEnd(head); head = partial.natural()) {
       long weight = partial.zigzagIf(1);
       Partial.skipValue(head, partial);
-      raise(2 * Partial.aggregateOf(head) + (weight < 0 ? 1 : 0), sign * magnitude(weight));
+      int aggregate = Partial.aggregateOf(head);
+      boolean isCarry = Partial.hasValue(head) && isWide[aggregate];
+      raise(
+          2 * aggregate + (weight < 0 ? 1 : 0),
+          sign * (isCarry ? Long.MAX_VALUE : magnitude(weight)));
     }
   }
 

@@ -65,17 +65,8 @@ public final class MergedView {
     usedFromMicros = all.stream().mapToLong(one -> requireNonNull(usedFrom.get(one))).toArray();
     usedUntilMicros = all.stream().mapToLong(one -> requireNonNull(usedUntil.get(one))).toArray();
     View newest = live.newest();
-    view =
-        new View(
-            newest.name(),
-            newest.sql(),
-            newest.hop(),
-            newest.where(),
-            newest.keyColumns(),
-            List.copyOf(all),
-            newest.valueNames(),
-            rules.lastEntry().getValue(),
-            newest.usedColumns());
+    int[] numbers = newest.aggregates().stream().mapToInt(all::indexOf).toArray();
+    view = newest.with(List.copyOf(all), numbers, rules.lastEntry().getValue());
   }
 
   public View view() {

@@ -32,8 +32,8 @@ public final class Partial {
   }
 
   /**
-   * Takes a term. For a sum, the weight is the events' sum, and the value is empty. For a count of
-   * distinct values, the weight is how many events have that value.
+   * Takes a term. For a sum, the weight is the events' sum, and the value is empty unless it is a
+   * {@link #CARRY}. For any other aggregate, the weight is how many events have that value.
    */
   interface Terms {
     void accept(int aggregate, int roles, long weight, byte[] value, int offset, int length);
@@ -50,6 +50,10 @@ public final class Partial {
   private static final int END_FORM = 3;
 
   private static final byte[] NO_BYTES = {};
+
+  /** The value of a sum's term whose weight is in units of 2^63. */
+  private static final byte[] CARRY = TermValues.keyOf("").bytes();
+
   private static final int[] NO_INDEX = {};
 
   /** Two words for each term: its aggregate and roles with where its value ends, and its weight. */
@@ -100,13 +104,17 @@ public final class Partial {
       if (!values.isNeededBy(i) || !aggregate.filter().accepts(row)) {
         continue;
       }
-      if (aggregate.function() == Aggregate.Function.COUNT_DISTINCT) {
-        int column = ((Condition.Column) aggregate.operand()).index();
-        if (values.has(column)) {
-          values.write(column, writeHead(i << Hop.ROLE_BITS | roles, DISTINCT_FORM, 1, out));
+      int kind = i << Hop.ROLE_BITS | roles;
+      int column = aggregate.plainColumn();
+      Object operand = column < 0 ? aggregate.operand().of(row) : null;
+      if (aggregate.function() == Aggregate.Function.SUM) {
+        if (operand instanceof Long addend) {
+          writeHead(kind, SUM_FORM, addend, out);
         }
-      } else if (aggregate.operand().of(row) instanceof Long addend) {
-        writeHead(i << Hop.ROLE_BITS | roles, SUM_FORM, addend, out);
+      } else if (operand != null) {
+        TermValues.write(operand, writeHead(kind, DISTINCT_FORM, 1, out));
+      } else if (column >= 0 && values.has(column)) {
+        values.write(column, writeHead(kind, DISTINCT_FORM, 1, out));
       }
     }
     writeEnd((roles & Hop.FILED) != 0, out);
@@ -160,11 +168,13 @@ public final class Partial {
         in,
         (aggregate, roles, weight, value, offset, length) -> {
           if (aggregate >= view.aggregates().size()
-              || (view.aggregates().get(aggregate).function() == Aggregate.Function.COUNT_DISTINCT
+              || (view.aggregates().get(aggregate).function() != Aggregate.Function.SUM
                   ? length == 0 || weight <= 0
-                  : length > 0)) {
+                  : length > CARRY.length)) {
             throw new MalformedException(
                 "A partial has a term that fits no aggregate of its view.");
+          } else if (view.aggregates().get(aggregate).isExtreme()) {
+            TermValues.readNumber(value, offset, length);
           }
         });
   }
@@ -178,8 +188,12 @@ public final class Partial {
     return head >> (FORM_BITS + Hop.ROLE_BITS);
   }
 
+  static boolean hasValue(int head) {
+    return (head & END_FORM) == DISTINCT_FORM;
+  }
+
   static void skipValue(int head, WireReader in) {
-    if ((head & END_FORM) == DISTINCT_FORM) {
+    if (hasValue(head)) {
       ViewKey.skipValue(in);
     }
   }
@@ -264,17 +278,25 @@ public final class Partial {
     append(kind, weight, value, offset, length);
   }
 
-  /** The weights of one term have one sign. If that would change, the sum has outgrown the term. */
+  /** The weights of one term have one sign. What outgrows it goes to a term of carries. */
   private boolean addTo(int term, int kind, long weight, byte[] value, int offset, int length) {
     long before = terms[2 * term + 1];
-    boolean fits =
-        kindOf(term) == kind
-            && ((before ^ weight) | ((before + weight) ^ weight)) >= 0
-            && (length == 0
-                || Arrays.equals(
-                    values, startOf(term), startOf(term + 1), value, offset, offset + length));
-    terms[2 * term + 1] += fits ? weight : 0;
-    return fits;
+    if (kindOf(term) != kind
+        || (before ^ weight) < 0
+        || lengthOf(term) != length
+        || (length > 0
+            && !Arrays.equals(
+                values, startOf(term), startOf(term + 1), value, offset, offset + length))) {
+      return false;
+    }
+    long sum = before + weight;
+    if ((sum ^ weight) >= 0 && sum != Long.MIN_VALUE) {
+      terms[2 * term + 1] = sum;
+    } else {
+      terms[2 * term + 1] = sum ^ Long.MIN_VALUE;
+      pass(kind, Long.signum(weight), CARRY, 0, CARRY.length, this::addTerm);
+    }
+    return true;
   }
 
   private void append(int kind, long weight, byte[] value, int offset, int length) {

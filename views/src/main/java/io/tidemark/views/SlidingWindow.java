@@ -20,7 +20,7 @@ public final class SlidingWindow {
 
   public SlidingWindow(View view) {
     sizeMicros = view.hop().sizeMicros();
-    totals = new ViewTotals(view.aggregates().size());
+    totals = new ViewTotals(view);
   }
 
   /**

@@ -1,54 +1,111 @@
 package io.tidemark.views;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.result.Bounds;
 import io.tidemark.result.ViewShape;
+import io.tidemark.views.expr.Expression;
+import io.tidemark.views.expr.Operator;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A view's definition. Columns are indexes into {@link ViewCatalog#columns}.
+ * A view's definition. Columns are indexes into a {@linkplain ViewCatalog#newRow row}.
  *
  * @param sql the statement that made it
- * @param valueNames the names of the first aggregates. Any others appear only in HAVING
- * @param usedColumns all that it mentions
+ * @param keyColumns as in {@link ViewShape}
+ * @param keys what gives each of those its value
+ * @param aggregates those of the selected values come first. Any others serve only HAVING
+ * @param usedColumns all of {@link ViewCatalog#columns} that it mentions
+ * @param emptySumIsZero as in the views of 0.3.0, and not NULL. Its formulas already say so, and a
+ *     new HAVING must follow them
  */
 public record View(
     String name,
     String sql,
     Hop hop,
-    Condition where,
+    Expression where,
     List<Integer> keyColumns,
+    List<Expression> keys,
     List<Aggregate> aggregates,
-    List<String> valueNames,
+    List<Selected> selected,
     AlertRule having,
-    Set<Integer> usedColumns) {
+    Set<Integer> usedColumns,
+    boolean emptySumIsZero) {
 
   public ViewShape shape() {
     return new ViewShape(
-        hop.stepMicros(), hop.sizeMicros(), hop.offsetMicros(), keyColumns, valueNames);
+        hop.stepMicros(),
+        hop.sizeMicros(),
+        hop.offsetMicros(),
+        keyColumns,
+        valueNames(),
+        selected.stream().map(Selected::type).toList());
+  }
+
+  public List<String> valueNames() {
+    return selected.stream().map(Selected::name).toList();
+  }
+
+  /** A result's values. */
+  public List<Bounds> values(Measures totals) {
+    List<Bounds> all = new ArrayList<>(selected.size());
+    for (Selected one : selected) {
+      all.add(one.bounds(totals));
+    }
+    return all;
+  }
+
+  /** The same view with other aggregates, in which its own have those numbers, and another rule. */
+  public View with(List<Aggregate> others, int[] numbers, AlertRule rule) {
+    List<Selected> values = selected.stream().map(one -> one.renumbered(numbers)).toList();
+    return new View(
+        name, sql, hop, where, keyColumns, keys, others, values, rule, usedColumns, emptySumIsZero);
+  }
+
+  /** Whether both give the same values, so that one state can serve them. */
+  public boolean differsOnlyInHaving(View other) {
+    int[] numbers = aggregates.stream().mapToInt(other.aggregates::indexOf).toArray();
+    int[] firsts = other.aggregates.stream().mapToInt(other.aggregates::indexOf).toArray();
+    return shape().equals(other.shape())
+        && where.conjuncts().equals(other.where.conjuncts())
+        && keys.equals(other.keys)
+        && with(aggregates, numbers, having)
+            .selected
+            .equals(other.with(aggregates, firsts, having).selected);
   }
 
   /** Whether the row is one of this view's events: it passes WHERE, and has a whole key. */
   public boolean takes(@Nullable Object[] row) {
-    for (int i = 0; i < keyColumns.size(); i++) {
-      if (row[keyColumns.get(i)] == null) {
+    for (int i = 0; i < keys.size(); i++) {
+      if (keys.get(i).of(row) == null) {
         return false;
       }
     }
     return where.accepts(row);
   }
 
+  /** Of a row that it {@link #takes}. */
+  public List<Object> keyOf(@Nullable Object[] row) {
+    List<Object> key = new ArrayList<>(keys.size());
+    keys.forEach(part -> key.add(requireNonNull(part.of(row))));
+    return key;
+  }
+
   /** Whether the parts of WHERE hold that are only about the kind. */
   public boolean mayTake(String kind) {
-    @Nullable Object[] row = new Object[ViewCatalog.FIRST_FIELD];
+    @Nullable Object[] row = ViewCatalog.newRow();
     row[ViewCatalog.KIND] = kind;
-    return conjuncts(where).filter(View::isAboutKind).allMatch(part -> part.accepts(row));
+    return where.conjuncts().stream().filter(View::isAboutKind).allMatch(part -> part.accepts(row));
   }
 
   /** The other parts of WHERE. */
-  public Stream<Condition> conditionsBeyondKind() {
-    return conjuncts(where).filter(part -> !isAboutKind(part));
+  public Stream<Expression> conditionsBeyondKind() {
+    return where.conjuncts().stream().filter(part -> !isAboutKind(part));
   }
 
   /** A closed range. */
@@ -56,49 +113,39 @@ public record View(
 
   /** WHERE takes no other amount. If that rules any out, it takes no signal either. */
   public Amounts possibleAmounts() {
-    Condition.Operand amount = new Condition.Column(ViewCatalog.AMOUNT);
+    Expression amount = new Expression.Column(ViewCatalog.AMOUNT);
     long least = Long.MIN_VALUE;
     long most = Long.MAX_VALUE;
-    for (Condition part : conjuncts(where).toList()) {
-      if (part instanceof Condition.Compare compare
-          && compare.left().equals(amount)
-          && compare.right() instanceof Condition.Literal literal
+    for (Expression part : where.conjuncts()) {
+      if (part instanceof Expression.Call call
+          && call.operator().isComparison()
+          && call.operand(0).equals(amount)
+          && call.operand(1) instanceof Expression.Literal literal
           && literal.value() instanceof Long limit) {
-        least = compare.comparison().holds(-1) ? least : Math.max(least, limit);
-        most = compare.comparison().holds(1) ? most : Math.min(most, limit);
+        Operator comparison = call.operator();
+        least = comparison.holds(-1) ? least : Math.max(least, limit);
+        most = comparison.holds(1) ? most : Math.min(most, limit);
       }
     }
     return new Amounts(least, most);
   }
 
-  private static Stream<Condition> conjuncts(Condition condition) {
-    return condition instanceof Condition.Junction and && and.decisive() == Condition.Truth.FALSE
-        ? and.parts().stream().flatMap(View::conjuncts)
-        : Stream.of(condition);
+  private static boolean isAboutKind(Expression condition) {
+    return condition.columns(new BitSet()).stream().allMatch(column -> column == ViewCatalog.KIND);
   }
 
-  private static boolean isAboutKind(Condition condition) {
-    return condition
-        .operands()
-        .allMatch(
-            operand ->
-                !(operand instanceof Condition.Column column)
-                    || column.index() == ViewCatalog.KIND);
-  }
-
-  /** The columns that it compares or sums. Of any others it only tells values apart. */
+  /** The columns that it computes with. Of any others it only tells values apart. */
   public int[] computedColumns() {
-    Stream<Condition.Operand> summed =
-        aggregates.stream()
-            .filter(one -> one.function() == Aggregate.Function.SUM)
-            .map(Aggregate::operand);
-    Stream<Condition.Operand> compared =
-        Stream.concat(Stream.of(where), aggregates.stream().map(Aggregate::filter))
-            .flatMap(Condition::operands);
-    return Stream.concat(summed, compared)
-        .filter(Condition.Column.class::isInstance)
-        .mapToInt(operand -> ((Condition.Column) operand).index())
-        .distinct()
-        .toArray();
+    BitSet computed = where.columns(new BitSet());
+    keys.stream()
+        .filter(key -> key instanceof Expression.Call)
+        .forEach(key -> key.columns(computed));
+    for (Aggregate one : aggregates) {
+      one.filter().columns(computed);
+      if (one.plainColumn() < 0) {
+        one.operand().columns(computed);
+      }
+    }
+    return computed.stream().toArray();
   }
 }

@@ -1,9 +1,11 @@
 package io.tidemark.views;
 
+import io.tidemark.event.AddedFields;
 import io.tidemark.event.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What statements have made: the added fields and the views, each in the order of its making. Names
@@ -22,14 +24,29 @@ public record ViewCatalog(List<Field> fields, List<View> views) {
   public static final int DEVICE = 4;
   public static final int FIRST_FIELD = 5;
 
+  /** The stamp's midpoint. It is in a row, but not among the {@link #columns}. */
+  public static final int EVENT_TIME = FIRST_FIELD + AddedFields.MAX_FIELDS;
+
+  static final int ROW_LENGTH = EVENT_TIME + 1;
+
   public ViewCatalog {
     fields = List.copyOf(fields);
     views = List.copyOf(views);
   }
 
-  /** The columns of a row. */
+  /** It has a place for every column that there can be. */
+  public static @Nullable Object[] newRow() {
+    return new Object[ROW_LENGTH];
+  }
+
+  /** The first columns of a row. */
   public List<Field> columns() {
     return Field.columnsWith(fields);
+  }
+
+  /** For each view, the types of its key's values. */
+  public List<List<Field>> keyFields() {
+    return views.stream().map(view -> view.shape().keyFields(fields)).toList();
   }
 
   public boolean hasColumn(String name) {

@@ -7,14 +7,17 @@ import io.tidemark.result.Bounds;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewResult;
 import java.io.IOException;
-import java.math.BigInteger;
+import java.math.BigDecimal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a view's results as the contract spells them. */
 public final class ViewJson {
   private static final SerializedString VALUE = new SerializedString("value");
   private static final SerializedString LOW = new SerializedString("low");
   private static final SerializedString HIGH = new SerializedString("high");
+
+  private static final int LONG_DIGITS = 18;
 
   private final View view;
   private final List<SerializedString> valueNames;
@@ -29,12 +32,7 @@ public final class ViewJson {
       throws IOException {
     out.writeStartObject();
     writeMembers(
-        out,
-        key,
-        endMicros,
-        Status.FINAL,
-        totals.grade(view.having()),
-        totals.bounds(valueNames.size()));
+        out, key, endMicros, Status.FINAL, totals.grade(view.having()), view.values(totals));
     out.writeEndObject();
   }
 
@@ -89,13 +87,15 @@ public final class ViewJson {
     out.writeEndObject();
   }
 
-  private static void writeNumber(JsonGenerator out, SerializedString name, BigInteger number)
-      throws IOException {
+  private static void writeNumber(
+      JsonGenerator out, SerializedString name, @Nullable BigDecimal number) throws IOException {
     out.writeFieldName(name);
-    if (number.bitLength() < Long.SIZE) {
+    if (number == null) {
+      out.writeNull();
+    } else if (number.scale() == 0 && number.precision() <= LONG_DIGITS) {
       out.writeNumber(number.longValue());
     } else {
-      out.writeNumber(number);
+      out.writeNumber(number.toPlainString());
     }
   }
 }

@@ -1,13 +1,12 @@
 package io.tidemark.views;
 
 import io.tidemark.result.AlertGrade;
-import io.tidemark.result.Bounds;
+import io.tidemark.result.ViewKey;
+import io.tidemark.views.expr.Exact;
+import io.tidemark.views.expr.Interval;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
-import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -20,19 +19,46 @@ import org.jspecify.annotations.Nullable;
  * <p>What raises an aggregate is in {@code low} if it is wholly in the window, and in {@code high}
  * if it touches the window. For a negative addend it is the other way round.
  */
-public final class ViewTotals implements AlertRule.Measures {
+public final class ViewTotals implements AlertRule.Totals, Measures {
   private static final int VALUE = Measure.VALUE.ordinal();
   private static final int LOW = Measure.LOW.ordinal();
   private static final int HIGH = Measure.HIGH.ordinal();
-  private static final int OWN_BYTES = 80;
+  private static final int OWN_BYTES = 88;
   private static final int AGGREGATE_BYTES = 28;
 
+  private static final @Nullable RankedValues[] NO_EXTREMES = {};
+
+  private final List<Aggregate> aggregates;
+
+  /** Those of MIN and MAX stay 0. */
   private final WideSums sums;
+
   private final @Nullable DistinctValues[] distinct;
 
-  public ViewTotals(int aggregates) {
-    sums = new WideSums(aggregates * Measure.COUNT);
-    distinct = new DistinctValues[aggregates];
+  /** By aggregate, one for each MIN and MAX. It is empty if there are none. */
+  private final @Nullable RankedValues[] ranked;
+
+  /** Of an empty window. */
+  public ViewTotals(View view) {
+    this(view.aggregates());
+  }
+
+  private ViewTotals(List<Aggregate> aggregates) {
+    this.aggregates = aggregates;
+    sums = new WideSums(aggregates.size() * Measure.COUNT);
+    distinct = new DistinctValues[aggregates.size()];
+    @Nullable RankedValues[] extremes = NO_EXTREMES;
+    for (int i = 0; i < distinct.length; i++) {
+      if (aggregates.get(i).isExtreme()) {
+        extremes = extremes.length == 0 ? new RankedValues[distinct.length] : extremes;
+        extremes[i] = new RankedValues(aggregates.get(i).function() == Aggregate.Function.MAX);
+      }
+    }
+    ranked = extremes;
+  }
+
+  private @Nullable RankedValues rankedOf(int aggregate) {
+    return ranked.length == 0 ? null : ranked[aggregate];
   }
 
   public void enter(Partial step) {
@@ -92,17 +118,23 @@ public final class ViewTotals implements AlertRule.Measures {
                 length));
   }
 
-  public BigInteger get(int aggregate, Measure measure) {
+  /** Of a sum or a count. It is a number of {@link Exact}. */
+  public Object get(int aggregate, Measure measure) {
     return sums.get(aggregate * Measure.COUNT + measure.ordinal());
   }
 
-  /** Those of the first so many aggregates. */
-  public List<Bounds> bounds(int aggregates) {
-    List<Bounds> all = new ArrayList<>(aggregates);
-    for (int i = 0; i < aggregates; i++) {
-      all.add(new Bounds(get(i, Measure.VALUE), get(i, Measure.LOW), get(i, Measure.HIGH)));
-    }
-    return all;
+  @Override
+  public @Nullable Object value(int aggregate) {
+    RankedValues values = rankedOf(aggregate);
+    return values == null ? get(aggregate, Measure.VALUE) : values.value();
+  }
+
+  @Override
+  public Interval interval(int aggregate) {
+    RankedValues values = rankedOf(aggregate);
+    return values == null
+        ? Interval.between(get(aggregate, Measure.LOW), get(aggregate, Measure.HIGH))
+        : values.interval();
   }
 
   public AlertGrade grade(AlertRule having) {
@@ -114,42 +146,91 @@ public final class ViewTotals implements AlertRule.Measures {
     return having.holds(this, Measure.VALUE) ? AlertGrade.LIKELY : AlertGrade.POSSIBLE;
   }
 
-  /** Whether every measure is 0. */
+  /** Whether every measure is that of an empty window. */
   public boolean isZero() {
+    for (RankedValues values : ranked) {
+      if (values != null && !values.isEmpty()) {
+        return false;
+      }
+    }
     return sums.areZero();
   }
 
   public void writeMeasures(WireWriter out) {
     sums.write(out);
+    for (RankedValues values : ranked) {
+      if (values != null) {
+        values.writeChange(out);
+      }
+    }
   }
 
   /** The measures of totals that share no distinct value add up. */
   public void addMeasures(WireReader in) {
     sums.addWritten(in);
+    for (RankedValues values : ranked) {
+      if (values != null) {
+        values.addChange(in);
+      }
+    }
   }
 
-  /** It keeps its distinct values, so that the measures then show how they have changed since. */
+  /** It keeps its distinct values, so that it then writes how its measures have changed since. */
   public void clearMeasures() {
     sums.clear();
+    for (RankedValues values : ranked) {
+      if (values != null) {
+        values.markBaseline();
+      }
+    }
+  }
+
+  /** Totals that have only its sums. With its {@link #distinctValues}, they are all of it. */
+  public ViewTotals onlySums() {
+    ViewTotals only = new ViewTotals(aggregates);
+    for (int index = 0; index < distinct.length * Measure.COUNT; index++) {
+      if (aggregates.get(index / Measure.COUNT).function() == Aggregate.Function.SUM) {
+        only.sums.addFrom(sums, index);
+      }
+    }
+    return only;
   }
 
   /** Partials that give other totals the same distinct values, by entering them. */
   public Iterable<Partial> distinctValues(int aggregate) {
+    RankedValues numbers = rankedOf(aggregate);
     DistinctValues values = distinct[aggregate];
-    if (values == null) {
+    if (numbers != null) {
+      return () ->
+          numbers.counts().entrySet().stream()
+              .map(
+                  one ->
+                      entering(
+                          aggregate,
+                          TermValues.keyOf(one.getKey()),
+                          measure -> one.getValue()[measure]))
+              .iterator();
+    } else if (values == null) {
       return List.of();
     }
-    IntFunction<Partial> ofSlot =
-        slot -> {
-          byte[] value = values.valueAt(slot).bytes();
-          Partial partial = new Partial();
-          partial.addTerm(aggregate, Hop.FILED, values.count(slot, VALUE), value, 0, value.length);
-          partial.addTerm(
-              aggregate, Hop.ENDS | Hop.FITS, values.count(slot, LOW), value, 0, value.length);
-          partial.addTerm(aggregate, Hop.BEGINS, values.count(slot, HIGH), value, 0, value.length);
-          return partial;
-        };
-    return () -> values.used().mapToObj(ofSlot).iterator();
+    return () ->
+        values
+            .used()
+            .mapToObj(
+                slot ->
+                    entering(
+                        aggregate, values.valueAt(slot), measure -> values.count(slot, measure)))
+            .iterator();
+  }
+
+  private static Partial entering(int aggregate, ViewKey distinctValue, IntToLongFunction counts) {
+    byte[] value = distinctValue.bytes();
+    Partial partial = new Partial();
+    partial.addTerm(aggregate, Hop.FILED, counts.applyAsLong(VALUE), value, 0, value.length);
+    partial.addTerm(
+        aggregate, Hop.ENDS | Hop.FITS, counts.applyAsLong(LOW), value, 0, value.length);
+    partial.addTerm(aggregate, Hop.BEGINS, counts.applyAsLong(HIGH), value, 0, value.length);
+    return partial;
   }
 
   public long heapBytes() {
@@ -157,12 +238,20 @@ public final class ViewTotals implements AlertRule.Measures {
     for (DistinctValues values : distinct) {
       bytes += AGGREGATE_BYTES + (values == null ? 0 : values.heapBytes());
     }
+    for (RankedValues values : ranked) {
+      bytes += values == null ? 0 : values.heapBytes();
+    }
     return bytes;
   }
 
   @Override
   public int compare(int aggregate, Measure measure, long limit) {
     return sums.compare(aggregate * Measure.COUNT + measure.ordinal(), limit);
+  }
+
+  @Override
+  public boolean meets(AlertRule.Computed rule, Measure forAbove) {
+    return rule.isMet(this, forAbove);
   }
 
   private void enterTerm(
@@ -209,6 +298,16 @@ public final class ViewTotals implements AlertRule.Measures {
       sums.add(first + VALUE, filed);
       sums.add(first + LOW, lowers ? touching : wholly);
       sums.add(first + HIGH, lowers ? wholly : touching);
+      return;
+    } else if (aggregates.get(aggregate).function() == Aggregate.Function.SUM) {
+      sums.addCarries(first + VALUE, filed);
+      sums.addCarries(first + LOW, lowers ? touching : wholly);
+      sums.addCarries(first + HIGH, lowers ? wholly : touching);
+      return;
+    }
+    RankedValues numbers = rankedOf(aggregate);
+    if (numbers != null) {
+      numbers.add(TermValues.readNumber(value, offset, length), filed, wholly, touching);
       return;
     }
     DistinctValues values = distinct[aggregate];

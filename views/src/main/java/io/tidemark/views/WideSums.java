@@ -1,5 +1,6 @@
 package io.tidemark.views;
 
+import io.tidemark.views.expr.Exact;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.math.BigInteger;
@@ -28,13 +29,26 @@ final class WideSums {
     }
   }
 
+  /** Adds so many times 2^63. */
+  void addCarries(int index, long carries) {
+    wrap(index, (carries + 1) >> 1);
+    add(index, carries % 2 == 0 ? 0 : Long.MIN_VALUE);
+  }
+
   int compare(int index, long other) {
     return wraps(index) == 0 ? Long.compare(sums[index], other) : Long.signum(wraps(index));
   }
 
-  BigInteger get(int index) {
-    BigInteger sum = BigInteger.valueOf(sums[index]);
-    return wraps(index) == 0 ? sum : sum.add(BigInteger.valueOf(wraps(index)).shiftLeft(Long.SIZE));
+  /** As a number of {@link Exact}. */
+  Object get(int index) {
+    return wraps(index) == 0
+        ? (Object) sums[index]
+        : Exact.add(sums[index], Exact.of(BigInteger.valueOf(wraps(index)).shiftLeft(Long.SIZE)));
+  }
+
+  void addFrom(WideSums other, int index) {
+    add(index, other.sums[index]);
+    wrap(index, other.wraps(index));
   }
 
   void write(WireWriter out) {

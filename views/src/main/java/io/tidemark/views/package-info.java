@@ -4,8 +4,10 @@
  *
  * <pre>
  * rows of one key --add--> Partial --merge--> a step's Partial --> SlidingWindow --> ViewTotals
+ *                                                                  result <--Formula-----'
  * </pre>
  *
- * A row is an array with a String, a Long or null for each of {@link ViewCatalog#columns}.
+ * A row is an array with a String, a Long or null for each of {@link ViewCatalog#columns}, and then
+ * the event's time.
  */
 package io.tidemark.views;

@@ -2,6 +2,7 @@ package io.tidemark.views;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.result.AlertGrade;
 import io.tidemark.views.sql.SqlScript;
 import io.tidemark.views.sql.ViewLimits;
 import io.tidemark.wire.WireReader;
@@ -15,6 +16,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AlertScreenTest {
   private static final long SECOND = 1_000_000;
@@ -78,13 +81,77 @@ class AlertScreenTest {
       many.write(out);
       many.merge(new WireReader(out.toBytes()));
     }
-    ViewTotals totals = new ViewTotals(2);
+    ViewTotals totals = new ViewTotals(VIEW);
     totals.enter(many);
     totals.enter(one);
     totals.leave(many);
-    assertThat(totals.get(1, Measure.LOW)).isOne();
+    assertThat(VIEW.values(totals).get(1).low()).isOne();
     totals.leave(one);
     assertThat(totals.isZero()).isTrue();
+  }
+
+  @Test
+  void aCountBeyondItsCeilingIsNotRuledOut() {
+    View view = view("COUNT(*) > 3000000000");
+    Partial many = new Partial();
+    many.merge(new WireReader(partial(view, 1, 1)));
+    WireWriter out = new WireWriter();
+    for (int doubling = 0; doubling < 33; doubling++) {
+      out.clear();
+      many.write(out);
+      many.merge(new WireReader(out.toBytes()));
+    }
+
+    assertThat(new AlertScreen(view, view.having()).add(7, new WireReader(out.toBytes()))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SUM(amount) < 20",
+        "AVG(amount) >= 0",
+        "COUNT(*) FILTER (WHERE amount < 0) / COUNT(*) <= 0.25",
+        "MIN(amount) >= 0",
+        "MAX(amount) - MIN(amount) <= 0",
+        "STDDEV_SAMP(amount) < 1",
+        "COALESCE(SUM(amount), 0) * COUNT(DISTINCT amount) < 0",
+        "SUM(amount * amount * -amount) > 1",
+        "SUM(amount * 40000000) > 9000000000000000000",
+        "COUNT(*) > 1 AND COUNT(amount) * COUNT(amount) < 5"
+      })
+  void itRulesOutNoKeyThatHasAGrade(String having) {
+    View view = view(having);
+    Random random = new Random(1);
+    long[] amounts = {0, 0, 1, -1, 30, -30, 99_999_999_999L, 99_999_999_998L};
+    int graded = 0;
+    for (int key = 0; key < 2_000; key++) {
+      AlertScreen screen = new AlertScreen(view, view.having());
+      ViewTotals totals = new ViewTotals(view);
+      Partial merged = new Partial();
+      for (int left = random.nextInt(7); left > 0; left--) {
+        byte[] one =
+            partial(view, amounts[random.nextInt(amounts.length)], random.nextLong(2 * SECOND));
+        screen.add(key, new WireReader(one));
+        merged.merge(new WireReader(one));
+      }
+      totals.enter(merged);
+      WireWriter out = new WireWriter();
+      merged.write(out);
+      AlertScreen ofMerged = new AlertScreen(view, view.having());
+      boolean mergedMayHold = ofMerged.add(key, new WireReader(out.toBytes()));
+
+      assertThat(screen.subtract(key, new WireReader(out.toBytes()))).isEqualTo(mergedMayHold);
+      if (totals.grade(view.having()) != AlertGrade.NONE) {
+        assertThat(mergedMayHold).as("key %d", key).isTrue();
+        graded++;
+      }
+    }
+    assertThat(graded).isPositive();
+  }
+
+  private static View view(String having) {
+    String sql = VIEW.sql().replaceFirst("HAVING .*", "HAVING " + having);
+    return SqlScript.apply(sql, ViewCatalog.EMPTY, new ViewLimits(SECOND, SECOND)).views().get(0);
   }
 
   private static void leaveAllBut(int kept, Deque<Added> held, AlertScreen screen) {
@@ -94,9 +161,13 @@ class AlertScreenTest {
   }
 
   private static byte[] partial(long amount) {
+    return partial(VIEW, amount, 1);
+  }
+
+  private static byte[] partial(View view, long amount, long latestMicros) {
     WireWriter out = new WireWriter();
     Object[] row = {"a", "m", "authorization", amount, "a long device"};
-    Partial.writeEvent(VIEW, row, VIEW.hop().roles(1, 1, 0, SECOND), out);
+    Partial.writeEvent(view, row, view.hop().roles(0, latestMicros, 0, SECOND), out);
     return out.toBytes();
   }
 }

@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import io.tidemark.result.AlertGrade;
+import io.tidemark.result.Bounds;
 import io.tidemark.time.Stamp;
 import io.tidemark.views.sql.SqlScript;
 import io.tidemark.views.sql.ViewLimits;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
-import java.math.BigInteger;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -23,7 +24,8 @@ class PartialTest {
   private static final View VIEW =
       SqlScript.apply(
               """
-              CREATE VIEW v AS SELECT SUM(amount) AS total, COUNT(DISTINCT device) AS devices
+              CREATE VIEW v AS SELECT SUM(amount) AS total, COUNT(DISTINCT device) AS devices,
+                MAX(amount) AS most, MIN(amount / 7) AS least, STDDEV_SAMP(amount) AS spread
               FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '3' SECOND, INTERVAL '6' SECOND))
               GROUP BY key, window_start, window_end HAVING total > 9000000000000000000 OR total < -5
               """,
@@ -57,7 +59,7 @@ class PartialTest {
       whole.moveTo(end, partial(events, end - STEP, end));
 
       assertThat(measures(merged)).isEqualTo(measures(whole));
-      assertThat(merged.totals().get(1, Measure.HIGH).signum()).isEqualTo(end < 12 * STEP ? 1 : 0);
+      assertThat(measures(merged).get(1).high().signum()).isEqualTo(end < 12 * STEP ? 1 : 0);
     }
   }
 
@@ -72,12 +74,13 @@ class PartialTest {
 
       window.moveTo(STEP, step);
 
-      assertThat(window.totals().get(0, Measure.LOW))
-          .isEqualTo(BigInteger.valueOf(amount).shiftLeft(31));
+      assertThat(measures(window).get(0).low())
+          .isEqualTo(BigDecimal.valueOf(amount).multiply(BigDecimal.valueOf(1L << 31)));
       assertThat(window.totals().grade(VIEW.having())).isEqualTo(AlertGrade.CERTAIN);
+      assertThat(measures(window).get(4)).isEqualTo(Bounds.of(0, 0, 0));
       assertThat(step.heapBytes()).isLessThan(4_000);
       window.moveTo(window.nextLeaveMicros(), null);
-      assertThat(measures(window)).containsOnly(BigInteger.ZERO);
+      assertThat(window.totals().isZero()).isTrue();
     }
   }
 
@@ -119,12 +122,7 @@ class PartialTest {
     into.merge(new WireReader(out.toBytes()));
   }
 
-  private static List<BigInteger> measures(SlidingWindow window) {
-    List<BigInteger> all = new ArrayList<>();
-    for (Measure measure : Measure.values()) {
-      all.add(window.totals().get(0, measure));
-      all.add(window.totals().get(1, measure));
-    }
-    return all;
+  private static List<Bounds> measures(SlidingWindow window) {
+    return VIEW.values(window.totals());
   }
 }

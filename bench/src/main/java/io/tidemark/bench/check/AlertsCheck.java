@@ -36,17 +36,11 @@ final class AlertsCheck {
   private final RunPlan plan;
   private final List<ReceivedAlerts.Followed> views;
   private final List<ViewSample> samples;
-  private final int columnCount;
 
   AlertsCheck(Observations seen) {
     this.seen = seen;
     plan = seen.plan();
     views = seen.alerts().views();
-    columnCount =
-        1
-            + views.stream()
-                .flatMap(view -> view.definition().usedColumns().stream())
-                .reduce(ViewCatalog.DEVICE, Math::max);
     samples = views.stream().map(this::emptySample).toList();
   }
 
@@ -77,6 +71,7 @@ final class AlertsCheck {
     for (CountedEvent event : events) {
       if (plan.settings().windowOf(event.midpointMicros()) == window) {
         @Nullable Object[] columns = columnsOf(draw.at(event.serial()).toEvent());
+        columns[ViewCatalog.EVENT_TIME] = event.midpointMicros();
         samples.forEach(sample -> sample.offer(event, columns));
       }
     }
@@ -84,8 +79,7 @@ final class AlertsCheck {
 
   private @Nullable Object[] columnsOf(Event event) {
     List<@Nullable Object> fields = event.fields();
-    @Nullable Object[] columns =
-        new Object[Math.max(columnCount, ViewCatalog.FIRST_FIELD + fields.size())];
+    @Nullable Object[] columns = ViewCatalog.newRow();
     columns[ViewCatalog.ID] = event.id();
     columns[ViewCatalog.KEY] = event.key();
     columns[ViewCatalog.KIND] = plan.settings().nameOf(event.kind());

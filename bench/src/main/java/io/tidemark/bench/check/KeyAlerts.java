@@ -3,15 +3,16 @@ package io.tidemark.bench.check;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.result.AlertGrade;
-import io.tidemark.result.Bounds;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewResult;
 import io.tidemark.views.Aggregate;
 import io.tidemark.views.AlertRule;
 import io.tidemark.views.Measure;
+import io.tidemark.views.Measures;
 import io.tidemark.views.View;
-import java.math.BigInteger;
+import io.tidemark.views.expr.Exact;
+import io.tidemark.views.expr.Interval;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -20,16 +21,15 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out one key's alerts from its events, by the contract's words. It shares a view's parsed
- * conditions with the owners, and none of their arithmetic.
+ * Works out one key's alerts from its events, by the contract's words. It shares a view's
+ * expressions with the owners, and nothing of how they add up a window.
  */
-final class KeyAlerts {
+final class KeyAlerts implements Measures {
   /**
    * One of the key's events.
    *
@@ -83,7 +83,7 @@ final class KeyAlerts {
       }
       AlertGrade grade = grade();
       if (grade != before) {
-        alerts.add(new ViewResult(key, end, Status.FINAL, grade, values()));
+        alerts.add(new ViewResult(key, end, Status.FINAL, grade, view.values(this)));
       }
       before = grade;
     }
@@ -152,6 +152,9 @@ final class KeyAlerts {
       Stream<AlertRule> parts = junction.parts().stream();
       return junction.all() ? parts.allMatch(isMet) : parts.anyMatch(isMet);
     }
+    if (rule instanceof AlertRule.Computed computed) {
+      return computed.isMet(this, forAbove);
+    }
     var threshold = (AlertRule.Threshold) rule;
     long above = tally(forAbove, threshold.aggregate()).result();
     long below = tally(forBelow, threshold.aggregate()).result();
@@ -160,18 +163,40 @@ final class KeyAlerts {
       case GREATER_OR_EQUAL -> above >= threshold.limit();
       case LESS -> below < threshold.limit();
       case LESS_OR_EQUAL -> below <= threshold.limit();
-      case EQUAL, NOT_EQUAL -> throw new IllegalStateException("HAVING has " + threshold);
+      default -> throw new IllegalStateException("HAVING has " + threshold);
     };
   }
 
-  private List<Bounds> values() {
-    return IntStream.range(0, view.valueNames().size())
-        .mapToObj(
-            aggregate ->
-                new Bounds(
-                    BigInteger.valueOf(tally(Measure.VALUE, aggregate).result()),
-                    BigInteger.valueOf(tally(Measure.LOW, aggregate).result()),
-                    BigInteger.valueOf(tally(Measure.HIGH, aggregate).result())))
-        .toList();
+  @Override
+  public @Nullable Object value(int aggregate) {
+    return view.aggregates().get(aggregate).isExtreme()
+        ? extreme(aggregate, Measure.VALUE, isMax(aggregate))
+        : (Object) tally(Measure.VALUE, aggregate).result();
+  }
+
+  @Override
+  public Interval interval(int aggregate) {
+    if (!view.aggregates().get(aggregate).isExtreme()) {
+      return Interval.between(
+          tally(Measure.LOW, aggregate).result(), tally(Measure.HIGH, aggregate).result());
+    }
+    Object least = extreme(aggregate, Measure.HIGH, false);
+    Object most = extreme(aggregate, Measure.HIGH, true);
+    Object sure = extreme(aggregate, Measure.LOW, isMax(aggregate));
+    if (least == null || most == null) {
+      return Interval.NULL;
+    } else if (sure == null) {
+      return Interval.between(least, most).orNull(true);
+    }
+    return isMax(aggregate) ? Interval.between(sure, most) : Interval.between(least, sure);
+  }
+
+  private boolean isMax(int aggregate) {
+    return view.aggregates().get(aggregate).function() == Aggregate.Function.MAX;
+  }
+
+  private @Nullable Object extreme(int aggregate, Measure measure, boolean greatest) {
+    Stream<Object> numbers = tally(measure, aggregate).distinct.keySet().stream();
+    return (greatest ? numbers.max(Exact::compare) : numbers.min(Exact::compare)).orElse(null);
   }
 }

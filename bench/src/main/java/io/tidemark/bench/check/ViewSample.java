@@ -61,8 +61,7 @@ final class ViewSample {
     if (event.midpointMicros() < sinceMicros || !view.takes(columns)) {
       return;
     }
-    List<Object> key = new ArrayList<>(view.keyColumns().size());
-    view.keyColumns().forEach(column -> key.add(requireNonNull(columns[column])));
+    List<Object> key = view.keyOf(columns);
     if (has(key)) {
       List<@Nullable Object> operands = new ArrayList<>(view.aggregates().size());
       for (Aggregate one : view.aggregates()) {

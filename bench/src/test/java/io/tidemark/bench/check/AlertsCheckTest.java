@@ -12,19 +12,15 @@ import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewResult;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
-import io.tidemark.views.Aggregate;
-import io.tidemark.views.AlertRule;
-import io.tidemark.views.Comparison;
-import io.tidemark.views.Condition;
-import io.tidemark.views.Hop;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
 import io.tidemark.views.ViewCodec;
-import java.math.BigInteger;
+import io.tidemark.views.sql.SqlScript;
+import io.tidemark.views.sql.ViewLimits;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -37,22 +33,18 @@ class AlertsCheckTest {
   private static final long SINCE = WorkloadFixtures.START + Micros.SECOND;
   private static final long LIMIT = 40_000;
 
-  /** By key, HAVING SUM(amount) > LIMIT. */
   private static final View VIEW =
-      new View(
-          "spend",
-          "",
-          new Hop(STEP, SIZE, 0),
-          Condition.always(),
-          List.of(ViewCatalog.KEY),
-          List.of(
-              new Aggregate(
-                  Aggregate.Function.SUM,
-                  new Condition.Column(ViewCatalog.AMOUNT),
-                  Condition.always())),
-          List.of("total"),
-          new AlertRule.Threshold(0, Comparison.GREATER, LIMIT),
-          Set.of(ViewCatalog.KEY, ViewCatalog.AMOUNT));
+      SqlScript.apply(
+              """
+              CREATE VIEW spend AS SELECT COALESCE(SUM(amount), 0) AS total
+              FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '0.5' SECOND, INTERVAL '1' SECOND))
+              GROUP BY key, window_start, window_end HAVING total > %d
+              """
+                  .formatted(LIMIT),
+              ViewCatalog.EMPTY,
+              new ViewLimits(STEP, SIZE))
+          .views()
+          .get(0);
 
   private final FakeCluster cluster =
       new FakeCluster(WorkloadFixtures.traffic("'rate': [[0, 600]]", Map.of()));
@@ -115,7 +107,7 @@ class AlertsCheckTest {
   private void alterOneBound() {
     ViewResult old = alerts.get(0);
     Bounds sum = old.values().get(0);
-    Bounds other = new Bounds(sum.value(), sum.low(), sum.high().add(BigInteger.ONE));
+    Bounds other = new Bounds(sum.value(), sum.low(), sum.high().add(BigDecimal.ONE));
     alerts.set(
         0, new ViewResult(old.key(), old.endMicros(), old.status(), old.grade(), List.of(other)));
   }
@@ -176,8 +168,7 @@ class AlertsCheckTest {
       }
     }
     int over = (int) LongStream.of(low, value, high).filter(sum -> sum > LIMIT).count();
-    Bounds sum =
-        new Bounds(BigInteger.valueOf(value), BigInteger.valueOf(low), BigInteger.valueOf(high));
+    Bounds sum = Bounds.of(value, low, high);
     return new ViewResult(
         ViewKey.of(List.of(key)), end, Status.FINAL, AlertGrade.values()[over], List.of(sum));
   }

@@ -16,9 +16,10 @@ import io.tidemark.server.runtime.SetupException;
 import io.tidemark.sort.ExternalSorter;
 import io.tidemark.sort.SortKey;
 import io.tidemark.time.Micros;
+import io.tidemark.views.expr.Exact;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.math.BigInteger;
+import java.math.BigDecimal;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -173,8 +174,14 @@ final class ReceivedAlerts {
         values);
   }
 
-  private static BigInteger number(JsonNode json, String name) {
-    return new BigInteger(json.required(name).asText());
+  private static @Nullable BigDecimal number(JsonNode json, String name) {
+    JsonNode number = json.required(name);
+    if (number.isNull()) {
+      return null;
+    }
+    return number.isDouble()
+        ? Exact.significant(number.decimalValue())
+        : new BigDecimal(number.asText());
   }
 
   /** An empty file claims that no view had an alert. */

@@ -42,8 +42,14 @@ final class ViewTable {
   }
 
   private static String withBounds(JsonNode bounds) {
-    return bounds.get("low").equals(bounds.get("high"))
-        ? bounds.get("value").asText()
-        : "%s (%s to %s)".formatted(bounds.get("value"), bounds.get("low"), bounds.get("high"));
+    String value = text(bounds.get("value"));
+    return bounds.get("low").equals(bounds.get("value"))
+            && bounds.get("high").equals(bounds.get("value"))
+        ? value
+        : "%s (%s to %s)".formatted(value, text(bounds.get("low")), text(bounds.get("high")));
+  }
+
+  private static String text(JsonNode number) {
+    return number.isNull() ? "null" : number.decimalValue().stripTrailingZeros().toPlainString();
   }
 }

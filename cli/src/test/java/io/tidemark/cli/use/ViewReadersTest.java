@@ -23,7 +23,6 @@ import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,8 +104,7 @@ class ViewReadersTest {
 
       assertThat(client.views().join()).contains(view.outline());
       ViewResult result = view.result(List.of(ESCAPE, -5), end, WAIT).join();
-      assertThat(view.outline().named(result))
-          .isEqualTo(Map.of("n", new Bounds(BigInteger.TWO, BigInteger.ONE, BigInteger.TWO)));
+      assertThat(view.outline().named(result)).isEqualTo(Map.of("n", Bounds.of(2, 1, 2)));
       assertThat(view.result(List.of("idle", 1L), WAIT).join().status()).isEqualTo(Status.FINAL);
       assertThatThrownBy(() -> view.result(List.of("", 7), end + 1, WAIT).join())
           .hasMessageContaining("multiple");

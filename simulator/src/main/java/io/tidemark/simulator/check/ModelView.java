@@ -7,12 +7,9 @@ import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewResult;
 import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
-import java.math.BigInteger;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -41,40 +38,31 @@ public record ModelView(
 
   public record Filter(String sql, Predicate<Event> holds) {}
 
+  public enum Total {
+    SUM,
+    DISTINCT,
+    AVG,
+    MIN,
+    MAX,
+    STDDEV_SAMP
+  }
+
   /** A count if it has no column. */
-  public record Sum(@Nullable Column column, boolean isDistinct, @Nullable Filter filter) {
+  public record Sum(@Nullable Column column, Total total, @Nullable Filter filter) {
+    public Sum(@Nullable Column column, boolean isDistinct, @Nullable Filter filter) {
+      this(column, isDistinct ? Total.DISTINCT : Total.SUM, filter);
+    }
+
+    public boolean isCount() {
+      return column == null || total == Total.DISTINCT;
+    }
+
     String sql() {
       String call =
           column == null
               ? "COUNT(*)"
-              : (isDistinct ? "COUNT(DISTINCT " : "SUM(") + column.sql() + ")";
+              : (total == Total.DISTINCT ? "COUNT(DISTINCT " : total + "(") + column.sql() + ")";
       return filter == null ? call : call + " FILTER (WHERE " + filter.sql() + ")";
-    }
-
-    /** Value, low and high, of events that all touch the window. */
-    private long[] of(List<Event> touching, long start, long end) {
-      long[] sums = new long[3];
-      List<Set<Object>> seen = List.of(new HashSet<>(), new HashSet<>(), new HashSet<>());
-      for (Event event : touching) {
-        Object value = column == null ? Long.valueOf(1) : column.value().apply(event);
-        if (value == null || (filter != null && !filter.holds().test(event))) {
-          continue;
-        }
-        Stamp stamp = event.savedStamp();
-        boolean isInside = stamp.earliest() >= start && stamp.latest() < end;
-        boolean lowers = !isDistinct && (Long) value < 0;
-        boolean[] counts = {
-          stamp.midpoint() >= start && stamp.midpoint() < end,
-          isInside || lowers,
-          isInside || !lowers
-        };
-        for (int i = 0; i < 3; i++) {
-          if (counts[i] && (!isDistinct || seen.get(i).add(value))) {
-            sums[i] += isDistinct ? 1 : (Long) value;
-          }
-        }
-      }
-      return sums;
     }
   }
 
@@ -144,33 +132,18 @@ public record ModelView(
                 event ->
                     event.savedStamp().earliest() < end && event.savedStamp().latest() >= start)
             .toList();
+    Function<Sum, ModelAggregate> inWindow = one -> new ModelAggregate(one, touching, start, end);
     AlertGrade grade =
-        holds(touching, end, 1, 2)
-            ? AlertGrade.CERTAIN
-            : holds(touching, end, 0, 0)
-                ? AlertGrade.LIKELY
-                : holds(touching, end, 2, 1) ? AlertGrade.POSSIBLE : AlertGrade.NONE;
-    List<Bounds> values =
-        aggregates.stream()
-            .map(one -> one.of(touching, start, end))
+        having.stream()
             .map(
-                of ->
-                    new Bounds(
-                        BigInteger.valueOf(of[0]),
-                        BigInteger.valueOf(of[1]),
-                        BigInteger.valueOf(of[2])))
-            .toList();
+                all ->
+                    all.stream()
+                        .map(one -> inWindow.apply(one.of()).grade(one))
+                        .min(Comparator.naturalOrder())
+                        .orElseThrow())
+            .max(Comparator.naturalOrder())
+            .orElse(AlertGrade.NONE);
+    List<Bounds> values = aggregates.stream().map(inWindow).map(ModelAggregate::bounds).toList();
     return new ViewResult(ViewKey.of(key), end, Status.FINAL, grade, values);
-  }
-
-  private boolean holds(List<Event> touching, long end, int forAbove, int forBelow) {
-    Predicate<Limit> isMet =
-        one -> {
-          long[] measures = one.of().of(touching, startOf(end), end);
-          return one.isAbove()
-              ? measures[forAbove] > one.limit()
-              : measures[forBelow] <= one.limit();
-        };
-    return having.stream().anyMatch(all -> all.stream().allMatch(isMet));
   }
 }

@@ -21,6 +21,7 @@ import io.tidemark.result.ViewResult;
 import io.tidemark.testkit.oracle.Oracle;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +35,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds every answer about a view, and all that subscribers of alerts got, to {@link ModelView}.
@@ -219,19 +221,23 @@ public final class ViewChecker {
     List<Bounds> most = view.result(key, all, end).values();
     for (int i = 0; i < least.size(); i++) {
       Bounds one = got.values().get(i);
-      boolean isCount =
-          view.aggregates().get(i).column() == null || view.aggregates().get(i).isDistinct();
+      boolean isCount = view.aggregates().get(i).isCount();
       Promise.RIGHT_ANSWERS.require(
-          one.low().compareTo(one.value()) <= 0
-              && one.value().compareTo(one.high()) <= 0
-              && (!isCount || one.value().compareTo(least.get(i).value()) >= 0)
-              && (!isCount || isNearLoss || one.value().compareTo(most.get(i).value()) <= 0),
+          (one.value() == null
+                  ? !isCount
+                  : areInOrder(one.low(), one.value()) && areInOrder(one.value(), one.high()))
+              && (!isCount || areInOrder(least.get(i).value(), one.value()))
+              && (!isCount || isNearLoss || areInOrder(one.value(), most.get(i).value())),
           "%s: got %s, which must lie between %s and %s",
           what,
           got,
           least,
           most);
     }
+  }
+
+  private static boolean areInOrder(@Nullable BigDecimal lower, @Nullable BigDecimal higher) {
+    return lower != null && higher != null && lower.compareTo(higher) <= 0;
   }
 
   /** All that a subscriber got between two places, and the ends that it was told are incomplete. */

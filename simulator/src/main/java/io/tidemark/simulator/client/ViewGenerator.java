@@ -5,10 +5,14 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Field;
 import io.tidemark.event.Kind;
 import io.tidemark.simulator.check.ModelView;
+import io.tidemark.simulator.check.ModelView.Total;
 import io.tidemark.simulator.fault.RandomDraws;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -22,6 +26,34 @@ public final class ViewGenerator {
   private static final ModelView.Column AMOUNT =
       new ModelView.Column(
           "amount", event -> isSignal(event) ? null : Long.valueOf(event.amount()));
+  private static final ModelView.Column DIGIT =
+      new ModelView.Column(
+          "SUBSTRING(device, 2, 1)",
+          event ->
+              event.device() == null
+                  ? null
+                  : event
+                      .device()
+                      .codePoints()
+                      .skip(1)
+                      .limit(1)
+                      .mapToObj(Character::toString)
+                      .collect(Collectors.joining()));
+  private static final ModelView.Column RISK =
+      new ModelView.Column(
+          "CASE WHEN kind = 'signal' THEN -500 ELSE 3 * amount - 7000 END",
+          event -> isSignal(event) ? -500 : 3 * event.amount() - 7000);
+
+  /** One sum can't take it. */
+  private static final ModelView.Column CUBE =
+      new ModelView.Column(
+          "amount * amount * -amount",
+          event -> isSignal(event) ? null : BigInteger.valueOf(-event.amount()).pow(3));
+
+  private static final ModelView.Column SECONDS =
+      new ModelView.Column(
+          "TIMESTAMPDIFF(SECOND, TO_TIMESTAMP_LTZ(0, 0), event_time)",
+          event -> event.savedStamp().midpoint() / Micros.SECOND);
 
   private final World world;
   private final RandomDraws draws;
@@ -62,9 +94,9 @@ public final class ViewGenerator {
   private List<ModelView.Limit> comparisons(ModelView view) {
     ModelView.Sum first = draws.oneIn(4) ? aggregate() : draws.pick(view.aggregates());
     ModelView.Limit decisive =
-        isCount(first) || !draws.oneIn(3)
+        first.isCount() || !draws.oneIn(3)
             ? new ModelView.Limit(first, true, limitFor(first))
-            : new ModelView.Limit(first, false, -1 - limitFor(first) / 8);
+            : new ModelView.Limit(first, false, draws.pick(1, -1) * limitFor(first) / 8);
     ModelView.Sum second = draws.pick(view.aggregates());
     return draws.oneIn(2)
         ? List.of(decisive)
@@ -72,22 +104,23 @@ public final class ViewGenerator {
   }
 
   private long limitFor(ModelView.Sum aggregate) {
-    return draws.roughly(1, isCount(aggregate) ? 12 : 60_000) - 1;
-  }
-
-  private static boolean isCount(ModelView.Sum aggregate) {
-    return aggregate.column() == null || aggregate.isDistinct();
+    return draws.roughly(1, aggregate.isCount() ? 12 : 60_000) - 1;
   }
 
   private ModelView.Sum aggregate() {
     ModelView.Filter filter = draws.oneIn(3) ? draws.pick(filters()) : null;
-    return switch (draws.below(3)) {
+    return switch (draws.below(4)) {
       case 0 -> new ModelView.Sum(null, false, filter);
       case 1 -> new ModelView.Sum(draws.pick(columns()), true, filter);
       default ->
           new ModelView.Sum(
-              draws.pick(Stream.concat(Stream.of(AMOUNT), fields(Field.Type.BIGINT)).toList()),
-              false,
+              draws.pick(
+                  Stream.concat(
+                          Stream.of(AMOUNT, AMOUNT, RISK, CUBE, SECONDS), fields(Field.Type.BIGINT))
+                      .toList()),
+              draws.oneIn(3)
+                  ? Total.SUM
+                  : draws.pick(List.of(Total.AVG, Total.MIN, Total.MAX, Total.STDDEV_SAMP)),
               filter);
     };
   }
@@ -104,12 +137,13 @@ public final class ViewGenerator {
         new ModelView.Filter(
             "NOT amount > 9000", event -> !isSignal(event) && event.amount() <= 9000));
     all.add(new ModelView.Filter("device IN ('d1')", event -> "d1".equals(event.device())));
+    all.add(new ModelView.Filter("id NOT LIKE '%1_'", event -> !event.id().matches(".*1.")));
     return all;
   }
 
   private List<ModelView.Column> columns() {
     return Stream.concat(
-            Stream.of(KEY, ID, DEVICE, KIND, AMOUNT),
+            Stream.of(KEY, ID, DEVICE, KIND, AMOUNT, DIGIT),
             Stream.of(Field.Type.values()).flatMap(this::fields))
         .toList();
   }

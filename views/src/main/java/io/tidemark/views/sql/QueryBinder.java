@@ -1,49 +1,90 @@
 package io.tidemark.views.sql;
 
-import static io.tidemark.views.sql.ConditionBinder.isNamed;
+import static io.tidemark.views.expr.Expression.call;
+import static io.tidemark.views.sql.SqlNodes.isNamed;
 
 import io.tidemark.event.Field;
 import io.tidemark.result.AlertGrade;
+import io.tidemark.result.ValueType;
+import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewShape;
 import io.tidemark.views.Aggregate;
 import io.tidemark.views.AlertRule;
-import io.tidemark.views.Comparison;
-import io.tidemark.views.Condition;
+import io.tidemark.views.Formula;
 import io.tidemark.views.Hop;
+import io.tidemark.views.Selected;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewTotals;
+import io.tidemark.views.expr.Expression;
+import io.tidemark.views.expr.Expression.Literal;
+import io.tidemark.views.expr.Operator;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlSelectKeyword;
+import org.apache.calcite.sql.fun.SqlBetweenOperator;
+import org.apache.calcite.util.Litmus;
 
 /** Turns one parsed query into a view. */
 final class QueryBinder {
-  private static final int MAX_KEY_COLUMNS = 4;
-  private static final int MAX_AGGREGATES = 64;
+  /** Of those that owners keep. One of a statement may take several. */
+  private static final int MAX_KEPT_AGGREGATES = 512;
+
+  private static final BigInteger KEY_LIMIT = BigInteger.TEN.pow(18);
   private static final List<String> WINDOW_COLUMNS = List.of("window_start", "window_end");
 
-  private final ConditionBinder conditions;
   private final ViewLimits limits;
+  private final boolean emptySumIsZero;
+  private final RowScope columns;
+  private final ExpressionBinder rows;
+  private final WindowScope aggregates;
+  private final ExpressionBinder windows;
+  private final FormulaPlanner formulas;
   private final List<Integer> keyColumns = new ArrayList<>();
-  private final List<Aggregate> aggregates = new ArrayList<>();
-  private final List<String> valueNames = new ArrayList<>();
+  private final List<Expression> keys = new ArrayList<>();
+  private final List<Selected> selected = new ArrayList<>();
 
-  /** The grouping columns, and the names that SELECT gives them. */
-  private final List<String> groupNames = new ArrayList<>();
-
-  QueryBinder(List<Field> columns, ViewLimits limits) {
-    conditions = new ConditionBinder(columns);
+  QueryBinder(List<Field> fields, ViewLimits limits, boolean emptySumIsZero) {
     this.limits = limits;
+    this.emptySumIsZero = emptySumIsZero;
+    columns = new RowScope(fields);
+    rows = new ExpressionBinder(columns);
+    aggregates = new WindowScope(rows);
+    windows = new ExpressionBinder(aggregates);
+    formulas = new FormulaPlanner(aggregates.calls, emptySumIsZero);
   }
 
+  /** Only one of this and {@link #bindUpToHaving} may be called, and once. */
   View bind(String name, String sql, SqlNode query) {
+    View values = bindUpToHaving(name, sql, query);
+    SqlNode having = ((SqlSelect) query).getHaving();
+    AlertRule rule = having == null ? AlertRule.never() : rule(having);
+    List<Aggregate> kept = List.copyOf(formulas.aggregates);
+    if (kept.isEmpty()) {
+      throw new SqlFault(query, "This view has no aggregate. " + SqlForms.SELECT);
+    } else if (kept.size() > MAX_KEPT_AGGREGATES) {
+      throw new SqlFault(
+          query,
+          "This view needs %d sums and counts, and may have %d. Divide it."
+              .formatted(kept.size(), MAX_KEPT_AGGREGATES));
+    }
+    View view = view(name, sql, values.hop(), values.where(), rule);
+    if (having != null && new ViewTotals(view).grade(rule) != AlertGrade.NONE) {
+      throw new SqlFault(
+          having,
+          "HAVING must be false for an empty window, or every idle key would alert. Add AND COUNT(*) > 0.");
+    }
+    return view;
+  }
+
+  View bindUpToHaving(String name, String sql, SqlNode query) {
     if (!(query instanceof SqlSelect select)) {
       throw new SqlFault(query, SqlForms.QUERY);
     }
@@ -58,28 +99,25 @@ final class QueryBinder {
       throw new SqlFault(select, "This view has no GROUP BY. " + SqlForms.GROUP_BY);
     }
     SqlNode filter = select.getWhere();
-    Condition where = filter == null ? Condition.always() : conditions.condition(filter);
+    Expression where = filter == null ? Literal.TRUE : rows.condition(filter).expression();
     bindKey(group);
-    select.getSelectList().forEach(this::bindSelected);
-    SqlNode having = select.getHaving();
-    AlertRule rule = having == null ? AlertRule.never() : rule(having);
-    if (aggregates.isEmpty()) {
-      throw new SqlFault(select, "This view has no aggregate. " + SqlForms.SELECT);
-    } else if (having != null && new ViewTotals(aggregates.size()).grade(rule) != AlertGrade.NONE) {
-      throw new SqlFault(
-          having,
-          "HAVING must be false for an empty window, or every idle key would alert. Add AND COUNT(*) > 0.");
-    }
+    select.getSelectList().forEach(item -> bindSelected(item, group));
+    return view(name, sql, hop, where, AlertRule.never());
+  }
+
+  private View view(String name, String sql, Hop hop, Expression where, AlertRule having) {
     return new View(
         name,
         sql,
         hop,
         where,
         List.copyOf(keyColumns),
-        List.copyOf(aggregates),
-        List.copyOf(valueNames),
-        rule,
-        conditions.usedColumns());
+        List.copyOf(keys),
+        List.copyOf(formulas.aggregates),
+        List.copyOf(selected),
+        having,
+        columns.usedColumns(),
+        emptySumIsZero);
   }
 
   /** It goes by what is known, so that a clause which the parser learns later is refused too. */
@@ -103,119 +141,105 @@ final class QueryBinder {
   private void bindKey(SqlNodeList group) {
     for (SqlNode item : group) {
       if (!isWindowColumn(item)) {
-        int column = conditions.column(item, SqlForms.GROUP_BY).index();
-        if (keyColumns.contains(column) || keyColumns.size() == MAX_KEY_COLUMNS) {
-          throw new SqlFault(item, SqlForms.GROUP_BY);
-        }
-        keyColumns.add(column);
+        addKey(item);
       }
-      groupNames.addAll(((SqlIdentifier) item).names);
+      if (item instanceof SqlIdentifier name) {
+        aggregates.groupNames.addAll(name.names);
+      }
     }
-    if (keyColumns.isEmpty()
+    if (keys.isEmpty()
         || !WINDOW_COLUMNS.stream()
             .allMatch(name -> group.stream().anyMatch(item -> isNamed(item, name)))) {
       throw new SqlFault(group, SqlForms.GROUP_BY);
     }
   }
 
-  private void bindSelected(SqlNode item) {
+  private void addKey(SqlNode item) {
+    int column = item instanceof SqlIdentifier name ? columns.indexOf(name, SqlForms.GROUP_BY) : -1;
+    Typed bound = rows.bind(item);
+    Expression key =
+        bound.type() == SqlType.BOOLEAN ? asText(bound.expression()) : bound.expression();
+    boolean isInteger = bound.type() == SqlType.BIGINT && bound.most().compareTo(KEY_LIMIT) < 0;
+    if (keys.contains(key)
+        || keys.size() == ViewKey.MAX_VALUES
+        || key.columns(new BitSet()).isEmpty()) {
+      throw new SqlFault(item, SqlForms.GROUP_BY);
+    } else if (!isInteger && bound.type() != SqlType.STRING && bound.type() != SqlType.BOOLEAN) {
+      throw new SqlFault(item, "A key is a string, a boolean, or an integer of up to 18 digits.");
+    } else if (!bound.fitsAField()) {
+      throw new SqlFault(item, SqlForms.LONG_STRING);
+    }
+    keys.add(key);
+    int computed = isInteger ? ViewShape.COMPUTED_INTEGER : ViewShape.COMPUTED_STRING;
+    keyColumns.add(
+        key instanceof Expression.Column plain ? plain.index() : column < 0 ? computed : column);
+  }
+
+  private static Expression asText(Expression truth) {
+    return call(
+        Operator.CASE,
+        truth,
+        new Literal("true"),
+        call(Operator.NOT, truth),
+        new Literal("false"),
+        Literal.NULL);
+  }
+
+  private void bindSelected(SqlNode item, SqlNodeList group) {
     boolean hasName = item.getKind() == SqlKind.AS;
-    SqlNode selected = hasName ? ((SqlCall) item).operand(0) : item;
-    if (selected instanceof SqlIdentifier) {
-      if (!isWindowColumn(selected)
-          && !keyColumns.contains(conditions.column(selected, SqlForms.SELECT).index())) {
-        throw new SqlFault(selected, "This column is not in GROUP BY. " + SqlForms.SELECT);
-      } else if (hasName) {
-        groupNames.addAll(((SqlCall) item).<SqlIdentifier>operand(1).names);
+    SqlNode node = hasName ? ((SqlCall) item).operand(0) : item;
+    if (node instanceof SqlIdentifier name) {
+      if (!isWindowColumn(name) && !keyColumns.contains(columns.indexOf(name, SqlForms.SELECT))) {
+        throw new SqlFault(name, "This column is not in GROUP BY. " + SqlForms.SELECT);
       }
+    } else if (group.stream().noneMatch(key -> key.equalsDeep(node, Litmus.IGNORE))) {
+      addValue(item, node, hasName);
       return;
     }
-    add(aggregate(selected, SqlForms.SELECT), selected);
-    if (!hasName) {
+    if (hasName) {
+      aggregates.groupNames.addAll(((SqlCall) item).<SqlIdentifier>operand(1).names);
+    }
+  }
+
+  private void addValue(SqlNode item, SqlNode node, boolean hasName) {
+    Typed value = windows.bind(node);
+    Formula formula = formulas.formula(value.expression());
+    if (formula.aggregates().isEmpty()) {
+      throw new SqlFault(node, "This has no aggregate. " + SqlForms.SELECT);
+    } else if (value.type() == SqlType.BOOLEAN) {
+      throw new SqlFault(node, "A value is a number. Write CASE WHEN ... THEN 1 ELSE 0 END.");
+    } else if (!hasName) {
       throw new SqlFault(item, "Name this aggregate, as in COUNT(*) AS n.");
     }
     SqlIdentifier alias = ((SqlCall) item).operand(1);
-    if (!alias.isSimple() || !SqlTokens.NAME.matcher(alias.getSimple()).matches()) {
-      throw new SqlFault(alias, SqlTokens.NAME_RULE);
-    } else if (valueNames.stream().anyMatch(name -> isNamed(alias, name))) {
-      throw new SqlFault(alias, "Another aggregate has this name. Give each its own.");
-    }
-    valueNames.add(alias.getSimple());
+    aggregates.define(alias, value);
+    Aggregate first = formulas.aggregates.get(formula.aggregates().get(0));
+    boolean isNeverNull = formula.expression() instanceof Expression.Column && !first.isExtreme();
+    ValueType type = isNeverNull ? ValueType.INTEGER : ValueType.OPTIONAL_INTEGER;
+    selected.add(
+        new Selected(
+            alias.getSimple(),
+            value.type() == SqlType.DECIMAL ? ValueType.DECIMAL : type,
+            formula));
   }
 
-  private Aggregate aggregate(SqlNode node, String allowed) {
-    boolean filtered = node.getKind() == SqlKind.FILTER;
-    SqlNode function = filtered ? ((SqlCall) node).operand(0) : node;
-    if (!(function instanceof SqlCall call)) {
-      throw new SqlFault(function, allowed);
-    }
-    Condition filter =
-        filtered ? conditions.condition(((SqlCall) node).operand(1)) : Condition.always();
-    SqlLiteral quantifier = call.getFunctionQuantifier();
-    boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
-    if (WindowBinder.isCall(call, "SUM", 1) && !distinct) {
-      Condition.Column column = conditions.column(call.operand(0), SqlForms.AGGREGATE);
-      if (conditions.typeOf(column) != Field.Type.BIGINT) {
-        throw new SqlFault(call.<SqlNode>operand(0), "SUM takes a column of integers.");
-      }
-      return new Aggregate(Aggregate.Function.SUM, column, filter);
-    } else if (WindowBinder.isCall(call, "COUNT", 1) && distinct) {
-      Condition.Column column = conditions.column(call.operand(0), SqlForms.AGGREGATE);
-      return new Aggregate(Aggregate.Function.COUNT_DISTINCT, column, filter);
-    } else if (WindowBinder.isCall(call, "COUNT", 1)
-        && call.operand(0) instanceof SqlIdentifier all
-        && all.isStar()
-        && all.names.size() == 1) {
-      return new Aggregate(Aggregate.Function.SUM, new Condition.Literal(1L), filter);
-    }
-    throw new SqlFault(call, allowed);
+  private AlertRule rule(SqlNode having) {
+    requireInequalities(having);
+    return new RulePlanner(formulas).rule(windows.condition(having).expression());
   }
 
-  private AlertRule rule(SqlNode node) {
+  private static void requireInequalities(SqlNode node) {
+    Operator comparison = ExpressionBinder.COMPARISONS.get(node.getKind());
     if (!(node instanceof SqlCall call)) {
       throw new SqlFault(node, SqlForms.HAVING);
     } else if (call.getKind() == SqlKind.AND || call.getKind() == SqlKind.OR) {
-      return new AlertRule.Junction(
-          call.getKind() == SqlKind.AND, List.of(rule(call.operand(0)), rule(call.operand(1))));
-    }
-    Comparison comparison = ConditionBinder.COMPARISONS.get(call.getKind());
-    if (comparison == null
-        || comparison == Comparison.EQUAL
-        || comparison == Comparison.NOT_EQUAL) {
+      requireInequalities(call.operand(0));
+      requireInequalities(call.operand(1));
+    } else if (call.getOperator() instanceof SqlBetweenOperator between
+        ? between.isNegated()
+        : comparison == null || !comparison.isInequality()) {
       throw new SqlFault(call, SqlForms.HAVING);
     }
-    int limit = call.operand(0) instanceof SqlLiteral ? 0 : 1;
-    return new AlertRule.Threshold(
-        indexOf(call.operand(1 - limit)),
-        limit == 0 ? comparison.mirrored() : comparison,
-        ConditionBinder.integer(call.operand(limit), SqlForms.HAVING));
-  }
-
-  private int indexOf(SqlNode compared) {
-    if (groupNames.stream().anyMatch(name -> isNamed(compared, name))) {
-      throw new SqlFault(
-          compared,
-          "This names a grouping column. Give the aggregate a name of its own. " + SqlForms.HAVING);
-    } else if (compared instanceof SqlIdentifier) {
-      for (int i = 0; i < valueNames.size(); i++) {
-        if (isNamed(compared, valueNames.get(i))) {
-          return i;
-        }
-      }
-      throw new SqlFault(compared, "No aggregate has this name. " + SqlForms.HAVING);
-    }
-    Aggregate aggregate = aggregate(compared, SqlForms.HAVING + " " + SqlForms.AGGREGATE);
-    if (!aggregates.contains(aggregate)) {
-      add(aggregate, compared);
-    }
-    return aggregates.indexOf(aggregate);
-  }
-
-  private void add(Aggregate aggregate, SqlNode at) {
-    if (aggregates.size() == MAX_AGGREGATES) {
-      throw new SqlFault(at, "A view may have at most " + MAX_AGGREGATES + " aggregates.");
-    }
-    aggregates.add(aggregate);
   }
 
   private static boolean isWindowColumn(SqlNode node) {

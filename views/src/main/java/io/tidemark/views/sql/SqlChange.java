@@ -6,7 +6,6 @@ import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Field;
 import io.tidemark.time.Micros;
-import io.tidemark.views.AlertRule;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
 import io.tidemark.views.ViewCodec;
@@ -71,21 +70,6 @@ public final class SqlChange {
   }
 
   private static boolean keepsState(View old, View next) {
-    return old.name().equalsIgnoreCase(next.name())
-        && withoutHaving(old).equals(withoutHaving(next));
-  }
-
-  private static CompiledView withoutHaving(View view) {
-    return ViewCodec.encode(
-        new View(
-            "",
-            "",
-            view.hop(),
-            view.where(),
-            view.keyColumns(),
-            view.aggregates().subList(0, view.valueNames().size()),
-            view.valueNames(),
-            AlertRule.never(),
-            Set.of()));
+    return old.name().equalsIgnoreCase(next.name()) && old.differsOnlyInHaving(next);
   }
 }

@@ -11,10 +11,14 @@ final class SqlForms {
   static final String QUERY =
       "A view is SELECT ... FROM ... [WHERE ...] GROUP BY ... [HAVING ...], and nothing else.";
   static final String AGGREGATE =
-      "An aggregate is COUNT(*), COUNT(DISTINCT column) or SUM(column), with an optional"
-          + " FILTER (WHERE ...).";
+      "An aggregate is COUNT(*), COUNT(DISTINCT x), or COUNT, SUM, AVG, MIN, MAX or STDDEV_SAMP of"
+          + " x, with an optional FILTER (WHERE ...).";
+  static final String FORMULA =
+      "Aggregates and their names are joined with numbers by +, -, *, /, CASE, COALESCE and"
+          + " TIMESTAMPDIFF. Columns and strings go inside an aggregate.";
   static final String SELECT =
-      "SELECT lists grouping columns, and aggregates with AS name. " + AGGREGATE;
+      "SELECT lists grouping columns as GROUP BY spells them, and aggregates with AS name. "
+          + AGGREGATE;
   static final String FROM =
       "Write FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), size)) or FROM"
           + " TABLE(HOP(TABLE events, DESCRIPTOR(event_time), step, size)), with lengths such as"
@@ -24,12 +28,16 @@ final class SqlForms {
   static final String INTERVAL =
       "A length is INTERVAL 'n' SECONDS, MINUTES, HOURS or DAYS, where n is above 0.";
   static final String GROUP_BY =
-      "GROUP BY lists one to four different columns, and window_start and window_end.";
-  static final String CONDITION =
-      "A condition has =, <>, <, <=, >, >=, BETWEEN, IN, IS NULL, AND, OR and NOT, on columns,"
-          + " 'strings' and integers.";
+      "GROUP BY lists one to four different columns or expressions, and window_start and window_end.";
+  static final String EXPRESSION =
+      "An expression has =, <>, <, <=, >, >=, BETWEEN, IN, LIKE, IS NULL, AND, OR, NOT, +, -, *, /,"
+          + " CASE, COALESCE, SUBSTRING and TIMESTAMPDIFF, on columns, 'strings', numbers, TRUE and FALSE.";
+  static final String TIME =
+      "A time is event_time or TO_TIMESTAMP_LTZ(seconds, 0). Subtract with TIMESTAMPDIFF(SECOND, from, to).";
+  static final String LONG_STRING =
+      "Like a field, this string may have 256 bytes of UTF-8, and no U+0000 or U+FFFD.";
   static final String HAVING =
-      "HAVING compares aggregates, or their names, with integers by <, <=, > or >=, and joins"
+      "HAVING compares numbers that come of aggregates by <, <=, > or >=, or by BETWEEN, and joins"
           + " those by AND and OR.";
 
   private SqlForms() {}

@@ -114,8 +114,21 @@ public final class SqlScript {
     }
     in.expect("AS", SqlForms.CREATE);
     SqlNode query = in.query(catalog.columns().stream().map(Field::name).toList());
-    View view = new QueryBinder(catalog.columns(), limits).bind(name, in.textFrom(first), query);
+    String sql = in.textFrom(first);
+    View view =
+        new QueryBinder(catalog.columns(), limits, isOlderView(name, query)).bind(name, sql, query);
     catalog = catalog.with(view);
+  }
+
+  /** A view whose empty sums are 0 keeps that, and so its state, if only its HAVING changes. */
+  private boolean isOlderView(String name, SqlNode query) {
+    return catalog.views().stream()
+        .filter(old -> old.name().equalsIgnoreCase(name) && old.emptySumIsZero())
+        .anyMatch(
+            old ->
+                new QueryBinder(catalog.columns(), limits, true)
+                    .bindUpToHaving(name, "", query)
+                    .differsOnlyInHaving(old));
   }
 
   private void dropView() {

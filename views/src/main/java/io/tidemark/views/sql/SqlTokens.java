@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlNode;
@@ -58,7 +59,12 @@ final class SqlTokens {
           "\"", "'", "order", "limit", "offset", "fetch", "union", "except", "intersect", "join");
 
   private static final Set<String> OPERATORS =
-      Set.of("=", "<>", "!=", "<", "<=", ">", ">=", ",", "and", "or", "not", "is", "in", "between");
+      Set.of(
+          "=", "<>", "!=", "<", "<=", ">", ">=", ",", "and", "or", "not", "is", "in", "between",
+          "+", "-", "*", "/", "like");
+
+  /** In a statement with a CASE, a column of one of these names needs backticks. */
+  private static final Set<String> CASE_WORDS = Set.of("case", "when", "then", "else", "end");
 
   /**
    * Calcite's lexer takes the first for the start of a comment, and skips all up to the end of the
@@ -235,6 +241,9 @@ final class SqlTokens {
   private void markNames(List<Token> tokens, Collection<String> columns) {
     Set<String> names = new HashSet<>();
     columns.forEach(column -> names.add(fold(column)));
+    boolean hasCase =
+        Stream.of(SqlParserImplConstants.CASE, SqlParserImplConstants.THEN)
+            .allMatch(kind -> tokens.stream().anyMatch(token -> token.kind == kind));
     for (int i = 1; i < tokens.size(); i++) {
       Token token = tokens.get(i);
       int before = tokens.get(i - 1).kind;
@@ -244,7 +253,11 @@ final class SqlTokens {
       }
       boolean isCall = after(token).kind == SqlParserImplConstants.LPAREN;
       boolean isUnit = before == SqlParserImplConstants.QUOTED_STRING;
-      if (names.contains(word) && !RESERVED.contains(word) && !isCall && !isUnit) {
+      boolean isKeyword =
+          RESERVED.contains(word)
+              || (hasCase && CASE_WORDS.contains(word))
+              || after(token).kind == SqlParserImplConstants.QUOTED_STRING;
+      if (names.contains(word) && !isKeyword && !isCall && !isUnit) {
         token.kind = SqlParserImplConstants.IDENTIFIER;
       }
     }
@@ -258,7 +271,7 @@ final class SqlTokens {
           switch (token.kind) {
             case SqlParserImplConstants.SELECT, SqlParserImplConstants.AS -> SqlForms.SELECT;
             case SqlParserImplConstants.FROM -> SqlForms.FROM;
-            case SqlParserImplConstants.WHERE -> SqlForms.CONDITION;
+            case SqlParserImplConstants.WHERE -> SqlForms.EXPRESSION;
             case SqlParserImplConstants.GROUP -> SqlForms.GROUP_BY;
             case SqlParserImplConstants.HAVING -> SqlForms.HAVING;
             default -> form;

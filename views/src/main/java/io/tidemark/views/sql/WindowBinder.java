@@ -1,5 +1,7 @@
 package io.tidemark.views.sql;
 
+import static io.tidemark.views.sql.SqlNodes.isCall;
+
 import io.tidemark.time.Micros;
 import io.tidemark.views.Hop;
 import java.util.List;
@@ -8,7 +10,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.calcite.avatica.util.TimeUnitRange;
 import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlIntervalLiteral;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -58,12 +59,6 @@ final class WindowBinder {
     }
     long offsetMicros = hasOffset ? offset(operands.get(operands.size() - 1), limits) : 0;
     return new Hop(stepMicros, sizeMicros, Math.floorMod(offsetMicros, stepMicros));
-  }
-
-  static boolean isCall(SqlCall call, String function, int operands) {
-    return call.getOperator() instanceof SqlFunction called
-        && ConditionBinder.isNamed(called.getNameAsId(), function)
-        && call.operandCount() == operands;
   }
 
   private static long length(SqlNode node, ViewLimits limits) {
@@ -116,7 +111,7 @@ final class WindowBinder {
   }
 
   private static void requireName(SqlNode node, String name) {
-    if (!ConditionBinder.isNamed(node, name)) {
+    if (!SqlNodes.isNamed(node, name)) {
       throw new SqlFault(node, "Only " + name + " is allowed here. " + SqlForms.FROM);
     }
   }

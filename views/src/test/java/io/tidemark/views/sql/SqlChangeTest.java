@@ -11,12 +11,12 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.views.AlertRule;
-import io.tidemark.views.Condition;
 import io.tidemark.views.LiveView;
 import io.tidemark.views.LiveViews;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
 import io.tidemark.views.ViewCodec;
+import io.tidemark.views.expr.Expression.Literal;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -59,12 +59,14 @@ class SqlChangeTest {
             right.name(),
             right.sql(),
             right.hop(),
-            Condition.always(),
+            Literal.TRUE,
             right.keyColumns(),
+            right.keys(),
             right.aggregates(),
-            right.valueNames(),
+            right.selected(),
             right.having(),
-            right.usedColumns());
+            right.usedColumns(),
+            false);
     layout =
         layout.after(
             new Proposal(
@@ -97,10 +99,12 @@ class SqlChangeTest {
               right.hop(),
               right.where(),
               right.keyColumns(),
+              right.keys(),
               List.of(),
-              inRule ? List.of() : right.valueNames(),
+              inRule ? List.of() : right.selected(),
               inRule ? right.having() : AlertRule.never(),
-              right.usedColumns());
+              right.usedColumns(),
+              false);
       assertThatThrownBy(() -> ViewCodec.decode(ViewCodec.encode(forged)))
           .isInstanceOf(MalformedException.class);
     }

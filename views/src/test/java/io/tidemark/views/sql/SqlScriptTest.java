@@ -10,6 +10,8 @@ import io.tidemark.time.Micros;
 import io.tidemark.views.Hop;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
+import io.tidemark.views.ViewCodec;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.parser.impl.SqlParserImplConstants;
 import org.junit.jupiter.api.Tag;
@@ -133,7 +135,7 @@ class SqlScriptTest {
             .get(0);
 
     assertThat(view.valueNames()).containsExactly("count", "value");
-    assertThat(view.aggregates()).hasSize(3);
+    assertThat(view.usedColumns()).contains(ViewCatalog.FIRST_FIELD, ViewCatalog.FIRST_FIELD + 1);
   }
 
   /** The sign ^ marks the place that the error must give. */
@@ -154,12 +156,21 @@ class SqlScriptTest {
           SELECT | SELECT ^DISTINCT | nothing else
           key, COUNT | ^*, COUNT | grouping columns
           key, COUNT | ^device, COUNT | not in GROUP BY
-          COUNT(*) | ^AVG(amount) | SUM(column)
-          COUNT(*) | ^COUNT(device) | COUNT(DISTINCT column)
-          COUNT(*) | ^COUNT(DISTINCT id, device) | COUNT(DISTINCT column)
-          COUNT(*) | ^SUM(DISTINCT amount) | SUM(column)
+          COUNT(*) | ^STDDEV_POP(amount) | STDDEV_SAMP
+          COUNT(*) | MAX(^device) | integers or decimals or times
+          COUNT(*) | AVG(^event_time) | is a TIMESTAMP
+          COUNT(*) | SUM(^COUNT(*)) | An expression has
+          COUNT(*) | COUNT(*) + ^amount | go inside an aggregate
+          COUNT(*) | ^COUNT(*) > 5 | A value is a number
+          COUNT(*) | ^1 + 2 | no aggregate
+          COUNT(*) | ^SUM(amount) / 0 | divides by zero
+          COUNT(*) | SUM(^amount * amount * amount * amount * amount * amount) | 60 digits
+          COUNT(*) | SUM(CASE WHEN amount > 0 THEN 1 ELSE ^'a' END) | an earlier result is a BIGINT
+          COUNT(*) | ^TIMESTAMPDIFF(MONTH, MIN(event_time), MAX(event_time)) | SECOND, MINUTE
+          COUNT(*) | ^MAX(event_time) - MIN(event_time) | TIMESTAMPDIFF
+          COUNT(*) | ^COUNT(DISTINCT id, device) | COUNT(DISTINCT x)
+          COUNT(*) | ^SUM(DISTINCT amount) | COUNT(DISTINCT x)
           COUNT(*) | SUM(^device) | integers
-          COUNT(*) | SUM(^amount * 2) | SUM(column)
           COUNT(*) | ^COUNT(*) OVER () | COUNT(*)
           COUNT(*) AS n | ^COUNT(*) | Name this
           AS n | AS n, SUM(amount) AS ^N | its own
@@ -181,8 +192,15 @@ class SqlScriptTest {
           amount > 0 | key IN ('a', ^5) | STRING is compared with a BIGINT
           amount > 0 | amount > ^12.50 | whole cents
           amount > 0 | amount > ^9223372036854775808 | 64 bits
-          amount > 0 | ^key LIKE 'a%' | BETWEEN, IN
-          amount > 0 | ^amount + 1 > 0 | BETWEEN, IN
+          amount > 0 | ^key ILIKE 'a%' | BETWEEN, IN
+          amount > 0 | key LIKE ^device | LIKE 'pattern'
+          amount > 0 | key LIKE ^'a!b' ESCAPE '!' | only before
+          amount > 0 | ^MOD(amount, 2) > 0 | BETWEEN, IN
+          amount > 0 | ^amount + 1 | where a BOOLEAN belongs
+          amount > 0 | ^SUBSTRING(key, 0, 6) = 'a' | counts from 1
+          amount > 0 | TIMESTAMPDIFF(DAY, ^amount, event_time) > 1 | TO_TIMESTAMP_LTZ
+          BY key, | BY key, ^1, | one to four
+          BY key, | BY key, ^amount / 2, | A key is
           amount > 0 | key = ^"shop" | single quotes
           amount > 0 | key = ^'shop | never closed
           amount > 0 | amount > ^) | BETWEEN, IN
@@ -190,9 +208,9 @@ class SqlScriptTest {
           BY key, | BY key, id, kind, device, ^amount, | one to four
           n > 5 | ^n = 5 | <, <=, > or >=
           n > 5 | ^NOT n < 5 | AND and OR
-          n > 5 | n > ^n | with integers
+          n > 5 | n > ^5.00 | whole cents
           n > 5 | ^amount > 5 | No aggregate
-          n > 5 | ^n > 5 OR SUM(amount) <= 0 | empty window
+          n > 5 | ^n > 5 OR COUNT(amount) <= 0 | empty window
           n > 5 | n > 5 ^ORDER BY n | nothing else
           n > 5 | n > 5 ^LIMIT 1 | nothing else
           n > 5 | n > 5 QUALIFY ^n > 1 | nothing else
@@ -226,6 +244,56 @@ class SqlScriptTest {
   }
 
   @Test
+  void aShortTextThatStandsForVeryMuchIsRefused() {
+    String doubled = "CASE ".repeat(40) + "amount" + " WHEN 1 THEN 1 WHEN 2 THEN 2 END".repeat(40);
+    String names =
+        IntStream.range(0, 40)
+            .mapToObj(i -> ", n%d + n%d AS n%d".formatted(i, i, i + 1))
+            .collect(joining("", "AS n, COUNT(*) AS n0", ""));
+
+    for (String sql :
+        List.of(VIEW.replace("amount >", doubled + " >"), VIEW.replace("AS n", names))) {
+      assertThatThrownBy(() -> apply(sql)).hasMessageContaining("too many parts");
+    }
+  }
+
+  @Test
+  void theLongestChainsOfOperatorsAreSavedAndRun() {
+    for (String sql :
+        List.of(
+            VIEW.replace("amount >", "amount + ".repeat(940) + "amount >"),
+            VIEW.replace("amount >", "amount < 0 OR ".repeat(470) + "amount >"),
+            VIEW.replace("n > 5", "n + ".repeat(940) + "n > 5"),
+            VIEW.replace("n > 5", "n * n + ".repeat(470) + "n > 5"))) {
+      View view = apply(sql).views().get(0);
+
+      assertThat(ViewCodec.decode(ViewCodec.encode(view)).equals(view)).isTrue();
+      assertThat(view.takes(new Object[] {"a", "m", "authorization", 1L, null})).isTrue();
+    }
+  }
+
+  @Test
+  void aPatternWithManyWildcardsDoesNotTryEveryWay() {
+    View view =
+        apply(VIEW.replace("amount > 0", "key LIKE '" + "%a".repeat(100) + "%b'")).views().get(0);
+
+    assertThat(view.takes(new Object[] {"a", "a".repeat(256), "signal", null, null})).isFalse();
+    assertThat(view.takes(new Object[] {"a", "a".repeat(255) + "b", "signal", null, null}))
+        .isTrue();
+  }
+
+  @Test
+  void columnsMayHaveTheNamesOfUnitsAndOfTheWordsOfCase() {
+    String columns = "ALTER TABLE events ADD day INT; ALTER TABLE events ADD end INT;";
+    String age = "TIMESTAMPDIFF(DAY, TO_TIMESTAMP_LTZ(day, 0), event_time) > end";
+
+    assertThat(apply(columns + VIEW.replace("amount > 0", age)).views()).hasSize(1);
+    assertThat(
+            apply(columns + VIEW.replace("amount >", "CASE WHEN day > 1 THEN `end` END >")).views())
+        .hasSize(1);
+  }
+
+  @Test
   void aHugeNumberIsRefusedBeforeItIsParsed() {
     assertThatThrownBy(() -> apply(VIEW + "9".repeat(900_000)))
         .hasMessageContaining("1000 characters");
@@ -239,7 +307,11 @@ class SqlScriptTest {
       for (String use :
           "@;@ '1';@'00';@();@('a');@(key, 1);key @ 'a';key IS @;CAST(key AS @)".split(";")) {
         String sql = VIEW.replace("COUNT(*)", use.replace("@", word.replace("\"", "")));
-        assertThatThrownBy(() -> apply(sql)).isInstanceOf(SqlFault.class);
+        if (sql.contains(" COUNT('a')")) {
+          assertThat(apply(sql).views()).hasSize(1);
+        } else {
+          assertThatThrownBy(() -> apply(sql), "%s", sql).isInstanceOf(SqlFault.class);
+        }
       }
     }
   }
