@@ -11,6 +11,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [late-events-and-the-horizon.md](late-events-and-the-horizon.md) | Who decides that an event is too late? |
 | [counting-once.md](counting-once.md) | How are repeats dropped exactly, in any order? |
 | [keys-of-operations.md](keys-of-operations.md) | How does a cluster remember that a script has run, or that a file was sent? |
+| [sending-a-file-once.md](sending-a-file-once.md) | How does a file count once, if it is repeated, interrupted or sent twice at once? |
 | [trusting-a-clock.md](trusting-a-clock.md) | How does a node find out that its own clock is wrong? |
 | [clock-jumps.md](clock-jumps.md) | What if most clocks jump together, and how is `keep` counted? |
 | [narrowing-clocks.md](narrowing-clocks.md) | How do peers narrow a node's interval, and what does that gain? |

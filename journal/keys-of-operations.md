@@ -20,7 +20,7 @@ Only the last was built. The others were ruled out on paper, and have no numbers
 ## The design
 
 A use is a proposal that no layout takes. Nodes add it to a set when a feed brings it. A read raises a barrier, as a look-up of an event does, so a hold does not delay it.
-A write is saved first and reads afterwards, so of two writers at least one sees the other. Nobody wins, and neither user needs that: scripts only ask whether there is a use, and `send` has a rule for two.
+A write is saved first and reads afterwards, so of two writers at least one sees the other. Nobody wins, and neither user needs that: scripts only ask whether there is a use, and [`send` has a rule for two](sending-a-file-once.md).
 
 The set is complete wherever the changes are. A node takes a peer's word for a stretch of time only if the peer's newest key is older than that stretch. Otherwise the peer sends the keys.
 With that one check taken out, 3 of the 8 cases of `KeysOfOperationsTest` fail.

@@ -1,6 +1,6 @@
 # `send` saves a CSV file that was cut inside its last cell
 
-**Open** for a file whose writer has died, or rests for over a second.
+**[A limit](../../docs/reference/guarantees.md#what-input-cant-show)** for a file whose writer has died, or rests for over a second.
 
 **Found by.** Reading [the decision](../reading-files.md) that let files end without a line end.
 
@@ -18,7 +18,7 @@
 **Fix.** After such a row, `send` waits a second and reads again. If there is more, it saves nothing. Otherwise it says that the row has no line end.
 
 **Why the rest can't be fixed.** A whole file whose last payment is 12 cents, and one that was cut in 1200, have the same bytes. The first must be saved, and the second must not.
-JSON has no such case, and a pipe refuses both. `replay` reads such a file too, but saves nothing.
+JSON has no such case, and a pipe refuses both. `replay` reads such a file too, but saves nothing, and refuses such a pipe.
 
 **Tests.** `CommandsTest.sendSavesNothingOfAFileThatIsStillBeingWritten`. `aFileNeedsNoLastLineEndThoughThatHidesACutInItsLastCell` is expected to fail.
 

@@ -1,6 +1,6 @@
 # A producer can give two lists of pairs one digest
 
-**Open.** [The contract](../../docs/CONTRACT.md) excludes it. No count or sum is affected.
+No count or sum is affected.
 
 **Found by.** Reading, and then a test.
 
@@ -8,7 +8,10 @@
 
 **Cause.** A digest is a 64-bit sum of public hashes.
 
-**Why it can't be fixed.** 0.2.0 promises the same digests after an upgrade, a restore and an import, so the function can't change.
+**Why the digest stays.** 0.2.0 promises the same digests after an upgrade, a restore and an import, so the function can't change.
 Nor would another of 64 bits do: about 2^32 tries give a collision, unless it has a secret, which an import into a new cluster would lack. [Checkpoints](../../docs/reference/audit.md#checkpoints) use SHA-256, and guard against forgery.
 
-**Test.** `ChosenIdsTest.twoListsOfPairsHaveTwoDigests`, which is expected to fail.
+**Fix.** The documents call it a checksum, and a list has a SHA-256 of its deciding events, which the node that is asked computes from the lists of events. Storing one with every final would cost each event a sort and a hash.
+Hashing the pairs themselves would take billions of steps for a busy key. The hash waits until the neighbouring windows are final, and so rests on no provisional list.
+
+**Tests.** `ChosenIdsTest.twoListsOfPairsWithOneChecksumHaveTwoHashes`, and `CommandsTest.aListOfPairsHasTheSha256OfTheEventsThatDecideIt`.

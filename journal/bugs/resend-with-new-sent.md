@@ -1,6 +1,6 @@
 # An event that is sent again with a new `sent`, over two horizons later, counts twice
 
-**Open.** [The contract](../../docs/CONTRACT.md) excludes it.
+**Fixed for files.** The rest is [a limit](../../docs/reference/guarantees.md#what-input-cant-show).
 
 **Found by.** Reading, and then a test on simulated nodes.
 
@@ -8,7 +8,9 @@
 
 **Cause.** An id stands for one event only for two horizons.
 
-**Why it can't be fixed.** The contract lets a producer use an id again after that time, for a new event, which must count. Such an event and such a resend have the same bytes.
+**Fix.** The usual way to meet this was to run `send FILE` twice. The cluster now [remembers the file](../sending-a-file-once.md), as `RepeatedFileTest` shows.
+
+**Why the rest can't be fixed.** The contract lets a producer use an id again after that time, for a new event, which must count. Such an event and such a resend have the same bytes.
 Remembering ids for ever would drop the first, and change stored finals when they are computed again. Our clients keep `sent` on their own resends, and `send` prints the `--sent` for a second run.
 
 **Test.** `LateResendTest.itCountsOnceLaterToo`, which is expected to fail.

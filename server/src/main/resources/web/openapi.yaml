@@ -164,6 +164,28 @@ paths:
                         grade: {$ref: "#/components/schemas/Grade"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/windows/{window}/keys/{key}/pairs/sha256:
+    get:
+      operationId: getPairsHash
+      x-right: read
+      summary: The SHA-256 of the events that decide the list of pairs, once all windows that may hold one are final.
+      parameters:
+        - $ref: "#/components/parameters/window"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: The hash is null unless the status is final.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, sha256]
+                properties:
+                  status: {$ref: "#/components/schemas/Finality"}
+                  sha256: {type: [string, "null"], pattern: "^[0-9a-f]{64}$"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/windows/{window}/keys/{key}/events:
     get:
       operationId: listEvents
@@ -999,7 +1021,7 @@ components:
         certain: {$ref: "#/components/schemas/Count"}
         likely: {$ref: "#/components/schemas/Count"}
         possible: {$ref: "#/components/schemas/Count"}
-        digest: {type: string, pattern: "^[0-9a-f]{16}$", description: "In every result. Equal digests mean equal lists, unless a producer chose ids to collide."}
+        digest: {type: string, pattern: "^[0-9a-f]{16}$", description: "In every result. A checksum against accidents. Against a producer that chooses its ids, use getPairsHash."}
 
     Clock:
       type: object

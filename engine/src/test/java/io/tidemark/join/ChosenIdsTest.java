@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.event.Event;
 import io.tidemark.owner.state.KnownCopies;
-import io.tidemark.testkit.KnownBug;
+import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,13 +21,22 @@ class ChosenIdsTest {
   }
 
   @Test
-  void twoListsOfPairsHaveTwoDigests() {
+  void twoListsOfPairsWithOneChecksumHaveTwoHashes() {
     Difference chosen = chooseIds();
     assertThat(chosen.one).doesNotContainAnyElementsOf(chosen.other);
+    assertThat(digestOf(chosen.one)).isEqualTo(digestOf(chosen.other));
 
-    KnownBug.expectFailure(
-        "digest-forgeable",
-        () -> assertThat(digestOf(chosen.one)).isNotEqualTo(digestOf(chosen.other)));
+    assertThat(sha256Of(chosen.one)).isNotEqualTo(sha256Of(chosen.other));
+  }
+
+  private static String sha256Of(List<String> signals) {
+    var stamp = new Stamp(0, 0);
+    var events = new DecidingEvents(10);
+    events.addAuthorization(Event.authorization("a", "m", 1).withStamp(stamp));
+    signals.stream()
+        .sorted()
+        .forEach(id -> events.addSignal(Event.signal(id, "m").withStamp(stamp)));
+    return events.finish();
   }
 
   /** Each round subtracts neighbours, which leaves half as many and far smaller differences. */

@@ -13,6 +13,7 @@ import java.time.ZoneOffset;
  */
 final class CellTimes {
   private static final int MAX_DIGITS = 18;
+  private static final int DATE_LENGTH = "2027-01-04".length();
   private static final long DAY_SECONDS = 86_400;
 
   private final String text;
@@ -28,7 +29,12 @@ final class CellTimes {
 
   static long micros(String column, String text) throws BadCell {
     try {
-      if (text.length() > 4 && text.charAt(4) == '-') {
+      if (isDate(text)) {
+        throw new BadCell(
+            column,
+            text,
+            "That is a date without a time. With --time, name the column of times by --time-of-day COLUMN, or give --time-of-day 00:00 for midnight UTC.");
+      } else if (text.length() > 4 && text.charAt(4) == '-') {
         return new CellTimes(text).iso();
       }
       int end = text.endsWith(".0") ? text.length() - 2 : text.length();
@@ -45,24 +51,29 @@ final class CellTimes {
     }
   }
 
+  static boolean isDate(String text) {
+    return text.length() == DATE_LENGTH && text.charAt(4) == '-' && text.charAt(7) == '-';
+  }
+
   private long iso() {
     long seconds =
         LocalDate.of(100 * pair() + pair(), after('-'), after('-')).toEpochDay() * DAY_SECONDS;
     long micros = 0;
-    if (skip('T') || skip(' ') || skip('t')) {
-      int hour = pair();
-      int minute = after(':');
-      boolean hasSeconds = skip(':');
-      seconds += LocalTime.of(hour, minute, hasSeconds ? pair() : 0).toSecondOfDay();
-      if (hasSeconds && (skip('.') || skip(','))) {
-        long worth = Micros.SECOND;
-        do {
-          worth /= 10;
-          micros += worth * digit();
-        } while (atDigit());
-      }
-      seconds -= offsetSeconds();
+    expect(skip('T') || skip(' ') || skip('t'));
+    // Spreadsheets write 9:01.
+    int hour = digit();
+    hour = atDigit() ? 10 * hour + digit() : hour;
+    int minute = after(':');
+    boolean hasSeconds = skip(':');
+    seconds += LocalTime.of(hour, minute, hasSeconds ? pair() : 0).toSecondOfDay();
+    if (hasSeconds && (skip('.') || skip(','))) {
+      long worth = Micros.SECOND;
+      do {
+        worth /= 10;
+        micros += worth * digit();
+      } while (atDigit());
     }
+    seconds -= offsetSeconds();
     expect(at == text.length());
     return seconds * Micros.SECOND + micros;
   }

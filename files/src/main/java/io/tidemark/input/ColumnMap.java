@@ -17,12 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which of an input's columns gives each member of an event. Members are numbered: first {@link
- * Event#MEMBERS}, then the time, then the added fields. Each column that is read has a cell. Names
- * match whatever their case, and whatever spaces surround them.
+ * Event#MEMBERS}, then the time and the time of day, then the added fields. Each column that is
+ * read has a cell. Names match whatever their case, and whatever spaces surround them.
  */
 final class ColumnMap {
   static final int TIME = Event.MEMBERS.size();
-  static final int FIRST_FIELD = TIME + 1;
+  static final int TIME_OF_DAY = TIME + 1;
+  static final int FIRST_FIELD = TIME + 2;
 
   /** In place of a cell: the user has left the column out. */
   static final int IGNORED = -1;
@@ -54,6 +55,11 @@ final class ColumnMap {
     if (mapping.timeHeader() != null) {
       renamed.put("--time", mapping.timeHeader());
     }
+    members.add(TIME_OF_DAY, "--time-of-day");
+    String timeOfDay = mapping.timeOfDay();
+    if (timeOfDay != null) {
+      (timeOfDay.matches("\\d\\d?:\\d\\d.*") ? given : renamed).put("--time-of-day", timeOfDay);
+    }
     if (mapping.idPrefix() != null) {
       given.put("id", mapping.idPrefix());
     }
@@ -68,7 +74,10 @@ final class ColumnMap {
       }
       boolean read =
           renamed.containsKey(name)
-              || !(member == TIME || given.containsKey(name) || ignored.contains(name));
+              || !(member == TIME
+                  || member == TIME_OF_DAY
+                  || given.containsKey(name)
+                  || ignored.contains(name));
       String header = fold(renamed.getOrDefault(name, name));
       cellByMember[member] = read ? cellFor(header) : IGNORED;
     }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The line of a CSV input that names its columns, and the separator that it uses. */
 record CsvHeader(long line, char separator, List<String> names) {
@@ -68,17 +67,24 @@ record CsvHeader(long line, char separator, List<String> names) {
     return cells;
   }
 
-  /** The column that a cell of a later header names, or -1. */
-  int columnNamed(@Nullable String cell) {
-    // The parser takes quotes after a byte order mark for text.
-    String name =
-        cell != null && cell.startsWith("\uFEFF") ? cell.substring(1).replace("\"", "") : cell;
+  /** Whether a cell of a row has the name of any column. */
+  boolean has(String cell) {
+    String name = unmarked(cell);
     for (int column = 0; column < names.size(); column++) {
       if (names.get(column).equalsIgnoreCase(name)) {
-        return column;
+        return true;
       }
     }
-    return -1;
+    return false;
+  }
+
+  boolean hasAt(int column, String cell) {
+    return column < names.size() && names.get(column).equalsIgnoreCase(unmarked(cell));
+  }
+
+  /** The parser takes quotes after a byte order mark for text. */
+  private static String unmarked(String cell) {
+    return cell.startsWith("\uFEFF") ? cell.substring(1).replace("\"", "") : cell;
   }
 
   private IllegalArgumentException fault(String what) {

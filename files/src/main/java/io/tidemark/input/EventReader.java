@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class EventReader {
   public enum Mode {
     /**
-     * The input is still being written. Each row is returned as soon as its line ends, reading goes
-     * on after broken syntax, and a CSV row without a line end is taken to be cut off.
+     * The input is still being written. Each row is returned as soon as its line ends, JSON goes on
+     * after a broken line, and a CSV row without a line end is taken to be cut off.
      */
     LIVE,
 
@@ -34,6 +34,9 @@ public final class EventReader {
 
   public static final String NO_EVENTS =
       "The input is empty: it has no events. Did its export fail?";
+
+  public static final String NO_LINE_END =
+      "The row has no line end, so it may have been cut off. End it with a newline.";
 
   private final Syntax syntax;
   private final ColumnMap columns;
@@ -61,7 +64,7 @@ public final class EventReader {
     } else {
       CsvHeader header = CsvHeader.read(in, columns);
       int[] cells = header.cells(columns, unknownIsFault);
-      syntax = text -> new CsvSource(text, live, columns, header, cells);
+      syntax = text -> new CsvSource(text, live, columns, header, cells, converter::isKind);
     }
     source = first < 0 ? () -> null : syntax.rowsOf(in);
   }
@@ -91,7 +94,7 @@ public final class EventReader {
     columns.follow(newestFields);
   }
 
-  /** Null at the end. Unless the input is live, broken syntax is its last row. */
+  /** Null at the end, and after a row whose fault ends with {@link InputRow#REST_UNREAD}. */
   public @Nullable InputRow next() throws IOException {
     RawRow row = source.next();
     InputRow converted = row == null ? null : converter.convert(row, ++rows);

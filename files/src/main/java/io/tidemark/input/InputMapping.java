@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * What the user has said about how an input's columns become events.
  *
  * @param timeHeader the column whose times become stamps
+ * @param timeOfDay if that column has only dates: the column of their times, or one time for all
  * @param uncertaintyMicros how wide those stamps are
  * @param headers for members that the input calls otherwise, its names for them
  * @param constants for members that the input lacks, the text that every row has
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record InputMapping(
     @Nullable String timeHeader,
+    @Nullable String timeOfDay,
     long uncertaintyMicros,
     Map<String, String> headers,
     Map<String, String> constants,
@@ -24,13 +26,16 @@ public record InputMapping(
     @Nullable Integer scale,
     Set<String> ignored) {
   public static final InputMapping NONE =
-      new InputMapping(null, 0, Map.of(), Map.of(), null, null, Set.of());
+      new InputMapping(null, null, 0, Map.of(), Map.of(), null, null, Set.of());
 
   private static final int MAX_SCALE = 10;
 
   public InputMapping {
     if (uncertaintyMicros != 0 && timeHeader == null) {
       throw new IllegalArgumentException("--uncertainty needs --time, to name the times to widen.");
+    }
+    if (timeOfDay != null && timeHeader == null) {
+      throw new IllegalArgumentException("--time-of-day needs --time, to name the dates.");
     }
     // Or else row 11 of part1 and row 1 of part11 would be one event.
     if (idPrefix != null && idPrefix.matches("(?s).*\\d")) {

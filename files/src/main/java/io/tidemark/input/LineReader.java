@@ -9,8 +9,8 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a parser no more than one line at a time, and counts the lines. A parser that fails has
- * then taken nothing of the next line, so that a new one can go on from there.
+ * Reads an input's first lines, and counts them. It gives a pipe's parser one line at a time, so
+ * that no row waits for the next.
  */
 final class LineReader extends Reader {
   static final int MAX_LINE_LENGTH = 1 << 20;
@@ -19,9 +19,9 @@ final class LineReader extends Reader {
   private static final int BYTE_ORDER_MARK = 0xFEFF;
 
   private final BufferedReader in;
-  private @Nullable QuoteWatch quotes;
   private long linesRead;
   private int last;
+  private boolean hasGivenText;
 
   LineReader(InputStream bytes) {
     in = new BufferedReader(new InputStreamReader(bytes, StandardCharsets.UTF_8));
@@ -62,9 +62,16 @@ final class LineReader extends Reader {
 
   @Override
   public int read(char[] into, int offset, int length) throws IOException {
+    if (!hasGivenText && last == '\r' && peek() == '\n') {
+      last = in.read();
+    }
+    hasGivenText = true;
     int count = 0;
-    for (int next = 0; count < length && next != '\n' && next != '\r' && (next = take()) >= 0; ) {
-      into[offset + count++] = (char) next;
+    while (count < length && (last = in.read()) >= 0) {
+      into[offset + count++] = (char) last;
+      if (last == '\n' || last == '\r') {
+        break;
+      }
     }
     return count == 0 && hasEnded() ? -1 : count;
   }
@@ -81,19 +88,8 @@ final class LineReader extends Reader {
     return linesRead;
   }
 
-  /** Shows it each character that is read or skipped from now on. */
-  void watch(QuoteWatch quotes) {
-    this.quotes = quotes;
-  }
-
   boolean hasEnded() {
     return last < 0;
-  }
-
-  void skipRestOfLine() throws IOException {
-    while (last >= 0 && last != '\n' && last != '\r') {
-      take();
-    }
   }
 
   @Override
@@ -108,25 +104,13 @@ final class LineReader extends Reader {
     return next;
   }
 
-  /**
-   * Outside quotes, every kind of line end comes out as one line feed, with no wait for what
-   * follows it.
-   */
+  /** Every kind of line end comes out as one line feed, with no wait for what follows it. */
   private int take() throws IOException {
     int next = in.read();
-    boolean isQuoted = quotes != null && quotes.isOpen();
-    boolean endsSameLine = last == '\r' && next == '\n';
-    if (isQuoted && endsSameLine) {
-      last = next;
-      return last;
-    }
-    last = endsSameLine ? in.read() : next;
-    if (quotes != null) {
-      quotes.take(last == '\r' ? '\n' : last);
-    }
+    last = last == '\r' && next == '\n' ? in.read() : next;
     if (last == '\r' || last == '\n') {
       linesRead++;
-      return isQuoted ? last : '\n';
+      return '\n';
     }
     return last;
   }

@@ -61,7 +61,7 @@ final class RowConverter {
             text,
             "The row has a stamp too. Leave out --time, or add --ignore earliest --ignore latest.");
       }
-      long micros = CellTimes.micros(timeHeader, text);
+      long micros = CellTimes.micros(timeHeader, withTimeOfDay(timeHeader, text, row));
       earliest = micros - mapping.uncertaintyMicros() / 2;
       latest = micros + mapping.uncertaintyMicros() / 2;
     }
@@ -75,6 +75,20 @@ final class RowConverter {
         time("sent", cell(SENT, row)),
         earliest,
         latest);
+  }
+
+  private String withTimeOfDay(String header, String date, RawRow row) throws BadCell {
+    String option = mapping.timeOfDay();
+    if (option == null) {
+      return date;
+    }
+    String time = cell(ColumnMap.TIME_OF_DAY, row);
+    if (time == null) {
+      throw new BadCell(option, "", "With --time-of-day, every row needs a time there.");
+    } else if (!CellTimes.isDate(date)) {
+      throw new BadCell(header, date, "With --time-of-day, give only a date, such as 2027-01-04.");
+    }
+    return date + " " + time;
   }
 
   private Event withFields(Event event, RawRow row) throws BadCell {
@@ -97,6 +111,11 @@ final class RowConverter {
 
   private @Nullable String id(RawRow row, long number) {
     return mapping.idPrefix() == null ? cell(ID, row) : mapping.idPrefix() + number;
+  }
+
+  boolean isKind(String text) {
+    return text.equalsIgnoreCase(settings.authorizationKind())
+        || text.equalsIgnoreCase(settings.signalKind());
   }
 
   private @Nullable String kind(@Nullable String text) {

@@ -2,6 +2,7 @@ package io.tidemark.replay;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.input.EventReader;
+import io.tidemark.input.FileEnd;
 import io.tidemark.input.InputFile;
 import io.tidemark.input.InputMapping;
 import io.tidemark.time.Micros;
@@ -123,9 +124,13 @@ public final class Replay implements AutoCloseable {
     }
     workers.begin("Reading", sizeBytes);
     try (InputStream in = FilePart.metered(file.open(), Long.MAX_VALUE, workers::advance)) {
-      EventReader reader = new EventReader(in, mapping, settings, catalog.fields(), Set.of());
+      var end = new FileEnd(in);
+      EventReader reader = new EventReader(end, mapping, settings, catalog.fields(), Set.of());
       LoadedInput input = new LoadedInput(reader, catalog, resources);
       input.load(0, reader);
+      if (file.isPipe() && reader.hasHeader() && end.isWithinALine()) {
+        throw new IllegalArgumentException("The pipe's last line: " + EventReader.NO_LINE_END);
+      }
       return input;
     }
   }

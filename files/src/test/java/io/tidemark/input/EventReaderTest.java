@@ -30,7 +30,7 @@ class EventReaderTest {
   private final List<InputRow> rows = new ArrayList<>();
   private final Set<Mode> modes = EnumSet.of(Mode.REFUSE_UNKNOWN_COLUMNS);
   private InputMapping mapping =
-      new InputMapping(null, 0, Map.of(), Map.of(), null, null, Set.of("note"));
+      new InputMapping(null, null, 0, Map.of(), Map.of(), null, null, Set.of("note"));
   private List<Field> fields = List.of();
 
   @ParameterizedTest
@@ -69,6 +69,7 @@ class EventReaderTest {
     mapping =
         new InputMapping(
             "Paid at",
+            null,
             200,
             Map.of("key", "Shop", "amount", "Total", "device", "Card"),
             Map.of("kind", "authorization"),
@@ -108,7 +109,8 @@ class EventReaderTest {
   @ParameterizedTest
   @ValueSource(strings = {"id,key,kind\ns,m,signal\n", "{'id':'s','key':'m','kind':'signal'}"})
   void aRenamingOfNothingIsAnError(String text) {
-    mapping = new InputMapping(null, 0, Map.of("device", "till"), Map.of(), null, null, Set.of());
+    mapping =
+        new InputMapping(null, null, 0, Map.of("device", "till"), Map.of(), null, null, Set.of());
 
     assertThatThrownBy(() -> read(text.replace('\'', '"')))
         .hasMessageContaining("no column 'till'");
@@ -195,24 +197,23 @@ class EventReaderTest {
   }
 
   @Test
-  void inAPipeQuotesKeepTheirMeaningAndABrokenRowHarmsNoOther() throws IOException {
+  void inAPipeQuotesKeepTheirMeaningAndOnlyJsonGoesOnAfterBrokenSyntax() throws IOException {
     modes.add(Mode.LIVE);
 
     read(
         HEADER
             + "\"a,\"\"1\",m,signal,,5,\"x\"\"\ny\"\n"
             + "a\"2,m,signal,,5,\n"
-            + "\"a\"3,m,signal,,5,\n"
             + "\" a4\",m,signal,,5,\n"
-            + "a5,m,signal,,5,\"cut\n");
+            + "\"a\"3,m,signal,,5,\n"
+            + "a5,m,signal,,5,\n");
     read("{\"id\": \"s1\", \"key\":\n{\"id\": \"s2\", \"key\": \"m\", \"kind\": \"signal\"}\n");
 
     assertLines(
         "2: a,\"1",
         "4: a\"2",
-        "5: The row is not valid CSV",
-        "6:  a4",
-        "7: .*quote is never closed",
+        "5:  a4",
+        "6: The row is not valid CSV.*The rest was not read",
         "1: This is not valid JSON",
         "2: s2");
   }
@@ -258,26 +259,60 @@ class EventReaderTest {
     assertLines(stop, stop, stop, stop);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"\" \"", "\"Dear Sir,\"", "\"\"", "\"\"Big\"\""})
-  void aQuoteThatClosesACellIsNotTakenForAnOpenOne(String cell) throws IOException {
-    modes.add(Mode.LIVE);
-
-    read(HEADER + "\"12\" pie,m,signal,,5," + cell + "\nb,m,signal,,5,\n");
-
-    assertLines("2: The row is not valid CSV", "3: b");
-  }
-
   @Test
-  void aPipeGoesOnAfterABrokenLineThatLeavesNoQuoteOpen() throws IOException {
+  void aPipeEndsAtItsFirstRowThatIsNotValidCsv() throws IOException {
     modes.add(Mode.LIVE);
     String tooLong = "x".repeat(1_100_000);
 
-    for (String cell : List.of(tooLong, '"' + tooLong + '"', "\"12\" pie\"", " \"a, b\"")) {
+    for (String cell :
+        List.of(tooLong, '"' + tooLong + '"', "\"12\" pie\"", "\"12\" pie", " \"a, b\"", "a,b")) {
+      rows.clear();
       read(HEADER + "a,m,signal,,5," + cell + "\nb,m,signal,,5,\n");
+
+      assertLines("2: .*The rest was not read");
+    }
+  }
+
+  @Test
+  void butGoesOnAfterAValidRowWithABadValue() throws IOException {
+    modes.add(Mode.LIVE);
+
+    read(HEADER + "a,m,authorization,x,5,\nb,m,signal,,5, \"quoted\"\n");
+
+    assertLines("2: 'amount' is 'x'", "3: b");
+  }
+
+  @Test
+  void aFileWithASpaceBeforeAnOpenQuoteEndsThereToo() throws IOException {
+    read(HEADER + "a,m,signal,,5, \"hello\ninner,m,signal,,5,bye\"\n");
+
+    assertLines("2: Cell 6 has a space before its quote.*The rest was not read");
+  }
+
+  @Test
+  void aKindMayHaveAColumnsName() throws IOException {
+    mapping =
+        new InputMapping(null, null, 0, Map.of("id", "Signal"), Map.of(), null, null, Set.of());
+
+    read("Signal,key,kind\na,m,signal\n");
+
+    assertLines("2: a");
+  }
+
+  @Test
+  void aDateNeedsItsTimeFromAnotherColumnOrTheUser() throws IOException {
+    String text = "id,key,kind,Date,Time\na,m,signal,1970-01-02,9:01\n";
+    for (String timeOfDay : new String[] {null, "Time", "00:00"}) {
+      mapping =
+          new InputMapping("Date", timeOfDay, 0, Map.of(), Map.of(), null, null, Set.of("Time"));
+      read(text);
     }
 
-    assertLines("2: The", "3: b", "2: The", "3: b", "2: The", "3: b", "2: The", "3: b");
+    assertLines("2: .*date without a time.*--time-of-day", "2: a", "2: a");
+    rows.remove(0);
+    assertThat(events())
+        .map(event -> event.savedStamp().earliest() / 60_000_000)
+        .containsExactly(33 * 60 + 1L, 24 * 60L);
   }
 
   @Test
@@ -302,23 +337,32 @@ class EventReaderTest {
   void aRepeatedHeaderIsNoEventWhenOnlyOneColumnIsRead() throws IOException {
     mapping =
         new InputMapping(
-            null, 0, Map.of("key", "Shop"), Map.of("kind", "signal"), "p", null, Set.of("Cashier"));
+            null,
+            null,
+            0,
+            Map.of("key", "Shop"),
+            Map.of("kind", "signal"),
+            "p",
+            null,
+            Set.of("Cashier"));
 
-    read("Shop,Cashier\nbakery,Ann\nShop,Cashier\nShop,Bo\n");
+    read("Shop,Cashier\nbakery,Ann\nShop,Cashier\nbar,Shop\nShop,Till\nbar,t1\n");
 
-    assertLines("2: p1", "4: p2");
+    assertLines("2: p1", "4: p2", "5: .*other columns");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Shop;Fee;Online", "Shop;Fee;Total", "Online;Fee;Shop;Tax"})
-  void aRowThatIsNoEventAndHasHalfOfTheNamesEndsAPipe(String header) throws IOException {
+  @ValueSource(
+      strings = {"Shop;Fee;Online", "Shop;Fee;Total", "Online;Fee;Shop;Tax", "Bar;Fee;Online"})
+  void aRowWithAColumnsNameEndsAPipeIfThatIsReadOrTheRowIsNoEvent(String header)
+      throws IOException {
     modes.add(Mode.LIVE);
     Map<String, String> read = Map.of("key", "Shop", "amount", "Total");
     mapping =
         new InputMapping(
-            null, 0, read, Map.of("kind", "authorization"), "p", null, Set.of("Online"));
+            null, null, 0, read, Map.of("kind", "authorization"), "p", null, Set.of("Online"));
 
-    read("Shop;Total;Online\nonline;x;online\nShop;9;online\n" + header + "\nbar;3;no\n");
+    read("Shop;Total;Online\nbar;x;no\nbar;9;online\n" + header + "\nbar;3;no\n");
 
     assertLines("2: .*'x'", "3: p2", "4: .*other columns");
   }
@@ -327,7 +371,8 @@ class EventReaderTest {
   void aColumnOfRowNumbersHasNoNameToCount() throws IOException {
     modes.add(Mode.LIVE);
     Map<String, String> read = Map.of("key", "Shop", "amount", "Total");
-    mapping = new InputMapping(null, 0, read, Map.of("kind", "authorization"), "p", null, Set.of());
+    mapping =
+        new InputMapping(null, null, 0, read, Map.of("kind", "authorization"), "p", null, Set.of());
 
     read(";Shop;Total\n0;bar;9\n;Shop;Fee\n0;bar;3\n");
 
@@ -346,13 +391,14 @@ class EventReaderTest {
 
   @Test
   void twoPrefixesNeverGiveTheSameId() {
-    assertThatThrownBy(() -> new InputMapping(null, 0, Map.of(), Map.of(), "part1", null, Set.of()))
+    assertThatThrownBy(
+            () -> new InputMapping(null, null, 0, Map.of(), Map.of(), "part1", null, Set.of()))
         .hasMessageContaining("part1-");
   }
 
   @Test
   void moneyInAnIntegerFieldIsNotCutToWholeUnits() throws IOException {
-    mapping = new InputMapping(null, 0, Map.of(), Map.of(), null, 2, Set.of());
+    mapping = new InputMapping(null, null, 0, Map.of(), Map.of(), null, 2, Set.of());
     fields = List.of(new Field("fee", Field.Type.BIGINT));
 
     read("id,key,kind,amount,fee\na,m,authorization,12.50,2.00\nb,m,authorization,12.50,200.0\n");

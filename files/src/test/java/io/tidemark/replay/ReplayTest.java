@@ -60,7 +60,7 @@ class ReplayTest {
     ReplayRun run =
         replay(
             CARDS,
-            "id,t,card\na,1970-01-01,x\nb,1970-01-31 23:59:59,y\nc,1970-01-20,x\nd,1970-01-02,\n");
+            "id,t,card\na,1970-01-01 00:00,x\nb,1970-01-31 23:59:59,y\nc,1970-01-20 00:00,x\nd,1970-01-02 00:00,\n");
 
     assertThat(run.alerts())
         .map(ReplayTest::brief)
@@ -117,7 +117,7 @@ class ReplayTest {
     for (String date : new String[] {"20261214", "202612140901", "20261214090121"}) {
       assertThatThrownBy(() -> replay(COUNT, "id,t\na," + date)).hasMessageContaining("like dates");
     }
-    assertThatThrownBy(() -> replay(COUNT, "id,t\na,1799000000\nb,2027-01-04\n"))
+    assertThatThrownBy(() -> replay(COUNT, "id,t\na,1799000000\nb,2027-01-04 00:00\n"))
         .hasMessageContaining("like seconds");
     for (String time : new String[] {"1799000000", "1799000000000", "20261214"}) {
       assertThatThrownBy(() -> replay(COUNT, "id,t\nunknown,0\na," + time))
@@ -127,7 +127,8 @@ class ReplayTest {
 
   private ReplayRun replay(String sql, String events) throws IOException {
     var constants = Map.of("key", "m", "kind", "signal");
-    var mapping = new InputMapping("t", uncertainty, Map.of(), constants, idPrefix, null, Set.of());
+    var mapping =
+        new InputMapping("t", null, uncertainty, Map.of(), constants, idPrefix, null, Set.of());
     return ReplayRun.of(
         sql, events, mapping, new ReplayResources(folder, 2, 1 << 20, 1 << 20, 100));
   }

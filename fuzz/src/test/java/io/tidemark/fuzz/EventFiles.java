@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /** What {@code send} and {@code replay} read, as a file and as a pipe. */
 final class EventFiles implements FuzzTarget {
   private static final InputMapping MAPPING =
-      new InputMapping("t", 10, Map.of(), Map.of(), null, 2, Set.of());
+      new InputMapping("t", null, 10, Map.of(), Map.of(), null, 2, Set.of());
   private static final List<Field> FIELDS = List.of(new Field("n", Field.Type.BIGINT));
 
   @Override

@@ -46,7 +46,7 @@ final class CheckpointCheck {
 
   private final Map<Integer, Lane> lanes = new ConcurrentSkipListMap<>();
 
-  /** The statements in the entries that have been read, whether they were accepted or not. */
+  /** The statements in the entries that have been hashed, whether they were accepted or not. */
   private final Queue<Proposal> sent = new ConcurrentLinkedQueue<>();
 
   private final boolean hasUncountedStatements;
@@ -103,7 +103,6 @@ final class CheckpointCheck {
               .formatted(checkpoint.clusterId(), source.clusterId()));
       return;
     }
-    compareStatements();
     if (checkpoint.removedReachMicros() >= fromMicros) {
       reportRemoved("a removed member's lane", checkpoint.removedReachMicros());
     }
@@ -116,6 +115,7 @@ final class CheckpointCheck {
 
     List<Lane> all = List.copyOf(lanes.values());
     List<Optional<Boundary>> found = jobs.run(all.size(), index -> all.get(index).finish());
+    compareStatements();
     SortedMap<Integer, Boundary> marks = new TreeMap<>();
     IntStream.range(0, all.size())
         .forEach(i -> found.get(i).ifPresent(mark -> marks.put(all.get(i).number, mark)));
@@ -152,19 +152,30 @@ final class CheckpointCheck {
       findings.checkpointMismatch("the fields or the views are not those that it commits to");
     }
     for (Proposal other : stated.subList(covered, stated.size())) {
+      int place = stated.indexOf(other);
+      long rivalsFromMicros =
+          place == 0 ? Micros.BEGINNING + 1 : stated.get(place - 1).timeMicros();
       String what =
           "the statements of %d (%s)"
               .formatted(other.timeMicros(), other.change().describe(source.layout().cluster()));
       if (wasOvertaken(other)) {
         findings.checkpointMismatch(what + " were rejected, since others in the logs came first");
-      } else if (other.timeMicros() >= fromMicros && isInALane(other)) {
+      } else if (other.timeMicros() < fromMicros || !isInALane(other)) {
+        findings.checkpointMismatch(
+            "it does not commit to " + what + ", and the audited logs lack them");
+      } else if (fromMicros > rivalsFromMicros) {
+        findings.checkpointMismatch(
+            "it does not commit to %s, and others from before --from may have come first. Use a later checkpoint, or %s"
+                .formatted(
+                    what,
+                    rivalsFromMicros > Micros.BEGINNING + 1
+                        ? "--from " + rivalsFromMicros
+                        : "no --from"));
+      } else {
         findings.note(
             "The checkpoint shows that "
                 + what
                 + " were sent, and no audited entry overtakes them.");
-      } else {
-        findings.checkpointMismatch(
-            "it does not commit to " + what + ", and the audited logs lack them");
       }
     }
   }
@@ -265,6 +276,10 @@ final class CheckpointCheck {
       if (!joinedLater) {
         chain.take(entry);
       }
+    }
+
+    @Override
+    public void takes(StoredEntry entry) {
       if (hasUncountedStatements) {
         entry.entry().events(this::noteSent);
       }

@@ -18,6 +18,8 @@ final class LaneChain {
     void resumes(Optional<Boundary> last, StoredEntry next);
 
     default void passes(Boundary boundary) {}
+
+    default void takes(StoredEntry entry) {}
   }
 
   private final LaneEntries entries;
@@ -47,6 +49,7 @@ final class LaneChain {
           position == 0 ? Optional.of(SeriesKind.LANE.origin()) : entries.boundaryAt(position);
       pass(stated.orElse(new Boundary(position, Micros.BEGINNING, Micros.BEGINNING, Hash.NONE)));
     }
+    listener.takes(entry);
     pass(last.orElseThrow().after(entry.toRecord()));
   }
 

@@ -29,6 +29,13 @@ final class InputOptions {
   private @Nullable String time;
 
   @Option(
+      names = "--time-of-day",
+      paramLabel = "COLUMN",
+      description =
+          "If --time has only dates: the column of their times, or one time for all, such as 00:00.")
+  private @Nullable String timeOfDay;
+
+  @Option(
       names = "--uncertainty",
       paramLabel = "U",
       description =
@@ -78,7 +85,8 @@ final class InputOptions {
   InputMapping mapping() {
     try {
       long micros = Micros.parse(uncertainty.matches("\\d+") ? uncertainty + "us" : uncertainty);
-      return new InputMapping(time, micros, headers, constants, idPrefix, scale, ignored);
+      return new InputMapping(
+          time, timeOfDay, micros, headers, constants, idPrefix, scale, ignored);
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }

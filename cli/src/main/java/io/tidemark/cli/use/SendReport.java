@@ -10,6 +10,7 @@ import io.tidemark.server.http.ingest.ReceiptJson;
 import io.tidemark.sort.ExternalSorter;
 import io.tidemark.sort.SortKey;
 import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -28,8 +29,14 @@ final class SendReport {
   private final Map<String, Long> notSaved = new TreeMap<>();
   private @Nullable ExternalSorter unsorted;
   private @Nullable IOException sortFailure;
+  private long checkedRows;
   private long lines;
   private long saved;
+  private long savedEarlier;
+
+  /** Only the first is safe for all lines: a later one may be over two horizons after a copy. */
+  private long firstSent = Micros.NEVER;
+
   private @Nullable String lastKey;
   private long lastWindow;
   private long longestDelayMicros;
@@ -40,20 +47,19 @@ final class SendReport {
     this.progress = new ProgressLogger(options.err());
   }
 
-  void addMalformed(InputRow.Faulty row) {
-    add(row, SendableRows.refusalFor(row.fault()));
+  void addMalformed(String place, InputRow.Faulty row) {
+    add(place, row, SendableRows.refusalFor(row.fault()));
   }
 
   /** Ends the check of a file, whose bad rows have been added. Returns whether it may be sent. */
   boolean finishCheck(long rows, long repeats) {
+    checkedRows = rows;
     if (lines > 0) {
       options
           .err()
           .printf(
               "Nothing was sent, because %s of %s rows can't be. Mend them, and send the file again.%n",
               TextFormats.count(lines), TextFormats.count(rows));
-    } else if (rows == 0) {
-      options.err().println(EventReader.NO_EVENTS);
     } else if (repeats > 0) {
       options
           .err()
@@ -63,7 +69,11 @@ final class SendReport {
               TextFormats.count(rows),
               TextFormats.count(rows - repeats));
     }
-    return lines == 0 && rows > 0;
+    return lines == 0;
+  }
+
+  boolean hasFaults() {
+    return saved < lines;
   }
 
   /** For rows that will come out of order. Their receipts are then printed at the end. */
@@ -71,8 +81,28 @@ final class SendReport {
     unsorted = sorter;
   }
 
-  void add(InputRow row, Receipt receipt) {
-    add(new CheckedFile.Row(lines, false, row), receipt);
+  /** An event without a time of its own has been given this {@code sent}, or a later one. */
+  void noteSent(long sent) {
+    firstSent = Math.min(firstSent, sent);
+  }
+
+  void add(String place, InputRow row, Receipt receipt) {
+    add(new CheckedFile.Row(lines, false, place, row), receipt);
+  }
+
+  /** For a row that an earlier run has saved. Its stamp is known only if it was looked up. */
+  void addEarlier(CheckedFile.Row row, @Nullable Stamp stamp) {
+    savedEarlier++;
+    if (stamp != null) {
+      add(row, new Receipt.Saved(stamp));
+      return;
+    }
+    lines++;
+    saved++;
+    if (options.json) {
+      var json = NodeHttp.JSON.createObjectNode().put("id", row.content().id());
+      printReceipt(row.number(), json.put("status", "saved-earlier").toString());
+    }
   }
 
   void add(CheckedFile.Row numbered, Receipt receipt) {
@@ -87,9 +117,9 @@ final class SendReport {
       lastKey = event.key();
       lastWindow = done.stamp().window(settings.windowMicros());
     } else if (receipt instanceof Receipt.Refused refused) {
-      explain(row, refused.refusal().code(), refused.detail());
+      explain(numbered, refused.refusal().code(), refused.detail());
     } else {
-      explain(row, "unknown", ((Receipt.Unknown) receipt).detail());
+      explain(numbered, "unknown", ((Receipt.Unknown) receipt).detail());
     }
     if (options.json) {
       var text = new StringWriter();
@@ -103,17 +133,22 @@ final class SendReport {
     progress.tick(lines, "events");
   }
 
-  /**
-   * Returns whether every event was saved.
-   *
-   * @param firstSent {@code NEVER} if every event had a time of its own. Only the first is safe for
-   *     all lines: a later one may be over two horizons after a copy that was saved.
-   */
-  boolean finish(long firstSent) throws IOException {
+  /** Returns whether every event was saved. */
+  boolean finish() throws IOException {
+    long rows = Math.max(lines, checkedRows);
     PrintWriter out = options.json ? options.err() : options.out();
-    out.printf("Saved %s of %s events.%n", TextFormats.count(saved), TextFormats.count(lines));
+    out.printf(
+        "Saved %s of %s events.%s%n",
+        TextFormats.count(saved - savedEarlier),
+        TextFormats.count(rows),
+        savedEarlier == 0
+            ? ""
+            : " An earlier run had saved " + TextFormats.count(savedEarlier) + ".");
+    if (rows > lines) {
+      notSaved.put("not sent", rows - lines);
+    }
     notSaved.forEach((code, count) -> out.printf("  %9s  %s%n", TextFormats.count(count), code));
-    if (lines == 0) {
+    if (rows == 0) {
       options.err().println(EventReader.NO_EVENTS);
     }
     if (longestDelayMicros > Math.max(Micros.SECOND, settings.windowMicros())) {
@@ -123,7 +158,12 @@ final class SendReport {
               "Events were filed when they arrived, up to %s after their 'sent'. --time files them at their own time.%n",
               TextFormats.millis(longestDelayMicros));
     }
-    if (firstSent != Micros.NEVER) {
+    if (checkedRows > 0 && lines > savedEarlier && saved < rows) {
+      out.println("To save the rest, send the same again, without --again.");
+    } else if (checkedRows > 0 && firstSent != Micros.NEVER) {
+      out.printf(
+          "For 7 days a repeat counts nothing twice. After that, add --sent %s%n", firstSent);
+    } else if (firstSent != Micros.NEVER) {
       out.printf("To send this input again and count nothing twice, add --sent %s%n", firstSent);
     }
     if (lastKey != null && !options.json) {
@@ -142,7 +182,7 @@ final class SendReport {
     if (sortFailure != null) {
       throw sortFailure;
     }
-    return saved == lines;
+    return saved == rows;
   }
 
   private void printReceipt(long number, String json) {
@@ -157,11 +197,19 @@ final class SendReport {
     }
   }
 
-  private void explain(InputRow row, String code, String detail) {
+  private void explain(CheckedFile.Row row, String code, String detail) {
     notSaved.merge(code, 1L, Long::sum);
     boolean endsInput = detail.endsWith(InputRow.REST_UNREAD);
     if (!options.json && (lines - saved <= MAX_EXPLAINED || endsInput)) {
-      options.err().printf("Line %s: %s: %s%n", row.line(), code, detail);
+      options
+          .err()
+          .printf(
+              "%s%s %s: %s: %s%n",
+              row.place(),
+              row.place().isEmpty() ? "Line" : "line",
+              row.content().line(),
+              code,
+              detail);
     } else if (!options.json && lines - saved == MAX_EXPLAINED + 1) {
       options.err().println("There are more. With --json, every receipt is printed.");
     }

@@ -240,7 +240,7 @@ class ForgedHistoryTest {
   @Test
   void norMayItBeOneThatWasRejected(@TempDir Path folder) throws IOException {
     BusyCluster named = new BusyCluster(3, Map.of("horizon", "1s", "partitions", "1"));
-    named.world.runFor(3 * SECOND);
+    named.world.runFor(12 * SECOND);
     Layout founding = named.world.layout();
     for (int node = 0; node < 2; node++) {
       String sql = "ALTER TABLE events ADD %s STRING".formatted(node == 0 ? "payer" : "payee");
@@ -267,6 +267,26 @@ class ForgedHistoryTest {
           .hasSize(named.world.layout().history().contains(one) ? 0 : 1)
           .allMatch(finding -> finding.detail().contains("were rejected"));
     }
+
+    Proposal rejected = Collections.max(sent, Proposal.ORDER);
+    state(founding.after(rejected), folder);
+    long sentAt = founding.settings().windowOf(rejected.timeMicros());
+    assertThat(findings(folder, early, new WindowSpan(Micros.BEGINNING, sentAt - 8 * SECOND)))
+        .anyMatch(finding -> finding.detail().contains("were rejected"));
+    Proposal accepted = Collections.min(sent, Proposal.ORDER);
+    state(founding.after(accepted), folder);
+    assertThat(findings(folder, early, new WindowSpan(sentAt - SECOND, Micros.NEVER)))
+        .singleElement()
+        .matches(finding -> finding.detail().contains("from before --from may have come first"));
+  }
+
+  private static List<Finding> findings(Path folder, Checkpoint made, WindowSpan span)
+      throws IOException {
+    return new Audit(DataFolders.find(List.of(folder)))
+        .span(span, new AuditPart(0, 1))
+        .checkpoint(made)
+        .run()
+        .findings();
   }
 
   private static void state(Layout layout, Path folder) throws IOException {

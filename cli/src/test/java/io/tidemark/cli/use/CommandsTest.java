@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.Main;
+import io.tidemark.history.Hash;
 import io.tidemark.server.http.HttpTestClient;
 import io.tidemark.server.http.OnCluster;
 import io.tidemark.server.http.SavedEventsFixture;
@@ -24,6 +25,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -176,7 +178,8 @@ class CommandsTest {
 
   @Test
   void soTheyAreAfterMoreBadRowsThanAreNamed(@TempDir Path folder) throws Exception {
-    String rows = "id,key,kind\n" + "short\n".repeat(25) + "a,\"open,signal\nb,quoted,signal\n";
+    String rows =
+        "id,key,kind\n" + "a,m,neither\n".repeat(25) + "a,\"open,signal\nb,quoted,signal\n";
 
     Run send = run("send", pipe(folder.resolve("pipe"), rows));
 
@@ -190,9 +193,7 @@ class CommandsTest {
     Run send = run("send", pipe(folder.resolve("pipe"), rows));
 
     assertThat(send.exit()).isEqualTo(3);
-    KnownBug.expectFailure(
-        "piped-long-cell-lines-become-payments",
-        () -> assertThat(send.out() + send.err()).doesNotContain("Saved 1 of"));
+    assertThat(send.out()).contains("Saved 0 of 1");
   }
 
   @Test
@@ -212,9 +213,88 @@ class CommandsTest {
             "day",
             pipe(folder.resolve("pipe"), rows));
 
-    assertThat(send.exit()).isIn(0, 3);
-    KnownBug.expectFailure(
-        "later-header-saved-as-a-signal", () -> assertThat(send.exit()).isEqualTo(3));
+    assertThat(send.exit()).isEqualTo(3);
+    assertThat(send.out()).contains("Saved 0 of 1");
+  }
+
+  @Test
+  void aFileThatWasSentIsKnownByItsBytesAndItsOptionsAreCompared(@TempDir Path folder)
+      throws IOException {
+    String csv = "id,key,kind,amount\np1,known,authorization,12\n";
+    String file = Files.writeString(folder.resolve("day.csv"), csv).toString();
+    String copy = Files.writeString(folder.resolve("copy.csv"), csv).toString();
+    assertThat(run("send", file).out()).contains("Saved 1 of 1");
+
+    Run repeat = run("send", copy, "--json");
+    Run scaled = run("send", file, "--scale=2");
+    Run renamed = run("send", file, "--id-prefix=again-", "--ignore=id", "--again");
+
+    assertThat(repeat.exit()).isZero();
+    assertThat(repeat.out()).hasLineCount(1).contains("\"saved-earlier\"");
+    assertThat(repeat.err()).contains("was sent at", "--again", "Saved 0 of 1");
+    assertThat(scaled.exit()).isEqualTo(3);
+    assertThat(scaled.err()).contains("other events", "--again");
+    assertThat(renamed.out()).contains("Saved 1 of 1");
+    assertThat(run("send", file).exit()).isZero();
+  }
+
+  @Test
+  void severalFilesAreAllCheckedBeforeAnyIsSent(@TempDir Path folder) throws IOException {
+    String a =
+        Files.writeString(folder.resolve("a.csv"), "id,key,kind\n1,many,signal\n").toString();
+    String b =
+        Files.writeString(folder.resolve("b.csv"), "key,kind,id\nmany,signal,2\nmany,signal,2\n")
+            .toString();
+    String c =
+        Files.writeString(folder.resolve("c.csv"), "id,key,kind\n1,many,signal\n").toString();
+
+    Run overlapping = run("send", b, a, c);
+
+    assertThat(overlapping.exit()).isEqualTo(3);
+    assertThat(overlapping.err()).contains(c + ", line 2", a + ", line 2", "Nothing was sent");
+    assertThat(run("send", a).out()).contains("Saved 1 of 1");
+    assertThat(run("send", b, a).out())
+        .contains("Saved 2 of 3 events. An earlier run had saved 1.");
+    assertThat(run("send", a, b, "--id-prefix=x-").exit()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "a,10.00;b,12.50;Total,22.50|4",
+        "a,10.00;a Total,10.00;b,12.50|3",
+        "a,10.00;b,12.50;Summe:,22.49|4",
+        "a,1.00;b,2.00;c,4.00;Razem,7.00|5"
+      })
+  void aRowOfTotalsIsSavedOnlyOnTheUsersWord(String rows, int line, @TempDir Path folder)
+      throws IOException {
+    String csv = "key,amount\n" + rows.replace(';', '\n') + "\n";
+    String file = Files.writeString(folder.resolve("sheet.csv"), csv).toString();
+    String ids = "--id-prefix=" + rows.hashCode() + "-";
+
+    Run send = run("send", file, ids, "--scale=2", "--value=kind=authorization");
+
+    assertThat(send.exit()).isEqualTo(3);
+    assertThat(send.err()).contains("Line " + line, "row of totals", "Nothing was sent");
+    assertThat(
+            run("send", file, ids, "--scale=2", "--value=kind=authorization", "--no-totals").exit())
+        .isZero();
+  }
+
+  @Test
+  void aPipeRefusesALabelledSumAndAMerchantMayBeCalledTotal(@TempDir Path folder) throws Exception {
+    String rows = "key,amount\nTotal,40\nshop,2\nTotal,42\n";
+
+    Run send =
+        run(
+            "send",
+            pipe(folder.resolve("pipe"), rows),
+            "--id-prefix=sum-",
+            "--value=kind=authorization");
+
+    assertThat(send.out()).contains("Saved 2 of 3");
+    assertThat(send.err()).contains("Line 4", "row of totals");
   }
 
   private static String pipe(Path path, String text) throws Exception {
@@ -440,6 +520,33 @@ class CommandsTest {
         .doesNotContain("s-possible");
     assertThat(pairs.err()).contains("2 pairs, final.");
     assertThat(run("pairs", window, "a/b", "--limit=1", "--json").out()).hasLineCount(1);
+  }
+
+  @Test
+  void aListOfPairsHasTheSha256OfTheEventsThatDecideIt() {
+    HttpTestClient node = SharedClusters.node(0);
+    long start = SavedEventsFixture.holdFreshWindow(node, "hashed");
+    var events = HttpTestClient.JSON.createArrayNode();
+    SavedEventsFixture.add(events, "hashed", "a", start, 900, 995)
+        .put("amount", 1)
+        .put("device", "d");
+    SavedEventsFixture.add(events, "hashed", "early", start, 880, 889);
+    SavedEventsFixture.add(events, "hashed", "here", start, 880, 890);
+    SavedEventsFixture.add(events, "hashed", "next", start, 1005, 1400);
+    SavedEventsFixture.add(events, "hashed", "late", start, 1006, 1007);
+    SharedClusters.await(() -> SharedClusters.now() > start + 1_500_000);
+    SavedEventsFixture.save(node, events);
+    node.call("DELETE", "/v1/holds/hashed", "");
+    String text =
+        "authorization\ta\t%s\t%s\td\nsignal\there\t%s\t%s\t\nsignal\tnext\t%s\t%s\t\n"
+            .formatted(
+                Stream.of(900, 995, 880, 890, 1005, 1400).map(ms -> start + ms * 1000L).toArray());
+
+    assertThat(run("pairs", "--window=" + start, "hashed", "--sha256", "--wait=100s").out().strip())
+        .isEqualTo(HexFormat.of().formatHex(Hash.sha256().digest(text.getBytes(UTF_8))));
+    Run open = run("pairs", "--window=2200-01-01T00:00:00Z", "m42", "--sha256", "--wait=0");
+    assertThat(open.exit()).isEqualTo(3);
+    assertThat(open.out()).isEmpty();
   }
 
   @Test

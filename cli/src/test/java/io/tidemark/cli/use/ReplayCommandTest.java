@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,7 +55,7 @@ class ReplayCommandTest {
     Path file =
         Files.writeString(
             folder.resolve("in"),
-            "id;key;kind;amount;time\n1;" + key + ";authorization;150;2026-01-01");
+            "id;key;kind;amount;time\n1;" + key + ";authorization;150;2026-01-01 9:00");
 
     assertThat(replay(RULES, "--file=" + file, "--rows=" + folder.resolve("rows"), "--json"))
         .isZero();
@@ -125,6 +126,17 @@ class ReplayCommandTest {
         .containsPattern("card_testing +1 +1 +1 +1 +0 +0");
     assertThat(replay.waitFor()).isZero();
     assertThat(folder.toFile().list()).containsOnly("events", "sql");
+  }
+
+  @Test
+  void aPipeThatEndsWithinARowIsRefused() throws Exception {
+    Path pipe = folder.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    String cut = "id,key,kind,time,amount\n1,m,authorization,2026-01-01 9:00,12";
+    new Thread(new FutureTask<>(() -> Files.writeString(pipe, cut))).start();
+
+    assertThat(replay(RULES, "--file=" + pipe)).isOne();
+    assertThat(err.toString()).contains("may have been cut off");
   }
 
   private int replay(String... options) {

@@ -28,6 +28,7 @@ import io.tidemark.server.http.operate.SqlCalls;
 import io.tidemark.server.http.operate.StatusCalls;
 import io.tidemark.server.http.operate.TimeToFinal;
 import io.tidemark.server.http.operate.WebFiles;
+import io.tidemark.server.http.read.PairsHash;
 import io.tidemark.server.http.read.ReadCalls;
 import io.tidemark.server.http.read.ResultEventStream;
 import io.tidemark.server.http.read.TotalsCall;
@@ -105,6 +106,10 @@ public final class HttpApi {
             "GET /v1/windows/{window}/keys/{key}/pairs?wait&local&limit&grade&cursor&authorization&unpaired&events",
             READ,
             read::pairs),
+        HttpRoute.of(
+            "GET /v1/windows/{window}/keys/{key}/pairs/sha256?wait",
+            READ,
+            call -> PairsHash.answer(engine, call)),
         HttpRoute.of(
             "GET /v1/windows/{window}/keys/{key}/events?wait&local&limit&cursor",
             READ,

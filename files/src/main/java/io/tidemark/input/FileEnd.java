@@ -1,6 +1,5 @@
-package io.tidemark.cli.use;
+package io.tidemark.input;
 
-import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -10,14 +9,14 @@ import java.io.InterruptedIOException;
  * file that ends in the 12 of 1200 has the same bytes as a whole one, so only its growth shows that
  * it is not.
  */
-final class FileEnd extends InputStream {
+public final class FileEnd extends InputStream {
   private static final long WATCH_MILLIS = 1_000;
 
   private final InputStream in;
   private boolean hasEnded;
   private byte last = '\n';
 
-  FileEnd(InputStream in) {
+  public FileEnd(InputStream in) {
     this.in = in;
   }
 
@@ -37,22 +36,18 @@ final class FileEnd extends InputStream {
     return count;
   }
 
-  boolean isWithinALine() {
+  public boolean isWithinALine() {
     return hasEnded && last != '\n' && last != '\r';
   }
 
-  /** Waits a moment, and fails by {@link SetupException} if the file has grown since its end. */
-  void requireNoMore() throws IOException {
+  /** Waits a moment, and tells whether the file has grown since its end. */
+  public boolean grows() throws IOException {
     try {
       Thread.sleep(WATCH_MILLIS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     }
-    if (in.read() >= 0) {
-      throw new SetupException(
-          "The file is still being written, so its last row may be cut off. Send it once it is"
-              + " complete.\nNothing was sent.");
-    }
+    return in.read() >= 0;
   }
 }

@@ -1,0 +1,80 @@
+package io.tidemark.cli.use;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.server.http.ingest.FileProgress;
+import io.tidemark.server.runtime.SetupException;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** The cluster's memory of the files that were sent. */
+interface FileTable {
+  /** Fails by {@link IOException}, with the reason, if no node can know it all. */
+  FileHistory read(SentFile file) throws IOException;
+
+  /** Saves the entry, and then reads. So of two senders, at least one sees the other. */
+  FileHistory add(SentFile file, FileProgress progress) throws IOException;
+
+  record OverHttp(NodeHttp nodes) implements FileTable {
+    /** In a stall each node takes seconds to give up, and there may be hundreds. */
+    private static final long PATIENCE_SECONDS = 20;
+
+    @Override
+    public FileHistory read(SentFile file) throws IOException {
+      return historyIn(() -> nodes.get("/v1/files/" + file.sha256()));
+    }
+
+    @Override
+    public FileHistory add(SentFile file, FileProgress progress) throws IOException {
+      return historyIn(() -> nodes.post("/v1/files/" + file.sha256(), progress.toMap()));
+    }
+
+    private FileHistory historyIn(Callable<JsonNode> call) throws IOException {
+      JsonNode json = await(() -> atAnyMember(call));
+      return new FileHistory(
+          json.get("now").asLong(),
+          json.get("losses").asLong(),
+          json.get("entries")
+              .valueStream()
+              .map(
+                  entry ->
+                      new FileHistory.Entry(
+                          entry.get("time").asLong(),
+                          entry.get("token").asText(),
+                          FileProgress.of(entry.get("progress"))))
+              .toList());
+    }
+
+    /** The nodes that the user has named may be the only ones that can't answer. */
+    private JsonNode atAnyMember(Callable<JsonNode> call) throws Exception {
+      try {
+        return call.call();
+      } catch (SetupException e) {
+        nodes.learnMembers();
+        nodes.moveOn();
+        return call.call();
+      }
+    }
+
+    private static JsonNode await(Callable<JsonNode> call) throws IOException {
+      var task = new FutureTask<>(call);
+      Thread thread = new Thread(task, "file-table");
+      thread.setDaemon(true);
+      thread.start();
+      try {
+        return task.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+      } catch (ExecutionException e) {
+        throw new IOException(e.getCause() == null ? null : e.getCause().getMessage(), e);
+      } catch (TimeoutException e) {
+        throw new IOException(
+            "No node could say within " + PATIENCE_SECONDS + " s. Is a lane stalled?", e);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new IOException("Interrupted.", e);
+      }
+    }
+  }
+}
