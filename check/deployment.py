@@ -18,7 +18,7 @@ CALLS = [("POST", "/v1/events", [], "send"), ("DELETE", "/v1/holds/h", None, "ho
          ("GET", "/metrics", None, "read"), ("GET", "/v1/windows/4000000000000000/keys/k", None, "read"),
          ("POST", "/v1/faults/clock", {"reset": True}, "administer"), ("POST", "/v1/clock/accept", None, "administer"),
          ("GET", "/v1/members", None, "read"), ("POST", "/v1/members/gone", {"nodes": ["london-0"], "dry_run": True, "repeated": True}, "administer")]
-CHANGES = {'grace = "0"': 'grace = "200ms"', 'keep = "0"': 'keep = "1h"', 'memory_mb = "0"': 'memory_mb = "64"', 'pace = "1"': 'pace = "2"'}
+CHANGES = {'grace = "0"': 'grace = "200ms"', 'memory_mb = "0"': 'memory_mb = "64"', 'pace = "1"': 'pace = "2"'}
 
 
 def copies(v):
@@ -83,6 +83,8 @@ def rolling_restart(v):
         yield exits("start with other settings", cluster.command("start", node), 0)
         yield same("ready, beside nodes that have the old settings", cluster.await_ready(), True)
         results += save_everywhere(v)
+    yield exits("configure keep", cluster.command("configure", "keep=1h"), 0)
+    yield same("keep on every node", {cluster.status(node)["settings"]["keep"] for node in cluster.names}, {"1h"})
     yield from unchanged(v, "after a rolling restart", results)
     yield exits("audit", cluster.command("audit"), 0)
 

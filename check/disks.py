@@ -114,9 +114,9 @@ def unreadable_logs(faults, pattern):
 
 
 def keep_on_one_node(faults):
-    """One node runs with a short `keep` until it has removed the first windows, and then without. The others then lose their disks in turn."""
+    """One node is started with a short `keep` in its file, and then without. The others then lose their disks in turn."""
     cluster, client, (node,) = faults.cluster, faults.client, faults.one()
-    window, config, began = faults.rules.start(faults.born), cluster.folder / "short-keep.toml", now()
+    window, config = faults.rules.start(faults.born), cluster.folder / "short-keep.toml"
     config.write_text((cluster.folder / "cluster.toml").read_text().replace('keep = "0"', f'keep = "{SHORT_KEEP}"'))
 
     def has_history(when):
@@ -127,11 +127,9 @@ def keep_on_one_node(faults):
 
     web.sleep_until(faults.born + LONG_ABSENCE * SECOND)
     cluster.kill([node])
-    with cluster.by_hand(node, config):
-        removed = web.eventually(lambda: time.sleep(1) or all(client.result(node, key, window, local="true").status == 410 for key in KEYS[:16]), 4 * PATIENCE)
-        faults.saw("removed by its own keep", removed, node)
-        time.sleep(STALL)
-    client.note("short keep", node=node, began=began)
+    with cluster.by_hand(node, config) as process:
+        web.eventually(lambda: process.poll() is not None, 4 * PATIENCE)
+        faults.saw("refuses a keep of its own", process.poll() == 78, [node, "exited with", process.poll()])
     cluster.start([node])
     faults.all_whole()
     has_history("with keep = 0 again")

@@ -112,11 +112,6 @@ class History:
         return not any(post["node"] in bad["nodes"] and post["began"] <= bad["at"] and bad["began"] <= post["at"]
                        for bad in self.of["bad clock"])
 
-    def had_short_keep(self, line):
-        """Whether the node that answered ran with a short `keep` of its own during this call."""
-        return any(line["node"] == span["node"] and span["began"] <= line["at"] and line.get("began", line["at"]) <= span["at"]
-                   for span in self.of["short keep"])
-
     def misled(self, line):
         """Whether more clocks lied during this call than `clock_faults` allows for."""
         return any(line["began"] <= lie["at"] and lie["began"] <= line["at"] for lie in self.of["lie"] if lie["too_many"])

@@ -55,6 +55,7 @@ def keep(v):
     yield same("removed from", removed, set(v.cluster.names))
     yield same("the whole window", v.get(*asked[:2]).status, 410)
     yield same("a look-up", v.get("keys", "early", "events", "early", sent=sent).status, 410)
+    yield same("keep is turned off", v.cluster.command("configure", "keep=0").returncode, 0)
     v.cluster.kill([v.node])
     v.cluster.wipe(v.node)
     v.cluster.start([v.node])

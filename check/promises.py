@@ -380,7 +380,7 @@ def history_stays(history):
     for kind in ("result", "window", "page", "event", "ended"):
         for line in history.of[kind]:
             if line["status"] == 410:
-                yield history.had_short_keep(line), line
+                yield False, line
 
 
 def never_heard(history):
@@ -554,9 +554,9 @@ def unreadable_is_not_new(history):
     return seen(history, "keeps unreadable data", "is no new lane", "reads its logs again")
 
 
-@promise(86, "What one node removed under a short `keep` comes back with `keep = 0`, and is never called removed by others")
+@promise(86, "A node with a short `keep` in its own file refuses to start, and removes nothing")
 def removal_does_not_spread(history):
-    return seen(history, "removed by its own keep", "has its history back")
+    return seen(history, "refuses a keep of its own", "has its history back")
 
 
 @promise(87, "Thousands of idle polls do not delay finals")

@@ -31,6 +31,7 @@ Json = dict[str, Any]
 
 SECOND = 1_000_000
 HORIZON_SECONDS = 4
+ENTRIES_IN_A_MINUTE = 1_200
 KEYS = ["bakery", "m42", "kiosk"]
 VIEW = """ALTER TABLE events ADD COLUMN card STRING;
 CREATE VIEW spend AS SELECT key, SUM(amount) AS total, COUNT(DISTINCT card) AS cards
@@ -118,6 +119,9 @@ class Cluster:
         return start
 
     def await_whole(self) -> None:
+        if self.facts.get("may_never_be_whole"):
+            time.sleep(30)
+            return
         while not self.call("/v1/members")["whole"]:
             time.sleep(0.2)
 
@@ -273,6 +277,54 @@ def cold_store(cluster: Cluster) -> str | None:
     return None
 
 
+def send_until_removed(cluster: Cluster, node: str) -> None:
+    """Until `keep` has deleted the first minute or more of each lane."""
+    history = Path(cluster.nodes()[node]["data"], "history")
+
+    def first_entry(lane: Path) -> int:
+        names = [path.name for path in lane.rglob("*") if path.suffix in (".history", ".open")]
+        return min((int(re.split(r"[_.]", name)[0]) for name in names), default=0)
+
+    while min(map(first_entry, history.glob("lane-*")), default=0) < ENTRIES_IN_A_MINUTE:
+        cluster.send(node)
+        time.sleep(20)
+
+
+def start_without_keep(cluster: Cluster) -> None:
+    cluster.run("down")
+    settings = cluster.folder / "cluster.toml"
+    settings.write_text(settings.read_text().replace('keep = "10s"', 'keep = "0"'))
+    cluster.run("up", "--detach")
+    cluster.await_whole()
+    cluster.send_to_all()
+    time.sleep(3)
+
+
+def removed_history(cluster: Cluster) -> str | None:
+    """`keep` has removed the first events, on the disks and in the store, and is then turned off."""
+    cluster.up(3, f"cold=file:{cluster.store}", "keep=10s")
+    cluster.send_to_all()
+    send_until_removed(cluster, "virginia-0")
+    time.sleep(30)
+    start_without_keep(cluster)
+    time.sleep(30)
+    return None
+
+
+def removed_gap(cluster: Cluster) -> str | None:
+    """A node is down while the others remove what it misses, and returns once `keep` is off."""
+    cluster.up(3, "keep=10s")
+    time.sleep(3 * HORIZON_SECONDS)
+    cluster.send_to_all()
+    time.sleep(5)
+    cluster.facts["may_never_be_whole"] = True
+    os.kill(cluster.nodes()["london-0"]["pid"], signal.SIGTERM)
+    time.sleep(10)
+    send_until_removed(cluster, "virginia-0")
+    start_without_keep(cluster)
+    return None
+
+
 def read(cluster: Cluster, path: str, window: int | None = None) -> Json:
     with cluster.open(path) as reply:
         return {"get": path, "window": window, "status": reply.status, "body": json_lines(reply.read().decode())}
@@ -365,6 +417,7 @@ def record(checkout: Path, out: Path, story: Callable[[Cluster], str | None]) ->
                 else:
                     archive.write(path, path.relative_to(again.folder))
         lines = [first.facts | audit(again)]
+        again.facts = first.facts
         try:
             again.recover("moved")
             again.run("up", "--detach")
@@ -425,7 +478,7 @@ def main() -> None:
         sys.exit(__doc__)
     checkout, out = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
     out.mkdir(parents=True, exist_ok=True)
-    every = (one_node, changed_members, accepted_loss, lost_history, cold_store)
+    every = (one_node, changed_members, accepted_loss, lost_history, cold_store, removed_history, removed_gap)
     stories = {one.__name__.replace("_", "-"): one for one in every}
     for case in sys.argv[3:] or [*stories, "interfaces"]:
         if case == "interfaces":

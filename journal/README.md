@@ -14,6 +14,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [sending-a-file-once.md](sending-a-file-once.md) | How does a file count once, if it is repeated, interrupted or sent twice at once? |
 | [trusting-a-clock.md](trusting-a-clock.md) | How does a node find out that its own clock is wrong? |
 | [clock-jumps.md](clock-jumps.md) | What if most clocks jump together, and how is `keep` counted? |
+| [agreed-removal.md](agreed-removal.md) | How do nodes tell what `keep` has removed from what was lost? |
 | [narrowing-clocks.md](narrowing-clocks.md) | How do peers narrow a node's interval, and what does that gain? |
 | [starting-without-a-majority.md](starting-without-a-majority.md) | How does a node check its clock when half of the regions are gone or tied? |
 | [marks-that-fail.md](marks-that-fail.md) | How is a damaged mark of what was synced told from one that a power cut has torn? |

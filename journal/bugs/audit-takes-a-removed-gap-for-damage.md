@@ -1,7 +1,5 @@
 # An audit takes what keep has removed for damage, if older history has come back
 
-**Open.** A fix was undone.
-
 **Found by.** An independent tester of the operator's tools, with [the restore of an old backup](backup-older-than-keep-hangs-restore.md).
 
 **How it shows.** A lane has [a removed gap](longer-keep-never-whole.md). An audit across it says that no folder has those entries, reports differences next to it, and exits with 1.
@@ -15,4 +13,6 @@ That was undone, since [real losses next to the gap passed too](lost-old-history
 
 Starting the lane at the furthest removal was not kept either. An audit or an export of the older history alone would then pass over entries that are there.
 
-**Test.** `ChangedKeepTest.whatKeepRemovedAfterTheEndOfABackupIsNoDamage` is expected to fail.
+**Fix.** [The removal is recorded](../agreed-removal.md), and a lane begins after it, so there is no removed gap. `--set-aside` audits the older history by itself.
+
+**Tests.** `ChangedKeepTest.whatKeepRemovedAfterTheEndOfABackupIsNoDamage` and `theBackupsHistoryIsAuditedByItself`.

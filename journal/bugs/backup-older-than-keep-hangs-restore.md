@@ -10,3 +10,5 @@ Meanwhile no node was `whole`, and the windows between the backup and the store'
 **Fix.** It is now a removed gap. Here only the store remembers the removal, so a holder notes the manifest's start as its own furthest removal (`ColdReview`). The backup's windows stay readable.
 
 **Test.** `RemovedFinalsTest.aBackupThatEndsBeforeTheStoreBeginsIsRestoredWithAllThatItHas`.
+
+**Since 0.4.0** [an agreed removal](../agreed-removal.md) has replaced this fix, and its tests hold the new rule.

@@ -11,3 +11,5 @@ Found by an independent tester of [the fix for a short `keep`](one-short-keep-em
 **Test.** `ColdLossTest.aNewStoreBeginsWhereAllNodesDo`.
 
 **Cost.** One more boundary in a message between nodes.
+
+**Since 0.4.0** [an agreed removal](../agreed-removal.md) has replaced this fix, and its tests hold the new rule.

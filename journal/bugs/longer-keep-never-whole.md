@@ -20,3 +20,5 @@ Nobody waits for it, and reads of it answer that it is removed. It is judged ane
 **Cost.** A node's answer about an archive has one more field for each lane. Nodes go on asking for the gap, as they do for a lost one.
 
 **What is left.** [An audit takes the gap for damage](audit-takes-a-removed-gap-for-damage.md).
+
+**Since 0.4.0** [an agreed removal](../agreed-removal.md) has replaced this fix, and its tests hold the new rule.

@@ -11,3 +11,5 @@ Found by an independent tester of the cold store, on real processes.
 **Tests.** `ColdLossTest.oneShortKeepSpreadsNeitherToEmptiedNodesNorToTheStore` and `onlyANodesOwnKeepCountsForTheStore`.
 
 **Cost.** While the store is down, a new node can't learn that the start of its history has expired, unless its own `keep` says so.
+
+**Since 0.4.0** [an agreed removal](../agreed-removal.md) has replaced this fix, and its tests hold the new rule.

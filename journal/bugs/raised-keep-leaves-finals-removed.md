@@ -22,3 +22,5 @@ It races with `GapFiller`: in that seed one partition was computed again, and an
 **Tests.** `RemovedFinalsTest.soTheyAreWithAColdStore`, and `soTheyAreAfterTheLossOfEveryDisk`: plain, with a closed lane, and with both kinds of loss. A restore with a member that is gone was not tried.
 
 **Cost.** A restore computes the windows between the two removals again, and is `whole` only once every member with a disk has answered.
+
+**Since 0.4.0** [an agreed removal](../agreed-removal.md) has replaced this fix, and its tests hold the new rule.

@@ -451,7 +451,7 @@ paths:
     post:
       operationId: configure
       x-right: administer
-      summary: Change where copies go. `moving` is true in status and in the list of members until they have arrived.
+      summary: Change `keep`, or where copies go. `moving` is true in status and in the list of members until they have arrived.
       description: Repeating it is safe, at any node. 409 says why it is refused, and 503 that it can't be decided now, as during a stall.
       requestBody:
         required: true
@@ -463,7 +463,7 @@ paths:
               properties:
                 settings:
                   type: object
-                  description: "`survive`, `owner_regions`, `region.NAME` or `zone.NODE`. All are changed, or none."
+                  description: "`keep`, `survive`, `owner_regions`, `region.NAME` or `zone.NODE`. All are changed, or none."
                   additionalProperties: {type: string}
                   example: {survive: two-nodes, region.sydney: "tokyo:105,singapore:92"}
                 dry_run: {type: boolean}
@@ -1194,6 +1194,7 @@ components:
         partition_copies_moved: {type: integer}
         lane_copies_moved: {type: integer}
         version: {type: integer, description: The list of members has the change from this version on.}
+        keep: {type: string, description: "Only of `/v1/configure`: how long history is kept, or `0` for ever."}
         survive: {enum: [one, two-nodes, two-regions], description: "From here on: only of `/v1/configure`, and as in `Members` once the copies have moved."}
         survives: {enum: [none, one, two-nodes, two-regions]}
         survives_nodes: {type: integer}

@@ -29,6 +29,9 @@ public final class CatalogRemoval {
   /** {@link #expire} has found that it has nothing to do for this time or an earlier one. */
   private volatile long expiresAfterMicros = Micros.BEGINNING;
 
+  /** Files before this position are deleted. Later ones that are removed have been set aside. */
+  private long expiredBefore;
+
   CatalogRemoval(
       Catalog catalog,
       FileTree tree,
@@ -40,16 +43,16 @@ public final class CatalogRemoval {
     this.active = active;
     this.closed = closed;
     this.setAside = setAside;
+    expiredBefore = catalog.id().kind().origin().position();
   }
 
   void onLoad() {
-    Coverage found = catalog.coverage();
-    mayHaveSpareFiles =
-        !found.removed().equals(catalog.id().kind().origin()) || !found.cold().isEmpty();
+    mayHaveSpareFiles = !catalog.coverage().cold().isEmpty();
   }
 
   void onChange() {
     expiresAfterMicros = Micros.BEGINNING;
+    expiredBefore = Math.min(expiredBefore, catalog.coverage().removed().position());
   }
 
   /** Returns false unless the span fits into one gap. */
@@ -123,23 +126,20 @@ public final class CatalogRemoval {
    */
   void removeBefore(Boundary first) throws IOException {
     synchronized (catalog) {
-      if (first.position() > catalog.coverage().removed().position()) {
-        catalog.change(catalog.coverage().removedBefore(first));
-        mayHaveSpareFiles = true;
-        if (catalog.coverage().range().isEmpty()) {
-          active.drop();
-        }
-      }
+      setAsideBefore(first);
+      expiredBefore = Math.max(expiredBefore, first.position());
+      mayHaveSpareFiles = true;
     }
   }
 
-  /** Notes how far {@code keep} has gone in the cold store, if that explains a gap. */
-  public void noteRemovalInStore(Boundary first) {
+  /** The same, but the files stay until they {@link #expire}. */
+  void setAsideBefore(Boundary first) throws IOException {
     synchronized (catalog) {
-      Coverage coverage = catalog.coverage();
-      if (coverage.gaps().firstFrom(Micros.BEGINNING) < first.position()
-          && coverage.furthestRemoval().position() < first.position()) {
-        catalog.change(coverage.withFurthestRemoval(first));
+      if (first.position() > catalog.coverage().removed().position()) {
+        catalog.change(catalog.coverage().removedBefore(first));
+        if (catalog.coverage().range().isEmpty()) {
+          active.drop();
+        }
       }
     }
   }
@@ -151,11 +151,14 @@ public final class CatalogRemoval {
   /** Removes some of the files and gaps that lie wholly before a time. */
   void expire(long micros) throws IOException {
     synchronized (catalog) {
-      List<Boundary> ends = new ArrayList<>(List.of(catalog.coverage().end()));
-      catalog.coverage().gapSpans().forEach(gap -> ends.add(gap.end()));
-      catalog.coverage().coldSpans().forEach(stretch -> ends.add(stretch.end()));
+      Coverage coverage = catalog.coverage();
+      List<Boundary> ends = new ArrayList<>(List.of(coverage.removed(), coverage.end()));
+      coverage.gapSpans().forEach(gap -> ends.add(gap.end()));
+      coverage.coldSpans().forEach(stretch -> ends.add(stretch.end()));
       Optional<DiskUnavailableException> failure = Optional.empty();
-      for (ClosedFile file : firstFilesFrom(catalog.coverage().removed().position())) {
+      long from =
+          coverage.removed().isBefore(micros) ? coverage.removed().position() : expiredBefore;
+      for (ClosedFile file : firstFilesFrom(from)) {
         try {
           Optional<Boundary> end = closed.edgeAt(file.range().until());
           end.ifPresent(ends::add);
@@ -167,7 +170,7 @@ public final class CatalogRemoval {
           failure = Optional.of(e);
         }
       }
-      ends.removeIf(end -> end.position() <= catalog.coverage().removed().position());
+      ends.removeIf(end -> end.position() <= expiredBefore);
       expiresAfterMicros = ends.stream().mapToLong(Boundary::latestMicros).min().orElse(micros);
       for (Boundary end : ends) {
         if (end.isBefore(micros)) {
@@ -263,12 +266,7 @@ public final class CatalogRemoval {
   void deleteSpareFiles() throws IOException {
     if (mayHaveSpareFiles) {
       List<ClosedFile> files = new ArrayList<>();
-      for (Range spare :
-          catalog
-              .coverage()
-              .cold()
-              .with(Micros.BEGINNING, catalog.coverage().removed().position())
-              .list()) {
+      for (Range spare : catalog.coverage().cold().with(Micros.BEGINNING, expiredBefore).list()) {
         firstFilesFrom(spare.from()).stream()
             .filter(file -> spare.contains(file.range()))
             .forEach(files::add);

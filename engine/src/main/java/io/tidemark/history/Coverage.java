@@ -1,5 +1,6 @@
 package io.tidemark.history;
 
+import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Comparator;
@@ -17,7 +18,7 @@ public final class Coverage {
   private static final int WITH_COLD = 9;
 
   private final Boundary removed;
-  private final Boundary furthestRemoval;
+  private final Boundary unagreedRemoval;
   private final Boundary end;
   private final Ranges gaps;
   private final Ranges cold;
@@ -30,16 +31,20 @@ public final class Coverage {
    */
   private Coverage(
       Boundary removed,
-      Boundary furthestRemoval,
+      Boundary unagreedRemoval,
       Boundary end,
       Ranges gaps,
       Ranges cold,
       List<Span> known) {
     this.removed = removed;
-    this.furthestRemoval = furthestRemoval.orLater(removed);
+
     this.end = end.orLater(removed);
     this.gaps = gaps.within(removed.position(), end.position());
     this.cold = cold.within(removed.position(), end.position()).without(gaps);
+    this.unagreedRemoval =
+        this.gaps.firstFrom(Micros.BEGINNING) < unagreedRemoval.position()
+            ? unagreedRemoval
+            : removed;
     gapSpans = spans(this.gaps, known);
     coldSpans = spans(this.cold, known);
   }
@@ -51,16 +56,16 @@ public final class Coverage {
 
   static Coverage read(WireReader in, int version) {
     Span kept = Span.read(in);
-    Boundary furthestRemoval = Boundary.read(in);
+    Boundary unagreedRemoval = Boundary.read(in);
     List<Span> gapSpans = in.list(Span::read);
     List<Span> coldSpans = version < WITH_COLD ? List.of() : in.list(Span::read);
     List<Span> known = Stream.concat(gapSpans.stream(), coldSpans.stream()).toList();
     return new Coverage(
-        kept.start(), furthestRemoval, kept.end(), ranges(gapSpans), ranges(coldSpans), known);
+        kept.start(), unagreedRemoval, kept.end(), ranges(gapSpans), ranges(coldSpans), known);
   }
 
   WireWriter writeTo(WireWriter out) {
-    furthestRemoval.writeTo(new Span(removed, end).writeTo(out));
+    unagreedRemoval.writeTo(new Span(removed, end).writeTo(out));
     out.list(gapSpans, (to, gap) -> gap.writeTo(to));
     return out.list(coldSpans, (to, stretch) -> stretch.writeTo(to));
   }
@@ -79,17 +84,17 @@ public final class Coverage {
         .toList();
   }
 
-  /** All before this has been given up for good, as a rule because {@code keep} passed it. */
+  /** All before this is no part of the history any more, since {@code keep} has passed it. */
   public Boundary removed() {
     return removed;
   }
 
   /**
-   * How far {@link #removed} has been, perhaps under a shorter {@code keep}. That is forgotten once
-   * all of it is back, so that it can't explain a later loss.
+   * How far a start found the series removed, if the cluster's {@code removed_before} did not
+   * explain that, and some of it has not been copied back. Otherwise it is {@link #removed}.
    */
-  public Boundary furthestRemoval() {
-    return furthestRemoval;
+  Boundary unagreedRemoval() {
+    return unagreedRemoval;
   }
 
   /** Where the next append begins. */
@@ -164,10 +169,10 @@ public final class Coverage {
   /** With a span that files now cover. If it starts beyond the end, that leaves a gap. */
   Coverage with(Span held) {
     Ranges newGaps = gaps.with(end.position(), held.start().position()).without(held.range());
-    boolean isAllBack = newGaps.firstFrom(removed.position()) >= furthestRemoval.position();
+
     return new Coverage(
         removed,
-        isAllBack ? removed : furthestRemoval,
+        unagreedRemoval,
         end.orLater(held.end()),
         newGaps,
         cold.without(held.range()),
@@ -178,21 +183,16 @@ public final class Coverage {
   public Coverage withCold(Span stored) {
     Coverage all = with(stored);
     Ranges newCold = cold.with(stored.range());
-    return new Coverage(removed, all.furthestRemoval, all.end, all.gaps, newCold, edgesAnd(stored));
+    return new Coverage(removed, all.unagreedRemoval, all.end, all.gaps, newCold, edgesAnd(stored));
   }
 
   public Coverage withGap(Span lost) {
     return new Coverage(
-        removed, furthestRemoval, end, gaps.with(lost.range()), cold, edgesAnd(lost));
+        removed, unagreedRemoval, end, gaps.with(lost.range()), cold, edgesAnd(lost));
   }
 
   public Coverage removedBefore(Boundary first) {
-    return new Coverage(removed.orLater(first), furthestRemoval, end, gaps, cold, edges());
-  }
-
-  /** For a removal that only the cold store remembers. */
-  Coverage withFurthestRemoval(Boundary removal) {
-    return new Coverage(removed, furthestRemoval.orLater(removal), end, gaps, cold, edges());
+    return new Coverage(removed.orLater(first), unagreedRemoval, end, gaps, cold, edges());
   }
 
   /** With the cold stretches as the store has them: removed by now, lacking, or there. */
@@ -201,7 +201,7 @@ public final class Coverage {
     boolean areRemoved = cold.firstFrom(removed.position()) < stored.removed.position();
     return new Coverage(
         areRemoved ? stored.removed.orEarlier(end) : removed,
-        furthestRemoval,
+        unagreedRemoval,
         end,
         gaps.with(lacking),
         cold,
@@ -212,14 +212,19 @@ public final class Coverage {
   Coverage restoredFrom(Boundary origin) {
     Ranges newGaps = gaps.with(origin.position(), removed.position());
     return new Coverage(
-        origin, furthestRemoval, end, newGaps, cold, edgesAnd(new Span(origin, removed)));
+        origin,
+        unagreedRemoval.orLater(removed),
+        end,
+        newGaps,
+        cold,
+        edgesAnd(new Span(origin, removed)));
   }
 
   /** Positions beyond the new end may be used again, so they no longer count as removed either. */
   Coverage truncatedAt(Boundary newEnd) {
     return new Coverage(
         removed.orEarlier(newEnd),
-        furthestRemoval.orEarlier(newEnd),
+        unagreedRemoval.orEarlier(newEnd),
         end.orEarlier(newEnd),
         gaps,
         cold,

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.history.Message.Excerpt;
 import io.tidemark.history.Message.Fetch;
 import io.tidemark.history.Message.Inventory;
-import io.tidemark.history.Message.LaneStart;
 import io.tidemark.history.Message.Survey;
 import io.tidemark.history.cold.ColdContext;
 import io.tidemark.history.cold.ColdCopy;
@@ -72,7 +71,7 @@ public final class History {
   /** Whether every series on the disk has a catalog. */
   private boolean isListed;
 
-  /** As {@link #restoreRemoved} has found it, for the catalogs that are loaded after that. */
+  /** As {@link #restoreRemoved} was given it, for the catalogs that are loaded after that. */
   private long keptFromMicros = Micros.NEVER;
 
   /** Whether this is a node without the setting {@code cold}. */
@@ -187,21 +186,12 @@ public final class History {
   }
 
   /**
-   * Makes a gap of whatever a shorter {@code keep} has removed, and the present one has not passed
-   * both by the clock and in running time. No clock has been checked yet, so the newest history
-   * stands for the present. It blocks, and belongs before the first read.
-   *
-   * @param agedBeforeMicros later history has not been stored for {@code keep} of running time
+   * Makes a gap of each removal that the cluster's {@code removed_before}, as this disk has it,
+   * does not explain. It blocks, and belongs before the first read.
    */
-  public void restoreRemoved(long agedBeforeMicros) throws IOException {
-    List<Catalog> loaded = catalogs.values().stream().filter(Catalog::isLoaded).toList();
-    long presentMicros =
-        loaded.stream()
-            .mapToLong(catalog -> catalog.coverage().end().latestMicros())
-            .max()
-            .orElse(Micros.BEGINNING);
-    keptFromMicros = Math.min(agedBeforeMicros, host.layout().settings().keptFrom(presentMicros));
-    for (Catalog catalog : loaded) {
+  public void restoreRemoved(long removedBeforeMicros) throws IOException {
+    keptFromMicros = removedBeforeMicros;
+    for (Catalog catalog : catalogs.values().stream().filter(Catalog::isLoaded).toList()) {
       try {
         catalog.restoreRemoved(keptFromMicros);
       } catch (DiskUnavailableException e) {
@@ -277,7 +267,29 @@ public final class History {
         .toList();
   }
 
-  /** Applies {@code keep}: the files and gaps that lie wholly before that time are removed. */
+  /** Applies {@code removed_before}: no gap that ends before it is filled. It deletes nothing. */
+  public void markRemovedBefore(SeriesKind kind, long micros) {
+    for (int number : numbers(kind)) {
+      series(new SeriesId(kind, number)).ifPresent(one -> one.policy().markRemovedBefore(micros));
+    }
+  }
+
+  /**
+   * The cluster's {@code removed_before} is at least this, even if no node remembers it: a manifest
+   * says so, or this disk has removed entries of which no copy is left.
+   */
+  public long foundRemovedBeforeMicros() {
+    return series.values().stream()
+        .mapToLong(Series::foundRemovedBeforeMicros)
+        .reduce(Micros.BEGINNING, Math::max);
+  }
+
+  /** Earlier windows can't be computed again, so they are given up if no node has them. */
+  public void noteUncomputableBefore(SeriesId id, long window) {
+    series(id).ifPresent(one -> one.policy().noteUncomputableBefore(window));
+  }
+
+  /** Deletes the files that lie wholly before a time, which {@code removed_before} has passed. */
   public void removeBefore(SeriesKind kind, long micros) {
     for (int number : numbers(kind)) {
       series(new SeriesId(kind, number)).ifPresent(one -> one.policy().keepFrom(micros));
@@ -473,13 +485,9 @@ public final class History {
     SeriesRules rulesOfKind = requireNonNull(rules.get(id.kind()));
     Optional<Range> range = inquiry.range().filter(unused -> id.kind().positionsAreTimes());
     long maxBytes = 2L * host.tuning().get(SizeLimit.COLD_PIECE_BYTES);
-    Boundary expired = series(id).map(one -> one.policy().expired()).orElse(id.kind().origin());
+
     Consumer<Testimony> reply =
-        has ->
-            send(
-                asker,
-                new Message.Statement(inquiry.id(), catalog.coverage().removed(), expired, has)
-                    .toBytes(id));
+        has -> send(asker, new Message.Statement(inquiry.id(), has).toBytes(id));
     reader.attempt(
         () ->
             range.isEmpty()
@@ -497,22 +505,10 @@ public final class History {
     return new Inventory(
         survey.id(),
         host.layout().version(),
-        coverage.removed().position(),
-        coverage.furthestRemoval(),
+        coverage.removed(),
         coverage.local().without(catalog.damaged()).without(catalog.unreadable()),
         coverage.cold(),
-        catalog.doubtful().with(own == null ? Ranges.NONE : own.policy().takenWithoutRoom()),
-        id.kind() == SeriesKind.ARCHIVE ? laneStarts() : List.of());
-  }
-
-  private List<LaneStart> laneStarts() {
-    return numbers(SeriesKind.LANE).stream()
-        .map(SeriesId::lane)
-        .map(
-            id ->
-                LaneStart.of(
-                    catalog(id), series(id).map(Series::mayBeInColdStore).orElse(Ranges.NONE)))
-        .toList();
+        catalog.doubtful().with(own == null ? Ranges.NONE : own.policy().takenWithoutRoom()));
   }
 
   private int[] laneHolders() {
@@ -575,6 +571,6 @@ public final class History {
     }
     return Optional.of(
         series.computeIfAbsent(
-            id, first -> new Series(context, catalog(id), rules.get(id.kind()), this::laneStarts)));
+            id, first -> new Series(context, catalog(id), rules.get(id.kind()))));
   }
 }

@@ -37,12 +37,10 @@ public sealed interface Message {
           new Inventory(
               in.int64(),
               in.natural(),
-              Boundary.inRange(in.int64()),
               Boundary.read(in),
               Ranges.read(in),
               Ranges.read(in),
-              Ranges.read(in),
-              in.list(LaneStart::read));
+              Ranges.read(in));
       case FETCH ->
           new Fetch(
               in.int64(),
@@ -54,8 +52,7 @@ public sealed interface Message {
                   : Optional.empty());
       case INQUIRY ->
           new Inquiry(in.int64(), in.bool() ? Optional.of(Range.read(in)) : Optional.empty());
-      case STATEMENT ->
-          new Statement(in.int64(), Boundary.read(in), Boundary.read(in), Testimony.read(in));
+      case STATEMENT -> new Statement(in.int64(), Testimony.read(in));
       case EXCERPT ->
           new Excerpt(
               in.int64(),
@@ -81,76 +78,24 @@ public sealed interface Message {
    * What a node has.
    *
    * @param layoutVersion that of the layout by which it decides what to keep
-   * @param removedBefore it has given up all earlier positions
+   * @param removed it has given up all earlier positions
    * @param present all that it can give, which leaves out what it knows to be damaged or unreadable
    * @param cold what it has left to the cold store
    * @param doubtful what it may have, but can't vouch for just now. Nobody frees a copy of that on
    *     its word, and nobody gives it up
-   * @param lanes for an archive, where the node's lanes begin. They could give the windows again
    */
   record Inventory(
-      long id,
-      int layoutVersion,
-      long removedBefore,
-      Boundary furthestRemoval,
-      Ranges present,
-      Ranges cold,
-      Ranges doubtful,
-      List<LaneStart> lanes)
+      long id, int layoutVersion, Boundary removed, Ranges present, Ranges cold, Ranges doubtful)
       implements Message {
     @Override
     public WireWriter writeTo(WireWriter out) {
-      Type.INVENTORY.writeTo(out).int64(id).varint(layoutVersion).int64(removedBefore);
-
-      cold.writeTo(present.writeTo(furthestRemoval.writeTo(out)));
-      return doubtful.writeTo(out).list(lanes, (to, one) -> one.writeTo(to));
+      Type.INVENTORY.writeTo(out).int64(id).varint(layoutVersion);
+      return doubtful.writeTo(cold.writeTo(present.writeTo(removed.writeTo(out))));
     }
 
     /** All that it has, or may turn out to have. */
     Ranges possible() {
       return present.with(cold).with(doubtful);
-    }
-  }
-
-  /**
-   * Where one disk's copy of a lane begins.
-   *
-   * @param lacksUpToMicros the reach of the entries before its first; {@code NEVER} if it has none
-   * @param removedUpToMicros the reach of the entries that {@code keep} has ever removed from it
-   * @param timesOfRemovedGaps as {@link Catalog#timesOfRemovedGaps}
-   */
-  record LaneStart(
-      int lane, long lacksUpToMicros, long removedUpToMicros, Ranges timesOfRemovedGaps) {
-    /** It lacks nothing for certain while the cold store may have entries before its first. */
-    static LaneStart of(Catalog lane, Ranges inStore) {
-      Coverage coverage = lane.coverage();
-      long first = coverage.present().firstFrom(Micros.BEGINNING);
-      long lacksUpToMicros =
-          inStore.within(coverage.removed().position(), first).isEmpty()
-              ? coverage.edgeAt(first).map(Boundary::reachMicros).orElse(Micros.NEVER)
-              : Micros.BEGINNING;
-      return new LaneStart(
-          lane.id().number(),
-          lacksUpToMicros,
-          coverage.furthestRemoval().reachMicros(),
-          lane.timesOfRemovedGaps());
-    }
-
-    static LaneStart read(WireReader in) {
-      return new LaneStart(in.natural(), Micros.read(in), Micros.read(in), Ranges.read(in));
-    }
-
-    void writeTo(WireWriter out) {
-      timesOfRemovedGaps.writeTo(out.varint(lane).int64(lacksUpToMicros).int64(removedUpToMicros));
-    }
-
-    /** The start of this copy and another of the same lane, taken together. */
-    LaneStart and(LaneStart other) {
-      return new LaneStart(
-          lane,
-          Math.min(lacksUpToMicros, other.lacksUpToMicros),
-          Math.max(removedUpToMicros, other.removedUpToMicros),
-          timesOfRemovedGaps.with(other.timesOfRemovedGaps));
     }
   }
 
@@ -246,15 +191,11 @@ public sealed interface Message {
     }
   }
 
-  /**
-   * Where a node's copy starts, and what it has of that range.
-   *
-   * @param expired as {@link SeriesPolicy#expired}
-   */
-  record Statement(long id, Boundary removed, Boundary expired, Testimony has) implements Message {
+  /** What a node has of that range. */
+  record Statement(long id, Testimony has) implements Message {
     @Override
     public WireWriter writeTo(WireWriter out) {
-      return has.writeTo(expired.writeTo(removed.writeTo(Type.STATEMENT.writeTo(out).int64(id))));
+      return has.writeTo(Type.STATEMENT.writeTo(out).int64(id));
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.tidemark.history;
 
 import io.tidemark.history.Message.Inventory;
-import io.tidemark.history.Message.LaneStart;
 import io.tidemark.history.SeriesPolicy.Want;
 import io.tidemark.history.cold.ColdSync;
 import io.tidemark.host.DiskUnavailableException;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +31,7 @@ final class Series {
   private final Context context;
   private final Catalog catalog;
   private final SeriesRules rules;
-  private final Supplier<List<LaneStart>> ownLanes;
+
   private final SeriesPolicy policy;
   private final Sources sources;
   private final Copier copier;
@@ -42,17 +40,19 @@ final class Series {
   /** The coverage when the rules were last told of a change. */
   private Coverage told;
 
+  private long foundRemovedBeforeMicros = Micros.BEGINNING;
+
   /** {@code NEVER} while a chore runs. */
   private long nextChoreAtMicros = Micros.BEGINNING;
 
   /** When the files that were set aside are tried again. */
   private long nextRecoveryAtMicros = Micros.BEGINNING;
 
-  Series(Context context, Catalog catalog, SeriesRules rules, Supplier<List<LaneStart>> ownLanes) {
+  Series(Context context, Catalog catalog, SeriesRules rules) {
     this.context = context;
     this.catalog = catalog;
     this.rules = rules;
-    this.ownLanes = ownLanes;
+
     policy = new SeriesPolicy(context, catalog, rules);
     sources = new Sources(context.host(), catalog.id());
     copier = new Copier(context, catalog, policy, sources, this::advance);
@@ -103,7 +103,7 @@ final class Series {
 
   /** What is copied if it turns up, but is not waited for. */
   private Ranges excused() {
-    return rules.lost(catalog.id().number()).with(catalog.removedGaps());
+    return rules.lost(catalog.id().number());
   }
 
   /** As {@link History#recoverable}. */
@@ -168,7 +168,7 @@ final class Series {
   }
 
   /** As {@link ColdSync#mayHave}. A former node does not look. */
-  Ranges mayBeInColdStore() {
+  private Ranges mayBeInColdStore() {
     return cold.filter(unused -> policy.duty() != SeriesPolicy.Duty.FORMER)
         .map(ColdSync::mayHave)
         .orElseGet(catalog::forgottenCold);
@@ -202,10 +202,10 @@ final class Series {
       told = coverage;
       rules.onChange(catalog.id().number());
     }
-    catalog.setRemovedGaps(
-        policy.wants().isEmpty()
-            ? List.of()
-            : policy.removedGaps(sources, ownLanes, mayBeInColdStore()));
+    startOfStore().ifPresent(this::noteRemoval);
+    if (!coverage.gaps().isEmpty()) {
+      policy.removedEverywhere(sources, mayBeInColdStore()).ifPresent(this::noteRemoval);
+    }
     survey();
     copier.advance();
     if (context.nowMicros() >= nextChoreAtMicros) {
@@ -214,6 +214,22 @@ final class Series {
         start(chores);
       }
     }
+  }
+
+  private Optional<Boundary> startOfStore() {
+    return cold.flatMap(ColdSync::start);
+  }
+
+  private void noteRemoval(Boundary first) {
+    if (first.position() > catalog.id().kind().origin().position()) {
+      foundRemovedBeforeMicros = Math.max(foundRemovedBeforeMicros, first.latestMicros() + 1);
+      policy.markRemovedBefore(foundRemovedBeforeMicros);
+    }
+  }
+
+  /** As {@link History#foundRemovedBeforeMicros}. */
+  long foundRemovedBeforeMicros() {
+    return foundRemovedBeforeMicros;
   }
 
   private void survey() {
@@ -243,12 +259,10 @@ final class Series {
     }
     policy.releasable(sources).flatMap(this::releaseOf).ifPresent(chores::add);
     policy.surplus(sources).map(this::releaseOfSurplus).ifPresent(chores::add);
-    Optional<Boundary> removal =
-        policy.wants().isEmpty()
-            ? Optional.empty()
-            : policy.removal(sources, ownLanes.get(), mayBeInColdStore());
-    if (removal.isPresent()) {
-      chores.add(() -> giveUpBefore(removal.get()));
+    if (!catalog.coverage().gaps().isEmpty()) {
+      policy
+          .newStart(sources, startOfStore(), mayBeInColdStore())
+          .ifPresent(first -> chores.add(() -> beginAt(first)));
     }
     if (!catalog.givenUp().isEmpty() && !context.isDiskFull()) {
       chores.add(this::setAside);
@@ -321,12 +335,15 @@ final class Series {
     }
   }
 
-  private void giveUpBefore(Boundary first) throws IOException {
-    LOG.info(
-        "No node has {} before position {}, since keep has removed it. It counts as removed here too.",
-        catalog.id(),
-        first.position());
-    catalog.removeBefore(first);
+  private void beginAt(Boundary first) throws IOException {
+    Ranges older = catalog.coverage().local().within(Micros.BEGINNING, first.position());
+    catalog.removal().setAsideBefore(first);
+    if (!older.isEmpty()) {
+      LOG.info(
+          "This node has {} {}, from before what the cluster has removed. Those files are set aside until keep passes them, and 'audit --set-aside' reads them.",
+          catalog.id(),
+          older);
+    }
   }
 
   private void setAside() throws IOException {

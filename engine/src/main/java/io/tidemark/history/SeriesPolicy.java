@@ -2,15 +2,11 @@ package io.tidemark.history;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.history.Message.Inventory;
-import io.tidemark.history.Message.LaneStart;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -44,7 +40,9 @@ public final class SeriesPolicy {
   private final int number;
   private Awaited awaited = new Awaited(new Range(0, 0), Micros.BEGINNING, Micros.BEGINNING);
   private long standInSinceMicros = Micros.NEVER;
+  private long removedBeforeMicros = Micros.BEGINNING;
   private long keptFromMicros = Micros.BEGINNING;
+  private long uncomputableBefore = Micros.BEGINNING;
   private long localFromMicros = Micros.BEGINNING;
 
   /** Since when the disk has been out of room, and where its open file began then. */
@@ -189,17 +187,32 @@ public final class SeriesPolicy {
 
   // What counts as removed.
 
+  /** Takes the cluster's {@code removed_before}, as it applies to this series. */
+  void markRemovedBefore(long micros) {
+    removedBeforeMicros = Math.max(removedBeforeMicros, micros);
+  }
+
+  public long removedBeforeMicros() {
+    return removedBeforeMicros;
+  }
+
+  /**
+   * Takes a time no later than that, which {@code keep} has passed by this node's own count too.
+   */
   void keepFrom(long micros) {
     keptFromMicros = Math.max(keptFromMicros, micros);
   }
 
-  /**
-   * This node's own {@code keep} has passed all before this time. The end of a closed lane is as
-   * old as its last event, but a checkpoint needs its hashes until {@code keep} has passed its
-   * closing.
-   */
+  /** Files that lie wholly before this time are deleted, here and in the cold store. */
   public long keptFromMicros() {
-    long micros = Math.min(keptFromMicros, rules.neededFromMicros(number));
+    return sparingClosedEnd(Math.min(keptFromMicros, rules.neededFromMicros(number)));
+  }
+
+  /**
+   * The end of a closed lane is as old as its last event, but a checkpoint needs its hashes until
+   * {@code keep} has passed its closing.
+   */
+  private long sparingClosedEnd(long micros) {
     Boundary end = catalog.coverage().end();
     boolean wasOpenSince =
         end.frontierMicros() >= Micros.NEVER
@@ -209,118 +222,66 @@ public final class SeriesPolicy {
     return wasOpenSince ? end.reachMicros() : micros;
   }
 
-  /**
-   * This node's say in what the cold store deletes. What it has given up on the word of others does
-   * not count, or one node's {@code keep} would speak for all.
-   */
-  public Boundary expired() {
+  /** Where the cold store's series is to begin. */
+  public Boundary agreedStart() {
     Boundary removed = catalog.coverage().removed();
-    return removed.latestMicros() <= keptFromMicros() ? removed : catalog.id().kind().origin();
+    if (removed.isBefore(removedBeforeMicros)) {
+      return removed;
+    }
+    return catalog.id().kind().positionsAreTimes() && removedBeforeMicros > Micros.BEGINNING
+        ? Boundary.ofTime(removedBeforeMicros - 1)
+        : catalog.id().kind().origin();
+  }
+
+  /** For an archive: the events of earlier windows lie before {@code removed_before}. */
+  void noteUncomputableBefore(long window) {
+    uncomputableBefore = Math.max(uncomputableBefore, window);
   }
 
   /**
-   * How far the series should be given up, because of a gap that no node has any part of. A removal
-   * takes all earlier positions too.
+   * Where the series should begin instead, because of a gap that will never be filled. It is the
+   * last such boundary that is known. Whatever the disk has before it is set aside.
    *
    * @param inStore what the cold store has, or may have
    */
-  Optional<Boundary> removal(Sources sources, List<LaneStart> ownLanes, Ranges inStore) {
+  Optional<Boundary> newStart(Sources sources, Optional<Boundary> startOfStore, Ranges inStore) {
     Coverage coverage = catalog.coverage();
-    List<Inventory> inventories = sources.inventories();
-    Ranges elsewhere = sources.possible().with(catalog.doubtful());
-    for (Span gap : coverage.gapSpans()) {
-      if (!elsewhere.within(gap.range()).isEmpty()) {
-        continue;
-      }
-      Optional<Boundary> removed = leastRemovalInto(gap, inventories);
-      Optional<Boundary> accepted = removed.filter(one -> one.isBefore(keptFromMicros()));
-      // Others' word counts only for the start of the series, and only if every disk has given it.
-      if (accepted.isEmpty()
-          && gap.start().position() == coverage.removed().position()
-          && sources.haveAnswered(membersWithDisks())) {
-        accepted =
-            catalog.id().kind() == SeriesKind.ARCHIVE
-                ? uncomputable(inventories, ownLanes)
-                : removed;
-        accepted =
-            accepted.filter(
-                first ->
-                    inStore
-                        .within(gap.range())
-                        .within(Micros.BEGINNING, first.position())
-                        .isEmpty());
-      }
-      accepted = accepted.filter(first -> first.position() > gap.start().position());
-      if (accepted.isPresent()) {
-        return accepted.map(gap.end()::orEarlier);
-      }
-    }
-    return Optional.empty();
+    long gapsBeforeMicros = sparingClosedEnd(removedBeforeMicros);
+    Stream<Boundary> gapEnds =
+        coverage.gapSpans().stream().map(Span::end).filter(end -> end.isBefore(gapsBeforeMicros));
+    Stream<Boundary> starts =
+        Stream.of(
+                sources.inventories().stream().map(Inventory::removed),
+                startOfStore.stream(),
+                Stream.of(coverage.unagreedRemoval()))
+            .flatMap(some -> some)
+            .filter(start -> start.isBefore(removedBeforeMicros))
+            .filter(start -> coverage.gaps().contains(start.position() - 1));
+    Optional<Boundary> uncomputable =
+        uncomputableBefore == Micros.BEGINNING
+            ? Optional.empty()
+            : endOfAbsent(Boundary.ofTime(uncomputableBefore), sources, inStore);
+    return Stream.concat(Stream.concat(gapEnds, starts), uncomputable.stream())
+        .reduce(Boundary::orLater);
   }
 
-  /**
-   * The parts of gaps that {@code keep} has removed from every disk and from the store, and in an
-   * archive their events too. Unlike a {@link #removal}, they take no earlier position with them.
-   */
-  List<Span> removedGaps(Sources sources, Supplier<List<LaneStart>> ownLanes, Ranges inStore) {
-    if (!sources.haveAnswered(membersWithDisks())) {
-      return List.of();
-    }
-    Coverage coverage = catalog.coverage();
-    List<Inventory> inventories = sources.inventories();
+  /** How far a lane's {@link Coverage#unagreedRemoval} has turned out to be every copy's. */
+  Optional<Boundary> removedEverywhere(Sources sources, Ranges inStore) {
+    return catalog.id().kind() == SeriesKind.LANE
+        ? endOfAbsent(catalog.coverage().unagreedRemoval(), sources, inStore)
+        : Optional.empty();
+  }
+
+  /** The end of the last gap before a limit that every member has said it has nothing of. */
+  private Optional<Boundary> endOfAbsent(Boundary limit, Sources sources, Ranges inStore) {
     Ranges elsewhere = sources.possible().with(catalog.doubtful()).with(inStore);
-    Ranges absent = coverage.gaps().without(elsewhere).without(rules.lost(number));
-    if (catalog.id().kind() == SeriesKind.ARCHIVE) {
-      return absent.within(withoutEvents(inventories, ownLanes.get())).list().stream()
-          .map(range -> new Span(Boundary.ofTime(range.from()), Boundary.ofTime(range.until())))
-          .toList();
-    }
-    List<Span> spans = new ArrayList<>();
-    for (Span gap : coverage.gapSpans()) {
-      leastRemovalInto(gap, inventories)
-          .map(first -> new Span(gap.start(), gap.end().orEarlier(first)))
-          .filter(span -> Ranges.of(span.range()).without(absent).isEmpty())
-          .ifPresent(spans::add);
-    }
-    return spans;
-  }
-
-  /** The windows that can't be computed, since {@code keep} has removed some of their events. */
-  private Ranges withoutEvents(List<Inventory> inventories, List<LaneStart> ownLanes) {
-    List<Range> windows = new ArrayList<>();
-    uncomputable(inventories, ownLanes)
-        .ifPresent(first -> windows.add(new Range(Micros.BEGINNING, first.position())));
-    Stream.concat(ownLanes.stream(), inventories.stream().flatMap(one -> one.lanes().stream()))
-        .flatMap(lane -> lane.timesOfRemovedGaps().list().stream())
-        .map(
-            times ->
-                new Range(
-                    rules.recomputableBefore(times.from()),
-                    rules.recomputableFrom(times.until() - 1)))
-        .forEach(windows::add);
-    return new Ranges(windows);
-  }
-
-  /** Of the nodes on which {@code keep} has ever gone into a gap, where it has gone least far. */
-  private Optional<Boundary> leastRemovalInto(Span gap, List<Inventory> inventories) {
-    return Stream.concat(
-            Stream.of(catalog.coverage().furthestRemoval()),
-            inventories.stream().map(Inventory::furthestRemoval))
-        .filter(removed -> removed.position() > gap.start().position())
-        .min(Comparator.comparingLong(Boundary::position));
-  }
-
-  /** The end of the windows whose events {@code keep} has removed from every copy of some lane. */
-  private Optional<Boundary> uncomputable(List<Inventory> inventories, List<LaneStart> ownLanes) {
-    return Stream.concat(
-            ownLanes.stream(), inventories.stream().flatMap(one -> one.lanes().stream()))
-        .collect(Collectors.toMap(LaneStart::lane, lane -> lane, LaneStart::and))
-        .values()
-        .stream()
-        .map(lane -> Math.min(lane.lacksUpToMicros(), lane.removedUpToMicros()))
-        .max(Comparator.naturalOrder())
-        .filter(removedUpToMicros -> removedUpToMicros > Micros.BEGINNING)
-        .map(removedUpToMicros -> Boundary.ofTime(rules.recomputableFrom(removedUpToMicros)));
+    return catalog.coverage().gapSpans().stream()
+        .filter(gap -> gap.start().position() < limit.position())
+        .map(gap -> new Span(gap.start(), gap.end().orEarlier(limit)))
+        .filter(gap -> elsewhere.within(gap.range()).isEmpty())
+        .map(Span::end)
+        .reduce(Boundary::orLater)
+        .filter(end -> sources.haveAnswered(membersWithDisks()));
   }
 
   /** Any of these may have history, however long it has been silent. */
@@ -415,8 +376,8 @@ public final class SeriesPolicy {
    */
   private boolean covers(Inventory other, Ranges own) {
     return other.layoutVersion() == context.host().layout().version()
-        && own.within(other.doubtful()).end() <= other.removedBefore()
-        && own.without(other.present()).without(other.cold()).end() <= other.removedBefore();
+        && own.within(other.doubtful()).end() <= other.removed().position()
+        && own.without(other.present()).without(other.cold()).end() <= other.removed().position();
   }
 
   private static boolean contains(int[] nodes, int node) {

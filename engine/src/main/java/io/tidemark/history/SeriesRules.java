@@ -30,16 +30,6 @@ public interface SeriesRules {
     return Ranges.NONE;
   }
 
-  /** For archives: the end of the windows that need nothing of the lanes from that time on. */
-  default long recomputableBefore(long lanesRemovedFromMicros) {
-    return lanesRemovedFromMicros;
-  }
-
-  /** For archives: the first window that can be computed if the lanes lack all up to that time. */
-  default long recomputableFrom(long lanesRemovedUpToMicros) {
-    return Micros.NEVER;
-  }
-
   /**
    * For archives: who computed a record, and what came out. Unlike the others, it is called in
    * jobs.

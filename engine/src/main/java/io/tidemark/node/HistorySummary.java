@@ -3,6 +3,7 @@ package io.tidemark.node;
 import io.tidemark.cluster.Layout;
 import io.tidemark.history.SeriesId;
 import io.tidemark.recovery.identity.ClusterDescription;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -25,6 +26,7 @@ public record HistorySummary(
     int epoch,
     long rank,
     long keepMicros,
+    long removedBeforeMicros,
     List<SeriesId> series,
     List<String> addresses,
     byte[] descriptionBytes) {
@@ -32,6 +34,7 @@ public record HistorySummary(
       int identity,
       int node,
       ClusterDescription cluster,
+      long removedBeforeMicros,
       List<SeriesId> series,
       IntFunction<String> addressOf) {
     Layout layout = cluster.layout();
@@ -41,6 +44,7 @@ public record HistorySummary(
         cluster.epochNumber(),
         cluster.rank(),
         layout.settings().keepMicros(),
+        removedBeforeMicros,
         series,
         IntStream.range(0, layout.cluster().size())
             .mapToObj(one -> layout.isMember(one) ? addressOf.apply(one) : "")
@@ -61,6 +65,7 @@ public record HistorySummary(
         in.int32(),
         in.int64(),
         in.int64(),
+        version > 1 ? Micros.read(in) : Micros.BEGINNING,
         in.list(SeriesId::read),
         in.list(WireReader::string),
         in.bytes());
@@ -68,7 +73,10 @@ public record HistorySummary(
 
   public WireWriter writeTo(WireWriter out) {
     out.int8(Format.SERVED_HISTORY.version()).int32(identity).varint(node).int32(epoch);
-    out.int64(rank).int64(keepMicros).list(series, (to, id) -> id.writeTo(to));
+    out.int64(rank)
+        .int64(keepMicros)
+        .int64(removedBeforeMicros)
+        .list(series, (to, id) -> id.writeTo(to));
     return out.list(addresses, WireWriter::string).bytes(descriptionBytes);
   }
 

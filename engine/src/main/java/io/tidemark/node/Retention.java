@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * has also run for that long since the window's finals were stored. What an unfinished window or a
  * repeat check needs is never removed.
  *
+ * <p>A node that finds a window that old raises {@link RemovedBefore}, which ends the history on
+ * all nodes. Each deletes its files only once its own count agrees.
+ *
  * <p>Running time is counted even while {@code keep} is unset, so that setting it frees space at
  * once. The count is saved now and then, and fetched from peers, so that a node with a new disk
  * does not keep history twice as long.
@@ -37,10 +40,27 @@ final class Retention {
   /** At most this part of {@code keep} passes between two saves. */
   private static final int SAVES_PER_KEEP = 32;
 
+  /** What {@code keep} is applied to. */
+  interface Target {
+    /** The layout has every change of {@code keep} that is earlier than this. */
+    long changesKnownBeforeMicros();
+
+    /** That time, or an earlier one from which a view needs the events. */
+    long neededFromMicros(long keptFromMicros);
+
+    /** A removal that stored history shows, and that the nodes may have forgotten. */
+    long foundRemovedBeforeMicros();
+
+    void markRemovedBefore(long timeMicros);
+
+    void deleteBefore(long timeMicros);
+  }
+
   private final Host host;
   private final Clock clock;
   private final ClusterProgress progress;
-  private final LongConsumer removeBefore;
+  private final RemovedBefore removed;
+  private final Target target;
   private final LongConsumer keepLocalFrom;
   private final StateSaver<HistoryAges> saver;
   private final HistoryAges ages;
@@ -52,28 +72,26 @@ final class Retention {
       Host host,
       Clock clock,
       ClusterProgress progress,
-      LongConsumer removeBefore,
+      RemovedBefore removed,
+      Target target,
       LongConsumer keepLocalFrom) {
     this.keepLocalFrom = keepLocalFrom;
     this.host = host;
     this.clock = clock;
     this.progress = progress;
-    this.removeBefore = removeBefore;
+    this.removed = removed;
+    this.target = target;
     saver = new StateSaver<>(host, FILE);
     ages = load(host.disk());
+    long keepMicros = host.layout().settings().keepMicros();
+    if (keepMicros != host.layout().founding().settings().keepMicros()) {
+      LOG.info(
+          "keep is {}, as `tidemark configure` has set it. The cluster file's value does not count.",
+          Micros.format(keepMicros));
+    }
 
     tickedAtMicros = host.loop().nowMicros();
     host.loop().every(Timing.REFRESH_MICROS, this::tick);
-  }
-
-  /**
-   * Later windows have not been stored for {@code keep} of running time, even allowing for what a
-   * crash has left uncounted. If one is gone, a shorter {@code keep} removed it.
-   */
-  long mayHaveAgedBeforeMicros() {
-
-    long uncountedMicros = savePeriodMicros() + 2 * Timing.REFRESH_MICROS;
-    return ages.olderThan(host.layout().settings().keepMicros() - uncountedMicros);
   }
 
   private long savePeriodMicros() {
@@ -112,16 +130,28 @@ final class Retention {
       keepLocalFrom.accept(
           oldestLocal > 0 ? oldestLocal - settings.recomputeMicros() : Micros.BEGINNING);
     }
-    if (settings.keepMicros() == 0) {
-      return;
+    long expiredMicros = expiredBeforeMicros(settings);
+    removed.advance(Math.max(expiredMicros, target.foundRemovedBeforeMicros()));
+    if (removed.micros() > Micros.BEGINNING) {
+      target.markRemovedBefore(removed.micros());
+      if (expiredMicros > Micros.BEGINNING) {
+        target.deleteBefore(Math.min(expiredMicros, removed.micros()));
+      }
     }
+  }
+
+  /**
+   * The present is no later than the changes are known, so a node that is cut off can't go on with
+   * a {@code keep} that has since been raised.
+   */
+  private long expiredBeforeMicros(Settings settings) {
+    long presentMicros = Math.min(clock.passedMicros(), target.changesKnownBeforeMicros());
     long oldestKept =
-        Math.min(
-            clock.passedMicros() - settings.keepMicros(), ages.olderThan(settings.keepMicros()));
+        Math.min(settings.keptFrom(presentMicros), ages.olderThan(settings.keepMicros()));
     oldestKept = Math.min(oldestKept, progress.storedBeforeMicros());
-    if (oldestKept > 0) {
-      removeBefore.accept(oldestKept - settings.recomputeMicros());
-    }
+    return oldestKept > 0
+        ? target.neededFromMicros(oldestKept - settings.recomputeMicros())
+        : Micros.BEGINNING;
   }
 
   /** A late tick counts as a short one: neither a pause nor a leap of this clock is running. */

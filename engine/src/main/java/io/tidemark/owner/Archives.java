@@ -1,6 +1,5 @@
 package io.tidemark.owner;
 
-import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.history.Catalog;
@@ -58,7 +57,6 @@ final class Archives implements SeriesRules {
   /** {@code computingNodes} gives the nodes that compute a partition, or are about to. */
   Archives(
       Host host,
-      Clock clock,
       Feeds.Opener opener,
       FailureDetector failureDetector,
       History history,
@@ -72,7 +70,7 @@ final class Archives implements SeriesRules {
     this.losses = losses;
     this.memory = new OwnerMemory(host.memory());
     this.computingNodes = computingNodes;
-    this.gapFiller = new GapFiller(host, clock, opener, history, this::newContext);
+    this.gapFiller = new GapFiller(host, opener, history, this::newContext);
     history.register(SeriesKind.ARCHIVE, this);
     try {
       ScratchFile.deleteAll(host.disk());
@@ -148,10 +146,19 @@ final class Archives implements SeriesRules {
         .within(neededFrom, Micros.NEVER);
   }
 
-  /** The pairs of the oldest window that is kept may need the events of those just before it. */
+  /** A gap that ends just where the needed windows begin is removed too. */
+  void markRemovedBefore(long timeMicros) {
+    history.markRemovedBefore(SeriesKind.ARCHIVE, firstNeeded(timeMicros) + 1);
+    gapFiller.markRemovedBefore(timeMicros);
+  }
+
   void removeBefore(long timeMicros) {
-    history.removeBefore(
-        SeriesKind.ARCHIVE, settings.windowOf(timeMicros) - influence.marginMicros());
+    history.removeBefore(SeriesKind.ARCHIVE, firstNeeded(timeMicros));
+  }
+
+  /** The pairs of the oldest window that is kept may need the events of those just before it. */
+  private long firstNeeded(long keptFromMicros) {
+    return settings.windowOf(keptFromMicros) - influence.marginMicros();
   }
 
   private boolean owns(int partition) {
@@ -194,16 +201,5 @@ final class Archives implements SeriesRules {
   @Override
   public Ranges needsNoWitness(int partition) {
     return lost(partition).with(losses.incomplete().of(partition).pairs());
-  }
-
-  @Override
-  public long recomputableBefore(long lanesRemovedFromMicros) {
-    return Math.max(
-        Micros.BEGINNING, settings.windowOf(lanesRemovedFromMicros) - influence.marginMicros());
-  }
-
-  @Override
-  public long recomputableFrom(long lanesRemovedUpToMicros) {
-    return influence.recomputableFrom(lanesRemovedUpToMicros);
   }
 }

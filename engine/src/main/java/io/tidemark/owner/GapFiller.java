@@ -2,7 +2,6 @@ package io.tidemark.owner;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.History;
 import io.tidemark.history.Range;
@@ -53,7 +52,7 @@ final class GapFiller {
   private final Host host;
   private final Settings settings;
   private final InfluenceBounds influence;
-  private final Clock clock;
+
   private final Feeds.Opener opener;
   private final History history;
   private final IntFunction<ShardContext> newContext;
@@ -65,19 +64,23 @@ final class GapFiller {
 
   private Optional<Recomputation> running = Optional.empty();
 
-  GapFiller(
-      Host host,
-      Clock clock,
-      Feeds.Opener opener,
-      History history,
-      IntFunction<ShardContext> newContext) {
+  /** {@code removed_before} takes no event of this window or a later one. */
+  private long recomputableFromMicros = Micros.BEGINNING;
+
+  GapFiller(Host host, Feeds.Opener opener, History history, IntFunction<ShardContext> newContext) {
+
     this.host = host;
     this.settings = host.layout().settings();
     this.influence = new InfluenceBounds(settings);
-    this.clock = clock;
+
     this.opener = opener;
     this.history = history;
     this.newContext = newContext;
+  }
+
+  void markRemovedBefore(long timeMicros) {
+    recomputableFromMicros =
+        Math.max(recomputableFromMicros, influence.recomputableFrom(timeMicros - 1));
   }
 
   /** Each partition serves one reader at a time. */
@@ -116,14 +119,13 @@ final class GapFiller {
         .gaps()
         .forEach(
             (partition, gap) -> {
-              giveUpExpiredWindows(partition, recomputation.lacksEventsBefore(partition));
               SeriesId id = SeriesId.archive(partition);
+              history.noteUncomputableBefore(
+                  id, Math.min(recomputation.lacksEventsBefore(partition), recomputableFromMicros));
               history.doWithoutWitnessBefore(id, recomputation.lacksEventsBefore(partition));
               Ranges wanted = wanted(partition).with(history.unwitnessed(id));
               Range unfinished = recomputation.unfinished(partition);
-              // No feed gets past a removed gap, so each side needs a recomputation of its own.
-              if (wanted.within(unfinished).isEmpty()
-                  || !history.catalog(id).removedGaps().within(unfinished).isEmpty()) {
+              if (wanted.within(unfinished).isEmpty()) {
                 finished.add(partition);
                 long retryAt = host.loop().nowMicros() + settings.paced(Timing.FAILOVER_MICROS);
                 boolean failed = !wanted.within(gap).isEmpty();
@@ -136,21 +138,6 @@ final class GapFiller {
         && demands.keySet().stream()
             .anyMatch(partition -> isKeptWaiting(partition, recomputation))) {
       recomputation.close();
-    }
-  }
-
-  /**
-   * Windows that neither an archive nor the lanes can give count as removed, as far as they are
-   * older than this node's own {@code keep}. {@code Retention} would come to them too, but perhaps
-   * days later, since each node counts running time by itself and only roughly.
-   *
-   * <p>The clock is enough for that only because some node's {@code keep} has removed the events,
-   * in running time.
-   */
-  private void giveUpExpiredWindows(int partition, long lacksEventsBeforeMicros) {
-    long expiredBefore = Math.min(lacksEventsBeforeMicros, settings.keptFrom(clock.passedMicros()));
-    if (wanted(partition).firstFrom(Micros.BEGINNING) < expiredBefore) {
-      requireNonNull(shards.get(partition)).tell(shard -> shard.removeBefore(expiredBefore));
     }
   }
 

@@ -97,8 +97,7 @@ public final class Owner {
     this.losses = losses;
     this.failureDetector = failureDetector;
     this.others = new OtherOwners(host, failureDetector);
-    this.archives =
-        new Archives(host, clock, opener, failureDetector, history, losses, this::computing);
+    this.archives = new Archives(host, opener, failureDetector, history, losses, this::computing);
     this.snapshotSource = new SnapshotSource(host, failureDetector, this::groupOf);
     this.salvage = new Salvage(host, archives, this::groupOf);
     this.frontierFeed = new FrontierFeed(opener);
@@ -275,9 +274,19 @@ public final class Owner {
         : Optional.of("Partition " + partition + " is catching up.");
   }
 
+  /** Stops serving earlier windows, and looking for them. It deletes nothing. */
+  public void markRemovedBefore(long timeMicros) {
+    stopServingBefore(timeMicros);
+    archives.markRemovedBefore(timeMicros);
+  }
+
+  private void stopServingBefore(long timeMicros) {
+    groups.forEach(group -> group.tellAll(shard -> shard.removeBefore(timeMicros)));
+  }
+
   /** Stops serving earlier windows, and frees the disk of those that nothing needs any more. */
   public void removeBefore(long timeMicros) {
-    groups.forEach(group -> group.tellAll(shard -> shard.removeBefore(timeMicros)));
+    stopServingBefore(timeMicros);
     archives.removeBefore(timeMicros);
   }
 

@@ -142,7 +142,7 @@ class ColdLossTest extends ColdFixture {
 
     for (long second = 25; second < 200; second += 20) {
       for (TestNode node : holders()) {
-        node.history.removeBefore(SeriesKind.LANE, second * SECOND);
+        node.expireBefore(SeriesKind.LANE, second * SECOND);
       }
       cluster.runSeconds(20);
       assertReadable(stored(LANE), stored(LANE).coverage().removed().position(), 200);
@@ -267,6 +267,7 @@ class ColdLossTest extends ColdFixture {
     store.objects().put(DATA + "0/1-0123456789abcdef.part0.0.0", new byte[1]);
     appendEverywhere(200);
     for (TestNode node : holders()) {
+      node.history.markRemovedBefore(SeriesKind.LANE, 60 * SECOND);
       node.lane().removeBefore(boundary(60));
     }
     cluster.runSeconds(25);
@@ -292,7 +293,7 @@ class ColdLossTest extends ColdFixture {
   }
 
   @Test
-  void onlyANodesOwnKeepCountsForTheStore() throws IOException {
+  void onlyWhatTheClusterHasRemovedGoesFromTheStore() throws IOException {
     storeAll();
     cluster.node(0).history.removeBefore(SeriesKind.LANE, 170 * SECOND);
     cluster.node(1).lane().removeBefore(boundary(160));

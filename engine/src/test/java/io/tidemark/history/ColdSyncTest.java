@@ -148,7 +148,7 @@ class ColdSyncTest extends ColdFixture {
   @Test
   void newDisksLearnFromTheStoreWhatKeepHadRemoved() throws IOException {
     leaveOldEntries();
-    holders().forEach(node -> node.history.removeBefore(SeriesKind.LANE, 170 * SECOND));
+    holders().forEach(node -> node.expireBefore(SeriesKind.LANE, 170 * SECOND));
     cluster.runSeconds(30);
 
     beginWithNewDisks();
@@ -166,7 +166,7 @@ class ColdSyncTest extends ColdFixture {
       node.lane().skipTo(boundary(140));
     }
     leaveOldEntries();
-    holders().forEach(node -> node.history.removeBefore(SeriesKind.LANE, 110 * SECOND));
+    holders().forEach(node -> node.expireBefore(SeriesKind.LANE, 110 * SECOND));
     cluster.runSeconds(30);
     assertThat(stored(LANE).coverage().removed()).isEqualTo(boundary(100));
 
@@ -292,7 +292,7 @@ class ColdSyncTest extends ColdFixture {
   }
 
   @Test
-  void keepDeletesOnlyWhatItHasPassedOnEveryHolder() throws IOException {
+  void keepDeletesOnlyWhatTheClusterHasRemoved() throws IOException {
     leaveOldEntries();
     long before = dataBytes();
     cluster.node(0).history.removeBefore(SeriesKind.LANE, 170 * SECOND);
@@ -300,11 +300,28 @@ class ColdSyncTest extends ColdFixture {
     cluster.runSeconds(30);
     assertReadable(cluster.node(2).lane(), 0, 200);
 
-    cluster.node(2).history.removeBefore(SeriesKind.LANE, 170 * SECOND);
+    holders().forEach(node -> node.expireBefore(SeriesKind.LANE, 170 * SECOND));
     cluster.runSeconds(30);
     assertThat(stored(LANE).coverage().removed()).isEqualTo(boundary(160));
     assertReadable(stored(LANE), 160, 200);
     assertThat(dataBytes()).isLessThan(before / 2);
+  }
+
+  @Test
+  void aManifestsStartTellsANodeThatHasForgottenTheRemoval() throws IOException {
+    leaveOldEntries();
+    cluster.node(0).expireBefore(SeriesKind.LANE, 170 * SECOND);
+    cluster.world.machine(1).kill();
+    cluster.world.machine(2).kill();
+    cluster.runSeconds(30);
+
+    TestNode returned = cluster.restart(2);
+    cluster.runSeconds(30);
+
+    assertThat(returned.history.foundRemovedBeforeMicros())
+        .isEqualTo(boundary(160).latestMicros() + 1);
+    assertThat(returned.lane().coverage().cold()).isEqualTo(Ranges.NONE);
+    assertThat(returned.history.lacking(LANE)).isEqualTo(Ranges.NONE);
   }
 
   @Test
@@ -319,7 +336,7 @@ class ColdSyncTest extends ColdFixture {
     cluster.runSeconds(20);
     assertThat(status(cluster.node(0)).lagMicros()).isPositive();
 
-    cluster.node(0).history.removeBefore(SeriesKind.ARCHIVE, 5 * SECOND);
+    cluster.node(0).expireBefore(SeriesKind.ARCHIVE, 5 * SECOND);
     cluster.runSeconds(20);
 
     assertThat(status(cluster.node(0)).lagMicros()).isZero();

@@ -161,7 +161,8 @@ class ColdUploadTest {
               .next(piece, manifest.garbage().size())
               .with(new ColdRef(0, span, piece + ColdRef.PART, 0, 0, Hash.ORIGIN));
       manifest =
-          new ColdIndex(store, manifest).removeBefore(Boundary.ofTime((piece + 1 - pieces) * step));
+          new ColdIndex(store, manifest)
+              .removeBefore(Boundary.ofTime((piece + 1 - pieces) * step), Micros.NEVER);
       manifest =
           new ColdIndex(store, manifest)
               .packed(

@@ -28,6 +28,10 @@ final class HistoryCluster {
   int[] proper = {0, 1, 2};
   int[] current = proper;
   long recentFromMicros = Micros.NEVER;
+
+  /** What a node that starts finds on its disk. */
+  long removedBeforeMicros = Micros.BEGINNING;
+
   Ranges lost = Ranges.NONE;
   Epoch epoch = Epoch.FIRST;
 
@@ -109,7 +113,7 @@ final class HistoryCluster {
       SampleCluster cluster = new SampleCluster(epoch);
       history = History.open(host, () -> cluster, () -> Permits.ALL);
       history.enter(SampleCluster.IDENTITY);
-      history.restoreRemoved(Micros.NEVER);
+      history.restoreRemoved(removedBeforeMicros);
       history.register(SeriesKind.LANE, this);
       history.register(SeriesKind.ARCHIVE, this);
       history.start(
@@ -117,6 +121,12 @@ final class HistoryCluster {
               away::contains,
               gone::contains,
               () -> disk.freeBytes() == 0 || nearlyFull.contains(host.self())));
+    }
+
+    /** As {@code Retention} does, once the cluster and this node agree that keep has passed it. */
+    void expireBefore(SeriesKind kind, long micros) {
+      history.markRemovedBefore(kind, micros);
+      history.removeBefore(kind, micros);
     }
 
     Catalog lane() {
@@ -150,11 +160,6 @@ final class HistoryCluster {
     @Override
     public Ranges lost(int series) {
       return lost;
-    }
-
-    @Override
-    public long recomputableFrom(long lanesRemovedUpToMicros) {
-      return lanesRemovedUpToMicros + 2 * Micros.SECOND;
     }
 
     /** Owners from 100 on have a bug. */

@@ -427,28 +427,67 @@ class HistoryTest {
   }
 
   @Test
-  void whatOthersRemovedCountsAsRemovedOnlyOnceEveryDiskHasSaidSo() throws IOException {
+  void whatOthersRemovedIsLackedUntilTheClusterHasRemovedIt() throws IOException {
     leaveOnlyEntriesFrom40();
-    cluster.away.add(9);
     cluster.runSeconds(40);
     assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.of(0, 40));
 
-    cluster.gone.add(9);
+    cluster.away.add(9);
+    node.history.markRemovedBefore(SeriesKind.LANE, 50 * SECOND);
     cluster.runSeconds(1);
     assertThat(node.lane().coverage().removed()).isEqualTo(boundary(40));
   }
 
   @Test
-  void orOnceThisNodesOwnKeepHasPassedIt() throws IOException {
+  void whatIsMissingAfterARemovalIsLacked() throws IOException {
     appendEntries(cluster.node(1).lane(), 100);
     cluster.node(1).lane().removeBefore(boundary(40));
     cluster.node(1).lane().truncate(boundary(40));
     node.lane().skipTo(boundary(100));
     cluster.away.add(9);
-    node.history.removeBefore(SeriesKind.LANE, 50 * SECOND);
+    node.history.markRemovedBefore(SeriesKind.LANE, 50 * SECOND);
     cluster.runSeconds(2);
 
     assertThat(node.history.lacking(LANE)).isEqualTo(Ranges.of(40, 100));
+  }
+
+  @Test
+  void aRemovalThatWasNeverAgreedCountsOnlyOnceEveryDiskHasSaidThatItLacksThat()
+      throws IOException {
+    appendEntries(node.lane(), 100);
+    node.history.removeBefore(SeriesKind.LANE, 50 * SECOND);
+    cluster.runSeconds(1);
+    cluster.away.add(9);
+    TestNode restarted = cluster.restart(0);
+    cluster.runSeconds(40);
+    assertThat(restarted.history.lacking(LANE)).isEqualTo(Ranges.of(0, 40));
+    assertThat(restarted.history.foundRemovedBeforeMicros()).isEqualTo(Micros.BEGINNING);
+
+    cluster.gone.add(9);
+    cluster.runSeconds(1);
+    assertThat(restarted.lane().coverage().removed()).isEqualTo(boundary(40));
+    assertThat(restarted.history.foundRemovedBeforeMicros()).isEqualTo(39 * SECOND + 1);
+  }
+
+  @Test
+  void filesFromBeforeARemovalAreSetAsideUntilThisNodesOwnKeepPassesThem() throws IOException {
+    appendEntries(node.lane(), 40);
+    node.lane().skipTo(boundary(80));
+    appendEntries(node.lane(), 100);
+    cluster.removedBeforeMicros = 90 * SECOND;
+    node.history.markRemovedBefore(SeriesKind.LANE, 90 * SECOND);
+    cluster.runSeconds(5);
+    TestNode restarted = cluster.restart(0);
+    cluster.runSeconds(5);
+
+    assertThat(restarted.lane().coverage().range()).isEqualTo(new Range(80, 100));
+    assertThat(Catalog.open(node.disk, LANE).withOlderHistory().coverage().present())
+        .isEqualTo(Ranges.of(0, 40).with(80, 100));
+
+    restarted.expireBefore(SeriesKind.LANE, 30 * SECOND);
+    cluster.runSeconds(1);
+    assertThat(Catalog.open(node.disk, LANE).withOlderHistory().coverage().present())
+        .isEqualTo(Ranges.of(20, 40).with(80, 100));
   }
 
   @Test
@@ -466,9 +505,7 @@ class HistoryTest {
   void windowsAreGivenUpOnlyAsFarAsNoLaneCanGiveThemAgain() throws IOException {
     node.archive().skipTo(Boundary.ofTime(100 * SECOND));
     cluster.node(1).archive().removeBefore(Boundary.ofTime(100 * SECOND));
-    leaveOnlyEntriesFrom40();
-    cluster.node(7).lane().skipTo(boundary(20));
-    appendEntries(cluster.node(7).lane(), 40);
+    node.history.noteUncomputableBefore(ARCHIVE, 21 * SECOND);
     cluster.runSeconds(10);
 
     assertThat(node.archive().coverage().removed()).isEqualTo(Boundary.ofTime(21 * SECOND));
@@ -481,7 +518,7 @@ class HistoryTest {
     cluster.node(7).disk.failToOpen(path -> path.contains("archive-"));
     cluster.restart(7);
     node.archive().skipTo(Boundary.ofTime(25 * SECOND));
-    leaveOnlyEntriesFrom40();
+    node.history.noteUncomputableBefore(ARCHIVE, 41 * SECOND);
     cluster.runSeconds(10);
     assertThat(node.archive().coverage().removed()).isEqualTo(SeriesKind.ARCHIVE.origin());
 
@@ -508,11 +545,12 @@ class HistoryTest {
   }
 
   @Test
-  void aLongerKeepFetchesAgainWhatAShorterOneRemoved() throws IOException {
+  void whatOnlyThisNodeHasRemovedIsFetchedAgainUnlessTheClusterHasRemovedIt() throws IOException {
     HistoryCluster before = new HistoryCluster("900s");
     appendEntries(before.node(0).lane(), 1000);
     before.node(0).history.removeBefore(SeriesKind.LANE, 50 * SECOND);
     before.runSeconds(1);
+    before.removedBeforeMicros = 50 * SECOND;
     assertThat(before.restart(0).history.lacking(LANE)).isEqualTo(Ranges.NONE);
 
     appendEntries(cluster.node(1).lane(), 1000);

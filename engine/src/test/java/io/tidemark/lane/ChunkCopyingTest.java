@@ -10,6 +10,8 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
+import io.tidemark.history.History;
+import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Counter;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.store.Journal;
@@ -52,6 +54,7 @@ class ChunkCopyingTest {
                       "keep",
                       "100s"))));
   private final Journal[] journals = new Journal[NODES];
+  private final History[] histories = new History[NODES];
   private final int[] holders = world.layout().holders(0);
   private final int first = holders[0];
   private final int second = holders[1];
@@ -68,6 +71,7 @@ class ChunkCopyingTest {
           JournalFixture opened =
               JournalFixture.open(host, segmentBytes, node -> isAway.test(node));
           journals[host.self()] = opened.journal();
+          histories[host.self()] = opened.history();
           return opened::receive;
         });
   }
@@ -262,7 +266,7 @@ class ChunkCopyingTest {
   }
 
   @Test
-  void aGapCountsAsRemovedOnlyOnceNoHolderCanHaveIt() {
+  void aGapCountsAsRemovedOnlyOnceTheClusterHasRemovedIt() {
     replicate(LAST, first, second);
     journals[first].removeBefore(400 * SECOND);
     world.machine(second).kill();
@@ -274,12 +278,15 @@ class ChunkCopyingTest {
     world.machine(second).start();
     journals[second].removeBefore(200 * SECOND);
     world.runFor(10 * SECOND);
+    assertThat(missing(third)).isNotEmpty();
+    histories[third].markRemovedBefore(SeriesKind.LANE, 200 * SECOND);
+    world.runFor(SECOND);
     assertThat(log(third).removed()).isEqualTo(log(second).removed()).isPositive();
     assertWhole(third);
   }
 
   @Test
-  void olderEntriesAreNotGivenUpForAGapThatTheOthersHaveRemoved() {
+  void olderEntriesAreSetAsideOnlyForAGapThatTheClusterHasRemoved() {
     replicate(100, first, second, third);
     replicate(LAST, first, second);
     journals[first].removeBefore(400 * SECOND);
@@ -295,7 +302,15 @@ class ChunkCopyingTest {
           .as("entry %d", number)
           .isEqualTo(number <= 100 || number > gapEnd);
     }
-    assertThat(missing(third)).as("all have said that the gap is removed").isEmpty();
+    assertThat(missing(third)).isNotEmpty();
+
+    List<String> files =
+        disk(third).paths().stream().filter(path -> path.endsWith(".history")).toList();
+    histories[third].markRemovedBefore(SeriesKind.LANE, 400 * SECOND);
+    world.runFor(5 * SECOND);
+    assertThat(log(third).removed()).isEqualTo(gapEnd);
+    assertThat(disk(third).paths()).containsAll(files);
+    assertWhole(third);
   }
 
   @Test

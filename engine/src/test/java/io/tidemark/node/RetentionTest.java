@@ -9,6 +9,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -26,6 +27,9 @@ class RetentionTest implements Clock {
   private final long[] removedBefore = new long[3];
   private long clockError;
   private boolean stalled;
+  private final long[] marked = new long[3];
+  private long knownBeforeMicros = Micros.NEVER;
+  private long found = Micros.BEGINNING;
 
   RetentionTest() {
     world.boot(
@@ -36,9 +40,9 @@ class RetentionTest implements Clock {
                   SECOND,
                   () -> progress.columnStored(0, stalled ? World.EPOCH_MICROS : passedMicros()));
           removedBefore[host.self()] = 0;
+          var removed = new RemovedBefore(host, progress);
           Retention retention =
-              new Retention(
-                  host, this, progress, time -> removedBefore[host.self()] = time, time -> {});
+              new Retention(host, this, progress, removed, new Recorder(host.self()), time -> {});
           return (from, message) ->
               retention.receive(from, new WireReader(message, 1, message.length - 1));
         });
@@ -50,6 +54,7 @@ class RetentionTest implements Clock {
     clockError = 365 * DAY;
     world.runFor(KEEP - 2 * MINUTE);
     assertThat(removedBefore).containsOnly(0);
+    assertThat(marked).containsOnly(0);
   }
 
   @Test
@@ -77,6 +82,33 @@ class RetentionTest implements Clock {
   }
 
   @Test
+  void aNodeThatLearnsNoMoreChangesStopsAKeepAfterTheLastThatItKnows() {
+    world.runFor(2 * KEEP);
+    knownBeforeMicros = world.nowMicros();
+    world.runFor(2 * KEEP);
+    assertThat(Arrays.stream(marked))
+        .allMatch(
+            time ->
+                time < knownBeforeMicros - KEEP && time > knownBeforeMicros - KEEP - 2 * MINUTE);
+  }
+
+  @Test
+  void aRemovalThatThisNodesOwnCountHasNotReachedDeletesNothingAndOutlastsACrash() {
+    long removal = World.EPOCH_MICROS + MINUTE;
+    world.runFor(2 * MINUTE);
+    found = removal;
+    world.runFor(3 * SECOND);
+    found = Micros.BEGINNING;
+    world.machines().forEach(SimulatedMachine::crash);
+    Arrays.fill(marked, 0);
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(MINUTE);
+
+    assertThat(marked).containsOnly(removal);
+    assertThat(removedBefore).containsOnly(0);
+  }
+
+  @Test
   void aNewDiskLearnsTheAgesFromItsPeers() {
     world.runFor(2 * KEEP);
     world.machine(1).crash();
@@ -97,6 +129,39 @@ class RetentionTest implements Clock {
     assertThat(ages.writeTo(new WireWriter()).size()).isLessThan(64_000);
     for (long keep = 2 * DAY; keep < 450 * DAY; keep += keep / 7) {
       assertThat(now - ages.olderThan(keep)).isBetween(keep, keep + DAY / 24 + keep / 1000);
+    }
+  }
+
+  private final class Recorder implements Retention.Target {
+    private final int node;
+
+    Recorder(int node) {
+      this.node = node;
+    }
+
+    @Override
+    public long changesKnownBeforeMicros() {
+      return knownBeforeMicros;
+    }
+
+    @Override
+    public long neededFromMicros(long keptFromMicros) {
+      return keptFromMicros;
+    }
+
+    @Override
+    public long foundRemovedBeforeMicros() {
+      return found;
+    }
+
+    @Override
+    public void markRemovedBefore(long timeMicros) {
+      marked[node] = timeMicros;
+    }
+
+    @Override
+    public void deleteBefore(long timeMicros) {
+      removedBefore[node] = timeMicros;
     }
   }
 

@@ -586,25 +586,28 @@ class OwnerStorageTest {
   }
 
   @Test
-  void windowsThatNobodyCanGiveAreRemovedOnlyAsFarAsItsOwnKeepHasPassedThem() {
+  void windowsThatNobodyCanGiveAreRemovedOnlyAsFarAsTheClusterHasRemovedTheirEvents() {
     OwnerFixture fixture =
         new OwnerFixture(1, Settings.of(Map.of("keep", "1h")), 64 << 20, steady(100, 4));
     fixture.removedBefore = ms(10_000);
-    fixture.passed = ms(3_650_000);
-    feedAllForTenSeconds(fixture, ms(100_000));
-    assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(49_000)), 0))
-        .isEqualTo(new Answer.Removed(ms(50_000)));
-    assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(50_000)), 0))
-        .isInstanceOf(Answer.Missing.class);
-
     fixture.passed = ms(3_700_000);
     feedAllForTenSeconds(fixture, ms(100_000));
-    assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(71_000)), 0))
-        .isEqualTo(new Answer.Removed(ms(72_000)));
-    assertThat(fixture.result(KEY, ms(72_000)).totals()).isEqualTo(FOUR);
+    assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(5_000)), 0))
+        .isInstanceOf(Answer.Missing.class);
 
-    fixture.owner.removeBefore(ms(74_000));
-    fixture.fillGaps(ms(100_000));
+    fixture.owner.markRemovedBefore(ms(5_000));
+    feedAllForTenSeconds(fixture, ms(100_000));
+    assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(68_000)), 0))
+        .isEqualTo(new Answer.Removed(ms(69_000)));
+    assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(69_000)), 0))
+        .isInstanceOf(Answer.Missing.class);
+
+    fixture.owner.markRemovedBefore(ms(10_000));
+    feedAllForTenSeconds(fixture, ms(100_000));
+    assertThat(fixture.ask(new Query.Window(fixture.partitionOf(KEY), ms(73_000)), 0))
+        .isEqualTo(new Answer.Removed(ms(74_000)));
+    assertThat(fixture.result(KEY, ms(74_000)).totals()).isEqualTo(FOUR);
+    assertThat(fixture.owner.missingHistory()).isEmpty();
   }
 
   @Test

@@ -97,21 +97,14 @@ public final class HistoryDecoders implements FuzzTarget {
     for (Catalog catalog : List.of(lane, archive)) {
       Message.Fetch fetch = fetch(new Range(0, END));
       Coverage coverage = catalog.coverage();
-      var lanes = List.of(Message.LaneStart.of(lane, Ranges.NONE));
+
       for (Message message :
           List.of(
               fetch,
               ExcerptReader.read(catalog, fetch, 0, 1 << 20, 1 << 20),
               ExcerptReader.read(catalog, fetch, 0, 1 << 20, 4),
               new Message.Inventory(
-                  1,
-                  2,
-                  4,
-                  coverage.end(),
-                  coverage.present(),
-                  coverage.cold(),
-                  coverage.gaps(),
-                  lanes))) {
+                  1, 2, coverage.end(), coverage.present(), coverage.cold(), coverage.gaps()))) {
         byte[] bytes = message.toBytes(catalog.id());
         bytes[0] = MESSAGE;
         seeds.add(bytes);

@@ -27,7 +27,7 @@ final class ChangeRules {
           .or(() -> tooFewLeft(layout, leave.nodes()))
           .or(() -> survivesLess(layout, leave));
     } else if (change instanceof MemberChange.Configure configure) {
-      return toConfigure(layout.tables(), configure.values());
+      return toConfigure(layout, configure.values());
     } else if (change instanceof MemberChange.Define define) {
       return layout.schema().objection(define);
     } else if (change instanceof MemberChange.KeyUse) {
@@ -47,9 +47,14 @@ final class ChangeRules {
         EnumSet.of(MemberState.LEAVING));
   }
 
-  private static Optional<String> toConfigure(LayoutTables tables, Map<String, String> values) {
+  private static Optional<String> toConfigure(Layout layout, Map<String, String> values) {
     try {
-      return Reconfiguration.of(tables, values).changesNothingIn(tables)
+      Reconfiguration asked = Reconfiguration.of(layout.tables(), values);
+      boolean keepsAsAgreed =
+          !values.containsKey(Reconfiguration.KEEP)
+              || (layout.isKeepConfigured()
+                  && asked.cluster().settings().keepMicros() == layout.settings().keepMicros());
+      return keepsAsAgreed && asked.movesNothingIn(layout.tables())
           ? Optional.of(Layout.CONFIGURED_ALREADY)
           : Optional.empty();
     } catch (IllegalArgumentException e) {

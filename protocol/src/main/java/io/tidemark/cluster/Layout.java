@@ -235,6 +235,15 @@ public final class Layout {
     return cluster.settings();
   }
 
+  /** Whether a change has set {@code keep}, so that the cluster files' value no longer counts. */
+  public boolean isKeepConfigured() {
+    return history.stream()
+        .anyMatch(
+            one ->
+                one.change() instanceof MemberChange.Configure configure
+                    && configure.values().containsKey(Reconfiguration.KEEP));
+  }
+
   /** The added fields and the views. */
   public Schema schema() {
     return schema;

@@ -70,7 +70,10 @@ public sealed interface MemberChange {
    */
   record ClosedLane(int lane, long reachMicros) {}
 
-  /** Changes where copies go. {@link Reconfiguration} says what the names and values mean. */
+  /**
+   * Changes {@code keep}, or where copies go. {@link Reconfiguration} says what the names and
+   * values mean.
+   */
   record Configure(Map<String, String> values) implements MemberChange {
     public Configure {
       values = Collections.unmodifiableMap(new TreeMap<>(values));

@@ -131,6 +131,9 @@ final class Rebalancer {
 
   private void configure(Reconfiguration asked) {
     cluster = asked.cluster();
+    if (asked.movesNothingIn(before)) {
+      return;
+    }
     count();
     boolean leavesHubs = placement.hasHubs() && !asked.placement().hasHubs();
     place(asked.placement(), leavesHubs ? IntStream.of(active).boxed().toList() : List.of());

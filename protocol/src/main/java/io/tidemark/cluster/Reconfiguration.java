@@ -21,13 +21,15 @@ record Reconfiguration(Cluster cluster, Placement placement) {
   /** Room for the round trips to the most regions, with the longest names. */
   private static final int MAX_CHARACTERS = 8_192;
 
+  static final String KEEP = "keep";
+
   private static final String ZONE_PREFIX = "zone.";
   private static final Set<String> SETTINGS = Set.of(SURVIVE, OWNER_REGIONS);
 
   /** Throws a message fit for the user. */
   static Reconfiguration of(LayoutTables before, Map<String, String> values) {
     Cluster old = before.cluster();
-    if (old.size() == 1) {
+    if (old.size() == 1 && !values.keySet().equals(Set.of(KEEP))) {
       throw new IllegalArgumentException(
           "A cluster of one node is for development, and has no copies to place.");
     }
@@ -39,6 +41,9 @@ record Reconfiguration(Cluster cluster, Placement placement) {
     Map<String, String> named = new TreeMap<>(values);
     named.keySet().retainAll(SETTINGS);
     Settings settings = old.settings().with(named);
+    if (values.containsKey(KEEP)) {
+      settings = settings.with(Map.of(KEEP, values.get(KEEP)));
+    }
     if (!named.isEmpty()) {
       List<Member> active =
           IntStream.range(0, old.size()).filter(before::isActive).mapToObj(members::get).toList();
@@ -58,8 +63,8 @@ record Reconfiguration(Cluster cluster, Placement placement) {
             : new Placement(survive, before.placement().hubs()).after(cluster, nodesByRegion));
   }
 
-  /** The settings that are each node's own must play no part in a verdict. */
-  boolean changesNothingIn(LayoutTables tables) {
+  /** The settings that a cluster file may change must play no part in a verdict. */
+  boolean movesNothingIn(LayoutTables tables) {
     Cluster old = tables.cluster();
     return cluster.members().equals(old.members())
         && cluster.regions().equals(old.regions())
@@ -72,6 +77,7 @@ record Reconfiguration(Cluster cluster, Placement placement) {
       throw new IllegalArgumentException(
           "A name and its value have at most " + MAX_CHARACTERS + " characters together.");
     } else if (SETTINGS.contains(name)
+        || name.equals(KEEP)
         || RegionChanges.isOne(name)
         || name.startsWith(ZONE_PREFIX)) {
       return;
@@ -85,7 +91,8 @@ record Reconfiguration(Cluster cluster, Placement placement) {
       why = "There is no setting '" + name + "'.";
     }
     throw new IllegalArgumentException(
-        why + " A running cluster can change survive, owner_regions, region.NAME and zone.NODE.");
+        why
+            + " A running cluster can change keep, survive, owner_regions, region.NAME and zone.NODE.");
   }
 
   private static List<Member> withZones(LayoutTables before, Map<String, String> values) {

@@ -97,7 +97,10 @@ public record Settings(
           "",
           ColdSettings.OFF);
 
-  /** These change only timing and space, so they may differ between nodes and between starts. */
+  /**
+   * These change only timing and space, so they may differ between starts and, but for {@code
+   * keep}, between nodes.
+   */
   private static final Set<String> FREE =
       Set.of(
           "grace",
@@ -240,9 +243,16 @@ public record Settings(
     return map;
   }
 
+  /** The settings that the files of all running nodes must share. */
+  public Map<String, String> shared() {
+    Map<String, String> map = binding();
+    map.put("keep", Micros.format(keepMicros));
+    return map;
+  }
+
   /** What to add when a cluster file differs in that, since a user may have meant to change it. */
   public static String adviceOn(String changed) {
-    return changed.matches(".*(survive|owner_regions|regions|round_trip_ms)")
+    return changed.matches(".*(keep|survive|owner_regions|regions|round_trip_ms)")
         ? " The file keeps what the cluster was founded with, and `tidemark configure` changes that while it runs."
         : "";
   }

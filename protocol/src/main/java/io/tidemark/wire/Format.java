@@ -18,6 +18,7 @@ public enum Format {
   LOST_HISTORY_FILE(Scope.RETIRED, 8, 8),
   PROGRESS_FILE(Scope.STORED, 8, 9),
   AGES_FILE(Scope.STORED, 8, 8),
+  REMOVAL_FILE(Scope.STORED, 1, 1),
   HOLDS_FILE(Scope.STORED, 8, 8),
   COVERAGE_FILE(Scope.STORED, 8, 9),
   SUSPECT_FILE(Scope.STORED, 8, 8),

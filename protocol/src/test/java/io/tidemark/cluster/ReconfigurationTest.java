@@ -163,7 +163,8 @@ class ReconfigurationTest {
           12 | owner_regions=tokyo           | have 2 nodes, and each key needs 3
           12 | owner_regions=                | must be auto, all, or different regions
           12 | window=2s                     | window is fixed
-          12 | keep=1d                       | edit it in the cluster file
+          12 | grace=1s                      | edit it in the cluster file
+          12 | keep=soon                     | Bad setting keep
           12 | colour=red                    | There is no setting 'colour'
           12 | region.all=tokyo:1            | A region's name must be
           12 | region.oslo=london:25         | Add virginia:MS,us-west:MS,frankfurt:MS
@@ -184,6 +185,18 @@ class ReconfigurationTest {
   void aValueOfAnyLengthIsNotSaved() {
     assertThat(old.objection(change("region.tokyo=" + "london:1,".repeat(1_000) + "london:1")))
         .hasValueSatisfying(why -> assertThat(why).contains("at most 8192 characters"));
+  }
+
+  @Test
+  void keepMovesNothingAndItsVerdictDoesNotDependOnTheClusterFile() {
+    for (Layout founded : List.of(old, Layouts.standard(1, ""), Layouts.standard(3, "keep=1d"))) {
+      Layout layout = configure(founded, "keep=1d");
+
+      assertThat(layout.settings()).isEqualTo(founded.settings().with(Map.of("keep", "1d")));
+      assertThat(layout.tables().hasSameCopiesAs(founded.tables())).isTrue();
+      assertThat(layout.objection(change("keep=24h"))).contains(Layout.CONFIGURED_ALREADY);
+      assertThat(configure(layout, "keep=0").settings().keepMicros()).isZero();
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Whole nodes whose disks were trimmed by a short {@code keep}, and that start with a longer one.
+ * The disks are as 0.3.0 left them, without {@code removed_before}, unless a test says otherwise.
  */
 @Tag("slow")
 class RaisedKeepTest {
@@ -41,6 +43,7 @@ class RaisedKeepTest {
   private World world;
   private long oldCount;
   private int sent;
+  private boolean isRemovalSaved;
 
   @ParameterizedTest
   @ValueSource(strings = {"0", "1h"})
@@ -72,6 +75,49 @@ class RaisedKeepTest {
   }
 
   @Test
+  void anAgreedRemovalStandsThoughOnlyOneDiskRemembersIt() {
+    isRemovalSaved = true;
+    trimThenStartWith("0", 0);
+    world.runFor(5 * SECOND);
+    requireAllWholeWithoutTheOldWindow();
+
+    restartWithout(0, "");
+    world.runFor(5 * SECOND);
+    requireAllWholeWithoutTheOldWindow();
+  }
+
+  @Test
+  void aNodeThatIsCutOffWhileKeepIsRaisedRemovesNothingLater() {
+    saveOldWindow();
+    configureKeep("200s");
+    world.machine(2).pause();
+    configureKeep("0");
+    world.machine(2).resume();
+    send(120 * SECOND);
+
+    requireAllWholeWithTheOldWindow();
+  }
+
+  @Test
+  void keepIsShortenedWhileAllDisksAreNearlyFull() {
+    saveOldWindow();
+    world.machines().forEach(machine -> machine.disk().fill(200 << 20));
+    world.runFor(20 * SECOND);
+    assertThat(nodes).noneMatch(node -> node.status().ready());
+
+    configureKeep("10s");
+    world.runFor(10 * SECOND);
+
+    assertThat(nodes).noneMatch(node -> node.lanes().get(0).has(1));
+  }
+
+  private void configureKeep(String keep) {
+    nodes[0].propose(new MemberChange.Configure(Map.of("keep", keep)), outcome -> {});
+    world.runFor(10 * SECOND);
+    assertThat(world.layout().settings().keepMicros()).isEqualTo(Micros.parse(keep));
+  }
+
+  @Test
   void whatEveryNodeHasRemovedStaysRemovedAlsoOnAnEmptiedNode() {
     trimThenStartWith("0", 0, 1, 2);
     requireAllWholeWithoutTheOldWindow();
@@ -82,7 +128,7 @@ class RaisedKeepTest {
 
   /** A backup has the oldest history, and what followed it has been removed everywhere. */
   @Test
-  void aStretchThatAllHaveRemovedCountsAsRemovedAndOlderHistoryStays() {
+  void aStretchThatAllHaveRemovedCountsAsRemovedAndOlderHistoryIsSetAside() {
     returnWithHistoryFromBeforeARemovedStretch();
     requireAllWholeAroundAStretch();
 
@@ -96,11 +142,11 @@ class RaisedKeepTest {
       }
       world.runFor(SECOND);
     }
-    requireAllWholeWithTheOldWindow();
+    requireAllWholeWithoutTheOldWindow();
   }
 
   @Test
-  void theWindowsOnBothSidesOfItCanBeComputedAgain() {
+  void theWindowsAfterItCanBeComputedAgain() {
     returnWithHistoryFromBeforeARemovedStretch();
     requireAllWholeAroundAStretch();
 
@@ -110,12 +156,12 @@ class RaisedKeepTest {
   }
 
   @Test
-  void itIsLackedWhileAMemberIsSilent() {
-    returnWithHistoryFromBeforeARemovedStretch();
+  void aRemovalThatWasNeverAgreedIsLackedWhileAMemberIsSilent() {
+    trimThenStartWith("0", 0, 1, 2);
     world.machine(0).kill();
     world.runFor(40 * SECOND);
 
-    assertThat(askFor(2, OLD_WINDOW + 200 * SECOND)).isNotInstanceOf(Answer.Removed.class);
+    assertThat(askForOldWindow(2)).isNotInstanceOf(Answer.Removed.class);
     assertThat(missing(2)).isNotEmpty();
   }
 
@@ -131,15 +177,14 @@ class RaisedKeepTest {
 
   private void requireAllWholeAroundAStretch() {
     world.runFor(10 * SECOND);
-    requireAllWholeWithTheOldWindow();
+    requireAllWholeWithoutTheOldWindow();
+    assertThat(world.machine(2).disk().paths()).anyMatch(path -> path.contains("lane-0/0/0/0_"));
     for (int node = 0; node < nodes.length; node++) {
-      assertThat(askFor(node, OLD_WINDOW + 200 * SECOND)).isInstanceOf(Answer.Removed.class);
+      long oldest = ((Answer.Removed) askForOldWindow(node)).oldestWindow();
+      assertThat(oldest).isBetween(OLD_WINDOW + 201 * SECOND, OLD_WINDOW + 440 * SECOND);
       for (long window = OLD_WINDOW; window < OLD_WINDOW + 445 * SECOND; window += SECOND) {
-        if (askFor(node, window) instanceof Answer.Removed removed) {
-          assertThat(window).isBetween(OLD_WINDOW + 135 * SECOND, removed.oldestWindow() - 1);
-        } else {
-          assertThat(askFor(node, window)).isInstanceOf(Answer.OneResult.class);
-        }
+        assertThat(askFor(node, window))
+            .isInstanceOf(window < oldest ? Answer.Removed.class : Answer.OneResult.class);
       }
     }
   }
@@ -206,6 +251,9 @@ class RaisedKeepTest {
     for (SimulatedMachine machine : world.machines()) {
       boolean isChosen = IntStream.of(chosen).anyMatch(node -> node == machine.node());
       machine.disk().rollBackTo((isChosen ? later : earlier).machine(machine.node()).disk());
+      if (!isRemovalSaved) {
+        machine.disk().lose("retention/removed-before");
+      }
     }
     world.boot(this::open);
     world.runFor(Micros.MILLI);

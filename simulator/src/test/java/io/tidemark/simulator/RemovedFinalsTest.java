@@ -13,6 +13,7 @@ import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.recovery.identity.NamedStore;
 import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.time.Micros;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A short {@code keep} has removed a window's finals on every owner, but not yet its events. */
+/** A short {@code keep} has removed some history, and is then turned off. */
 @Tag("slow")
 class RemovedFinalsTest extends LossStories {
   private static final Map<String, String> WITH_STORE =
@@ -39,7 +40,7 @@ class RemovedFinalsTest extends LossStories {
   }
 
   @Test
-  void theyAreComputedAgainOnceKeepIsRaised() {
+  void finalsThatOwnersRemovedWithoutTheClustersWordAreComputedAgain() {
     assertThat(finalSum(removeAndRestartWithoutKeep(Map.of("horizon", "1s")))).isEqualTo(7);
   }
 
@@ -48,18 +49,16 @@ class RemovedFinalsTest extends LossStories {
     assertThat(finalSum(removeAndRestartWithoutKeep(WITH_STORE))).isEqualTo(7);
   }
 
-  /** Only the store remembers either removal, and the restore must end all the same. */
+  /** Only the store remembers the removal, and the restore must end all the same. */
   @ParameterizedTest
   @EnumSource
-  void soTheyAreAfterTheLossOfEveryDisk(Besides besides) {
+  void aRemovalOutlastsTheLossOfEveryDisk(Besides besides) {
     int founders = besides == Besides.CLOSED_LANE ? 4 : 3;
     var settings = new HashMap<>(WITH_STORE);
     settings.put("partitions", "1");
     boot(founders, 4 << 10, SizeLimit::usual, settings);
     long withoutEvents = save(0, "gone", 5);
-    saveOthersFor(60);
-    long lanesKeptFrom = world.nowMicros();
-    saveOthersFor(10);
+    saveOthersFor(70);
     long withEvents = save(nodes.length - 1, "removed", 7);
     if (besides == Besides.CLOSED_LANE) {
       nodes[3].propose(new MemberChange.Leave(List.of(3)), outcome -> {});
@@ -76,10 +75,7 @@ class RemovedFinalsTest extends LossStories {
       assertThat(records().lostEntries(2)).isNotEmpty();
       assertThat(finalSum(withEvents)).isEqualTo(7);
     }
-    for (Node node : nodes) {
-      node.lanes().removeBefore(lanesKeptFrom);
-      node.owner().removeBefore(world.nowMicros() - 10 * SECOND);
-    }
+    removeAllButTheLast("10s");
     Set<String> early = Set.copyOf(world.store().objects().keySet());
     saveOthersFor(60);
     long kept = save(0, "kept", 1);
@@ -108,11 +104,7 @@ class RemovedFinalsTest extends LossStories {
 
     assertThat(finalSum(kept)).isEqualTo(1);
     assertThat(result(withoutEvents)).isInstanceOf(Answer.Removed.class);
-    switch (besides) {
-      case ENTRIES_LOST_BEFORE -> assertThat(result(withEvents)).isInstanceOf(Answer.Removed.class);
-      case ENTRIES_LOST_SINCE -> assertIncomplete(withEvents, 0);
-      default -> assertThat(finalSum(withEvents)).isEqualTo(7);
-    }
+    assertThat(result(withEvents)).isInstanceOf(Answer.Removed.class);
     for (long window = withoutEvents; window < kept; window += SECOND) {
       assertThat(result(window)).isInstanceOfAny(Answer.Removed.class, Answer.OneResult.class);
     }
@@ -120,7 +112,7 @@ class RemovedFinalsTest extends LossStories {
   }
 
   @Test
-  void aBackupThatEndsBeforeTheStoreBeginsIsRestoredWithAllThatItHas() {
+  void aBackupThatEndsBeforeTheStoreBeginsIsRestoredAndItsFilesAreSetAside() {
     boot(3, 4 << 10, SizeLimit::usual, Map.of("horizon", "1s", "cold", "file:/simulated"));
     long inBackup = save(0, "old", 5);
     saveOthersFor(30);
@@ -129,10 +121,7 @@ class RemovedFinalsTest extends LossStories {
     long removed = save(0, "removed", 7);
     saveOthersFor(100);
     uploadAll();
-    for (Node node : nodes) {
-      node.lanes().removeBefore(world.nowMicros() - 30 * SECOND);
-      node.owner().removeBefore(world.nowMicros() - 30 * SECOND);
-    }
+    removeAllButTheLast("30s");
     saveOthersFor(30);
     long kept = save(0, "kept", 1);
     uploadAll();
@@ -146,13 +135,22 @@ class RemovedFinalsTest extends LossStories {
     assertThat(nodes).allSatisfy(node -> assertThat(node.status().copies().missing()).isEmpty());
     awaitWhole();
 
-    assertThat(finalSum(inBackup)).isEqualTo(5);
+    assertThat(result(inBackup)).isInstanceOf(Answer.Removed.class);
+    assertThat(world.machine(0).disk().paths()).anyMatch(path -> path.contains("lane-0/0/0/0_"));
     assertThat(result(removed)).isInstanceOf(Answer.Removed.class);
     assertThat(finalSum(kept)).isEqualTo(1);
     for (long window = inBackup; window < kept; window += SECOND) {
       assertThat(result(window)).isInstanceOfAny(Answer.Removed.class, Answer.OneResult.class);
     }
     assertThatUploadsGoOn();
+  }
+
+  private void removeAllButTheLast(String keep) {
+    for (String value : List.of(keep, "0")) {
+      nodes[0].propose(new MemberChange.Configure(Map.of("keep", value)), outcome -> {});
+      saveOthersFor(20);
+      assertThat(world.layout().settings().keepMicros()).isEqualTo(Micros.parse(value));
+    }
   }
 
   private void loseEntriesOfTheThirdLane(Set<String> among) {

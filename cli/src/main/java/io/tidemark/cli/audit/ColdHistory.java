@@ -22,9 +22,6 @@ public final class ColdHistory extends AuditSource {
   /** A few stretches for each lane, and for each of the audit's threads. */
   static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
-  /** Only what every node's {@code keep} had passed is removed there, whatever that is now. */
-  private static final long ANY_KEEP_MICROS = 1;
-
   private final ColdStore store;
   private volatile StoredCluster cluster;
 
@@ -99,7 +96,7 @@ public final class ColdHistory extends AuditSource {
   List<StoredFinals> openFinals(int partition, AuditFindings findings) throws IOException {
     try {
       ArchiveReader archive = new ArchiveReader(catalogs(), layout().settings(), partition);
-      return List.of(new StoredFinals(NAME, ANY_KEEP_MICROS, archive, "", findings));
+      return List.of(new StoredFinals(NAME, RemovalLimit.ANYTHING, archive, "", findings));
     } catch (MissingHistoryException e) {
       findings.damage(NAME, String.valueOf(e.getMessage()));
       return List.of();

@@ -22,6 +22,7 @@ import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.QuarantinedSegments;
 import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.membership.SavedChanges;
+import io.tidemark.node.RemovedBefore;
 import io.tidemark.owner.archive.ArchiveReader;
 import io.tidemark.recovery.identity.ClusterDescription;
 import io.tidemark.recovery.loss.LossRecords;
@@ -77,6 +78,7 @@ public final class DataFolders extends AuditSource {
   private @Nullable Map<Integer, SeenEntries> seenEntries;
   private @Nullable Layout layout;
   private String clusterId = "";
+  private boolean readsSetAside;
 
   private DataFolders(List<Path> roots, Function<Path, Disk> disks) {
     this.disks = disks;
@@ -132,6 +134,7 @@ public final class DataFolders extends AuditSource {
     now.clusterId = clusterId;
     now.coldStores = coldStores;
     now.losses = losses;
+    now.readsSetAside = readsSetAside;
     for (Path folder : byNode.values()) {
       now.add(folder);
     }
@@ -143,6 +146,12 @@ public final class DataFolders extends AuditSource {
       }
     }
     return now;
+  }
+
+  /** Has each series begin with the files that nodes have set aside, as older than a removal. */
+  DataFolders withSetAsideHistory() {
+    readsSetAside = true;
+    return this;
   }
 
   /** What has turned up beside the folders may as well be a backup, or half of one. */
@@ -280,9 +289,12 @@ public final class DataFolders extends AuditSource {
     return setAsideEnds;
   }
 
-  /** The setting {@code keep} with which the node last started. */
-  long keepMicros(int node) {
-    return requireNonNull(keepMicros.get(node));
+  private RemovalLimit removalLimit(int node) {
+    return new RemovalLimit(
+        RemovedBefore.savedOn(disk(node).orElseThrow()),
+        layout().isKeepConfigured()
+            ? layout().settings().keepMicros()
+            : requireNonNull(keepMicros.get(node)));
   }
 
   @Override
@@ -406,7 +418,7 @@ public final class DataFolders extends AuditSource {
     List<StoredFinals> all = new ArrayList<>();
     for (int node : nodesWithFinalsOf(partition)) {
       ArchiveReader archive = new ArchiveReader(catalogs(node), layout().settings(), partition);
-      all.add(new StoredFinals(name(node), keepMicros(node), archive, MENDING, findings));
+      all.add(new StoredFinals(name(node), removalLimit(node), archive, MENDING, findings));
     }
     return all;
   }
@@ -418,6 +430,13 @@ public final class DataFolders extends AuditSource {
 
   /** A node's history. The cold store is reached only if the node has left some of it there. */
   Catalogs catalogs(int node) throws IOException {
+    Catalogs all = catalogsAsSaved(node);
+    return new Catalogs.OfFolder(
+        disk(node).orElseThrow(),
+        id -> readsSetAside ? all.open(id).withOlderHistory() : all.open(id).withoutOlderHistory());
+  }
+
+  private Catalogs catalogsAsSaved(int node) throws IOException {
     Disk disk = disk(node).orElseThrow();
     Optional<ColdUrl> url = requireNonNull(coldUrls.get(node));
     if (url.isEmpty()) {

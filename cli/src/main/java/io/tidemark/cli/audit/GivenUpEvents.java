@@ -158,7 +158,8 @@ final class GivenUpEvents {
         var findings = new AuditFindings();
         var scan =
             new ArchiveScan(
-                List.of(new StoredFinals(id.toString(), 0, archive, "", findings)),
+                List.of(
+                    new StoredFinals(id.toString(), RemovalLimit.NOTHING, archive, "", findings)),
                 Ranges.of(fromMicros, Micros.NEVER),
                 settings,
                 this::addOneBroughtBack);
@@ -269,7 +270,7 @@ final class GivenUpEvents {
       return false;
     }
     return archivesOf(copy.toEvent()).stream()
-        .anyMatch(one -> one.hasRemoved(settings.windowOf(copy.earliest())));
+        .anyMatch(one -> one.beginsAfter(settings.windowOf(copy.earliest())));
   }
 
   /**

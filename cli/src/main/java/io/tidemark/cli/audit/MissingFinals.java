@@ -29,7 +29,7 @@ final class MissingFinals {
   private final AuditFindings findings;
   private final long lagMicros;
 
-  /** Nodes give up earlier windows that none of them has, whatever their {@code keep} is now. */
+  /** Nodes give up earlier windows that none of them has. */
   private long recomputableFromMicros;
 
   private long frontier;
@@ -126,14 +126,13 @@ final class MissingFinals {
   private boolean isRemoved(long window, List<StoredFinals> archives) {
     // In a stall the clock is ahead of the logs, and on another machine it may be behind them.
     long nowMicros = Math.max(frontier, clockMicros.getAsLong());
-    for (StoredFinals owner : archives) {
-      if (owner.hasRemoved(window)
-          && (window < recomputableFromMicros || owner.hasKeepPassed(window, nowMicros))) {
-        findings.note("Some results were not compared: keep has removed their finals.");
-        return true;
-      }
+    boolean isRemoved =
+        window < recomputableFromMicros
+            || archives.stream().anyMatch(owner -> owner.hasRemoved(window, nowMicros));
+    if (isRemoved) {
+      findings.note("Some results were not compared: keep has removed their finals.");
     }
-    return false;
+    return isRemoved;
   }
 
   /** Whether it is too early for those archives to have the window, or too late. */

@@ -227,7 +227,11 @@ public final class RunningCluster extends AuditSource {
       cold = cold.with(archive.cold());
       all.add(
           new StoredFinals(
-              name(owner.summary.node()), owner.summary.keepMicros(), archive, MENDING, findings));
+              name(owner.summary.node()),
+              new RemovalLimit(owner.summary.removedBeforeMicros(), owner.summary.keepMicros()),
+              archive,
+              MENDING,
+              findings));
     }
     return all;
   }

@@ -52,6 +52,14 @@ public final class SourceOptions {
       description = "With --cold: which cluster, if the store has several.")
   private @Nullable String identity;
 
+  // Off by default, as such history ends where the removal began, and is no longer the cluster's.
+  // Turn it on to read what an old backup has brought. See journal/agreed-removal.md.
+  @Option(
+      names = "--set-aside",
+      description =
+          "With data folders and --to: reads the history that nodes have set aside, since it is older than what keep has removed.")
+  private boolean setAside;
+
   /** A command's work, which gives its exit code. */
   public interface Work {
     int with(AuditSource source) throws IOException;
@@ -64,7 +72,7 @@ public final class SourceOptions {
   /** Misuse, and whatever but damage keeps the work from ending, give the exit code 2. */
   public int run(Work work) throws IOException {
     try {
-      return work.with(open());
+      return work.with(setAside ? withSetAsideHistory(open()) : open());
     } catch (SetupException | ColdStoreException e) {
       command.commandLine().getErr().println(e.getMessage());
     } catch (IOException | UncheckedIOException e) {
@@ -101,6 +109,15 @@ public final class SourceOptions {
     }
     boolean asksNodes = data.isEmpty() && cluster.dir().map(SourceOptions::isFromInit).orElse(true);
     return asksNodes ? RunningCluster.find(cluster.connect()) : DataFolders.find(roots);
+  }
+
+  private AuditSource withSetAsideHistory(AuditSource source) {
+    if (source instanceof DataFolders folders
+        && command.commandLine().getParseResult().hasMatchedOption("--to")) {
+      return folders.withSetAsideHistory();
+    }
+    throw new SetupException(
+        "--set-aside needs the data folders, and --to with a time at which that history had not yet ended.");
   }
 
   /** Such a folder has the nodes' addresses, and their data is on other machines. */

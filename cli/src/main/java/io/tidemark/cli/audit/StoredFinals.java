@@ -21,16 +21,20 @@ final class StoredFinals implements Closeable {
   record Stretch(Iterator<Result> byKey, @Nullable String next) {}
 
   private final String node;
-  private final long keepMicros;
+  private final RemovalLimit removal;
   private final ArchiveReader archive;
   private final String remedy;
   private final AuditFindings findings;
 
   /** {@code remedy} follows each finding of damage. */
   StoredFinals(
-      String node, long keepMicros, ArchiveReader archive, String remedy, AuditFindings findings) {
+      String node,
+      RemovalLimit removal,
+      ArchiveReader archive,
+      String remedy,
+      AuditFindings findings) {
     this.remedy = remedy;
-    this.keepMicros = keepMicros;
+    this.removal = removal;
     this.node = node;
     this.archive = archive;
     this.findings = findings;
@@ -96,13 +100,13 @@ final class StoredFinals implements Closeable {
   }
 
   /** Whether the node says that it has removed the window. */
-  boolean hasRemoved(long window) {
+  boolean beginsAfter(long window) {
     return window < archive.fromMicros();
   }
 
-  /** Whether the {@code keep} with which the node last started has passed the window. */
-  boolean hasKeepPassed(long window, long nowMicros) {
-    return keepMicros > 0 && window < nowMicros - keepMicros;
+  /** The same, if it had the right to. */
+  boolean hasRemoved(long window, long nowMicros) {
+    return beginsAfter(window) && removal.covers(window, nowMicros);
   }
 
   /** Checks every checksum outside these windows, those of the stored events too. */

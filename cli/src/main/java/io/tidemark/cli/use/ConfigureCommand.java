@@ -6,6 +6,7 @@ import io.tidemark.cli.members.MembersClient;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,14 +15,16 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "configure",
     description =
-        "Changes where a running cluster keeps its copies, and returns when they have moved. If it is interrupted, run it again.",
+        "Changes how long a running cluster keeps history, or where it keeps its copies, and returns when they have moved. If it is interrupted, run it again.",
     footer = {
       "%nNames:",
+      "  keep           How long history is kept, such as 90d, or 0 for ever",
       "  survive        auto, one, two-nodes or two-regions",
       "  owner_regions  auto, all, or regions with commas between them",
       "  region.NAME    Its round trips in ms, as OTHER:MS,... It adds a new region",
       "  zone.NODE      That node's zone, or nothing for none",
       "%nExamples:",
+      "  tidemark configure --dir prod keep=90d",
       "  tidemark configure --dir /tmp/six survive=two-nodes",
       "  tidemark configure --dir prod survive=auto owner_regions=auto",
       "  tidemark configure --dir prod region.sydney=tokyo:105,london:280,virginia:200"
@@ -48,7 +51,7 @@ public final class ConfigureCommand implements Runnable {
     ObjectNode outcome = dryRun ? change.dryRun() : change.configure();
     if (options.json) {
       options.out().println(outcome);
-    } else {
+    } else if (!values.keySet().equals(Set.of("keep"))) {
       options
           .out()
           .printf(
@@ -61,7 +64,18 @@ public final class ConfigureCommand implements Runnable {
               TextFormats.survival(dryRun ? outcome.deepCopy().put("moving", false) : outcome),
               TextFormats.ownerRegions(outcome));
     }
+    if (!options.json && values.containsKey("keep")) {
+      options.out().println(describeKeep(outcome.get("keep").asText()));
+    }
     options.out().flush();
+  }
+
+  private String describeKeep(String keep) {
+    String effect =
+        keep.equals("0") ? "for ever" : "for " + keep + ", and all that is older deleted for good";
+    return dryRun
+        ? "History would be kept " + effect + ". Nothing was changed."
+        : "History is now kept " + effect + ".";
   }
 
   private Map<String, String> values() {

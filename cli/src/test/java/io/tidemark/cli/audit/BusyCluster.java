@@ -26,6 +26,7 @@ import io.tidemark.result.ViewResult;
 import io.tidemark.server.cold.ObjectStores;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
 import io.tidemark.views.sql.SqlChange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -110,7 +111,14 @@ final class BusyCluster {
     assertThat(given.get(0).get(0)).isInstanceOf(Receipt.Saved.class);
   }
 
-  /** Does on every node what a {@code keep} would that has passed those times. */
+  /** Has the cluster agree on that {@code keep}. */
+  void setKeep(String keep) {
+    propose(0, new MemberChange.Configure(Map.of("keep", keep)));
+    await(() -> world.layout().settings().keepMicros() == Micros.parse(keep));
+    world.runFor(5_000 * MILLI);
+  }
+
+  /** Has every node delete by itself, without the cluster's word, as those of 0.3.0 did. */
   void removeBefore(long lanesMicros, long finalsMicros) {
     nodes.values().forEach(node -> node.lanes().removeBefore(lanesMicros));
     nodes.values().forEach(node -> node.owner().removeBefore(finalsMicros));

@@ -24,11 +24,12 @@ import java.util.stream.Stream;
 public record RecordedCluster(String name) {
   public static final Path RELEASES = Path.of("src/test/resources/releases");
 
+  /** But for those from which {@code keep} has removed history, which have a test of their own. */
   public static List<RecordedCluster> all() throws IOException {
     try (Stream<Path> files = Files.walk(RELEASES)) {
       return files
           .map(file -> RELEASES.relativize(file).toString())
-          .filter(file -> file.endsWith(".ndjson"))
+          .filter(file -> file.endsWith(".ndjson") && !file.contains("/removed-"))
           .sorted()
           .map(file -> new RecordedCluster(file.replace(".ndjson", "")))
           .toList();

@@ -84,6 +84,33 @@ class ConfigureTest {
   }
 
   @Test
+  void keepChangesOnARunningClusterAndWhatItRemovedStaysRemoved() throws Exception {
+    var settings = Map.of("horizon", "1s");
+    LocalCluster cluster =
+        LocalCluster.start(
+                new LocalSpec(dir).nodes(3).perProcess(1).settings(settings).detached(true))
+            .awaitReady();
+    String node = cluster.address(0);
+    long sent = calls.get(node + "/v1/status").get("now").asLong();
+    String result = "/v1/windows/" + calls.send(node, "old", 7, sent).get("window") + "/keys/m";
+    calls.awaitFinalSum(node, result, 7);
+
+    assertThat(tidemark("configure", "--dir", dir, "--dry-run", "keep=1s").out())
+        .contains("would be kept for 1s");
+    assertThat(configure("keep=1s").get("keep").asText()).isEqualTo("1s");
+    until(() -> calls.call("GET", node + result, "").statusCode() == 410);
+    configure("keep=0");
+    succeed("down", "--dir", dir);
+    succeed("up", "--dir", dir, "--detach");
+
+    for (String address : LocalCluster.open(dir).addresses()) {
+      until(() -> calls.call("GET", address + result, "").statusCode() == 410);
+      assertThat(calls.get(address + "/v1/status").at("/settings/keep").asText()).isEqualTo("0");
+    }
+    succeed("audit", "--dir", dir);
+  }
+
+  @Test
   void theOldValuesTakeBackAChangeThatStillWaitsForAHold() throws Exception {
     var settings = Map.of("survive", "two-nodes", "horizon", "120s");
     String node =

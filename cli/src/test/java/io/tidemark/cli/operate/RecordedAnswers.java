@@ -110,6 +110,39 @@ final class RecordedAnswers {
     }
   }
 
+  /** The last window that the earlier release called removed. */
+  private long lastRemovedWindow() {
+    return windowCalls()
+        .filter(old -> old.get("status").asInt() == 410)
+        .mapToLong(old -> old.get("window").asLong())
+        .max()
+        .orElseThrow();
+  }
+
+  /**
+   * Each window up to the last that was removed is removed, and each later one is as it was. One
+   * that the earlier release failed to compute is there now.
+   */
+  void assertKeptWindowsAreGivenBy(String node) throws Exception {
+    long lastRemoved = lastRemovedWindow();
+    assertThat(windowCalls()).anyMatch(old -> old.get("window").asLong() > lastRemoved);
+    for (JsonNode old : windowCalls().toList()) {
+      long window = old.get("window").asLong();
+      if (window > lastRemoved && old.get("status").asInt() != 503) {
+        compareCall(node, old);
+      } else {
+        assertThat(calls.call("GET", node + old.get("get").asText(), "").statusCode())
+            .as("%s", old)
+            .isEqualTo(window > lastRemoved ? 200 : 410);
+      }
+    }
+  }
+
+  private Stream<JsonNode> windowCalls() {
+    return answers.stream()
+        .filter(old -> old.path("get").asText().matches("/v1/windows/\\d+(/keys/\\w+)?\\?.*"));
+  }
+
   /** Asks for each time that the earlier release named as it gave a lane's tail up. */
   void assertLostTimesAreIncomplete(String node) throws Exception {
     List<MatchResult> times =

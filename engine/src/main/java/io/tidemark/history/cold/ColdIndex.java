@@ -178,14 +178,17 @@ public final class ColdIndex {
     return refs.stream().anyMatch(one -> one.name().equals(ref.name()));
   }
 
-  /** Without the pieces that lie wholly before a boundary, or the oldest of them. */
-  public Manifest removeBefore(Boundary first) {
+  /**
+   * It begins at that boundary, and is without the earlier pieces that lie wholly before that time,
+   * or the oldest of them.
+   */
+  public Manifest removeBefore(Boundary first, long keptFromMicros) {
     Boundary removed = manifest.removed().orLater(first);
     List<String> garbage = new ArrayList<>();
     List<ColdRef> refs =
         dropOldest(
             manifest.refs(),
-            edge -> edge.position() <= removed.position(),
+            edge -> edge.position() <= removed.position() && edge.isBefore(keptFromMicros),
             ref -> isAmong(ref, manifest.superseded()),
             garbage);
     List<ColdRef> superseded =
@@ -193,7 +196,7 @@ public final class ColdIndex {
             manifest.superseded().stream()
                 .sorted(Comparator.comparingLong(ref -> ref.span().end().latestMicros()))
                 .toList(),
-            edge -> edge.isBefore(removed.latestMicros()),
+            edge -> edge.isBefore(Math.min(removed.latestMicros(), keptFromMicros)),
             ref -> isAmong(ref, refs),
             garbage);
     return manifest.with(refs, superseded, garbage).with(manifest.epoch(), removed);

@@ -2,12 +2,10 @@ package io.tidemark.history.cold;
 
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Catalog;
-import io.tidemark.history.Coverage;
 import io.tidemark.history.Epoch;
 import io.tidemark.history.HistoryReader;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
-import io.tidemark.history.SeriesKind;
 import io.tidemark.history.Span;
 import io.tidemark.history.cold.ColdProof.Finding;
 import io.tidemark.history.cold.ColdSeries.Head;
@@ -25,7 +23,6 @@ import java.util.Optional;
  * @param keptFromMicros this node's {@code keep} has passed all before this time
  * @param wanted what the disk lacks, and is to copy if it can
  * @param unoffered the part of that which no other node offers
- * @param irreplaceable as {@link SeriesRules#lost}
  */
 record ColdReview(
     Catalog catalog,
@@ -33,8 +30,7 @@ record ColdReview(
     long localFromMicros,
     long keptFromMicros,
     Ranges wanted,
-    Ranges unoffered,
-    Ranges irreplaceable) {
+    Ranges unoffered) {
   /** Other series wait while these are listed. */
   private static final int PIECES_AT_ONCE = 1024;
 
@@ -87,37 +83,8 @@ record ColdReview(
     for (Range range : found.sound().without(unreadable).list()) {
       leaveToStore(manifest, range);
     }
-    giveUpRemovedStart(manifest);
+
     return !lacking.without(found.examined()).isEmpty();
-  }
-
-  /** After every disk was lost, only the store remembers how far {@code keep} had come. */
-  private void giveUpRemovedStart(Manifest manifest) throws IOException {
-    Coverage coverage = catalog.coverage();
-    Optional<Span> removed =
-        coverage
-            .gapAt(coverage.removed().position())
-            .filter(gap -> Ranges.of(gap.range()).without(unoffered).isEmpty());
-    if (removed.isPresent()) {
-      // The gap goes further if the store begins with a hole.
-      catalog.removeBefore(removed.get().end().orEarlier(removedForGood(manifest)));
-    } else if (catalog.id().kind() == SeriesKind.LANE
-        && unoffered.firstFrom(Micros.BEGINNING) < manifest.removed().position()) {
-      catalog.removal().noteRemovalInStore(manifest.removed());
-    }
-  }
-
-  /**
-   * Removed windows are computed again, unless their events are gone too. {@link
-   * SeriesPolicy#removal} finds those whose events {@code keep} has taken, and this those whose
-   * events were lost.
-   */
-  private Boundary removedForGood(Manifest manifest) {
-    if (catalog.id().kind() == SeriesKind.LANE) {
-      return manifest.removed();
-    }
-    Ranges lost = irreplaceable.within(Micros.BEGINNING, manifest.removed().position());
-    return lost.isEmpty() ? catalog.coverage().removed() : Boundary.ofTime(lost.end());
   }
 
   /**

@@ -34,8 +34,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -173,6 +171,11 @@ public final class ColdSync {
   /** What the manifest has, whether or not its objects are still there. */
   private Ranges stored() {
     return manifest.map(Manifest::ranges).orElse(Ranges.NONE);
+  }
+
+  /** The cluster has removed all before this, as the manifest says. */
+  public Optional<Boundary> start() {
+    return manifest.map(Manifest::removed);
   }
 
   /** What nobody should wait for the store to give, whatever a manifest or another node says. */
@@ -377,8 +380,7 @@ public final class ColdSync {
             policy.localFromMicros(),
             policy.keptFromMicros(),
             policy.wanted(),
-            unoffered,
-            rules.lost(catalog.id().number()));
+            unoffered);
     boolean goesFirst = isHurried && (rank() == 0 || witnesses.hasRecomputed());
     lastReview = Optional.of(review);
     reviewedGaps = catalog.coverage().gaps();
@@ -484,11 +486,10 @@ public final class ColdSync {
         failure -> {});
   }
 
-  /** Asks what the others have computed in that range, and how far their {@code keep} has come. */
+  /** Asks what the others have computed in that range. */
   private void ask(Round round, Optional<Range> range) {
     Set<Integer> others = new TreeSet<>();
-    if (range.isPresent()
-        || catalog.coverage().removed().position() > round.base.usable().removed().position()) {
+    if (range.isPresent()) {
       nodesAtWork().filter(node -> node != host.self()).forEach(others::add);
     }
     if (others.isEmpty()) {
@@ -516,10 +517,7 @@ public final class ColdSync {
   private void upload(Round round, Map<Integer, Statement> heard) {
     boolean isArchive = catalog.id().kind().positionsAreTimes();
     // Files go whole, so this node may still have an expired window that all others have removed.
-    witnesses.giveUpBefore(
-        saidByOthers(heard, context.conditions().isGone().negate(), Statement::removed)
-            .mapToLong(Boundary::position)
-            .reduce(policy.keptFromMicros(), Math::min));
+    witnesses.giveUpBefore(policy.removedBeforeMicros());
     Ranges agreed =
         isArchive
             ? witnesses.agreed(round.own, heard.values().stream().map(Statement::has).toList())
@@ -533,7 +531,8 @@ public final class ColdSync {
     Set<Computed> witnessed = new HashSet<>(round.own.records());
     Predicate<HistoryRecord> isAgreed =
         record -> !isArchive || witnessed.contains(rules.computed(catalog.id().number(), record));
-    Boundary removed = removedEverywhere(heard, round.base.usable());
+    Boundary removed = policy.agreedStart();
+    long keptFromMicros = policy.keptFromMicros();
     ColdUpload upload =
         new ColdUpload(
             series, cold.cluster().get(), host.tuning(), round.base, host.random().nextLong());
@@ -552,7 +551,7 @@ public final class ColdSync {
         unswept ->
             run(
                 cold.uploads(),
-                () -> upload.commit(removed, lostPages),
+                () -> upload.commit(removed, keptFromMicros, lostPages),
                 newest -> {
                   afterUpload(round, upload, newest);
                   unswept.ifPresent(this::report);
@@ -567,34 +566,6 @@ public final class ColdSync {
     return Ranges.of(removed.position(), isFormer() ? Micros.NEVER : coverage.end().position())
         .without(coverage.local().without(catalog.damaged().with(catalog.unreadable())))
         .without(rules.lost(catalog.id().number()));
-  }
-
-  /**
-   * Where the store is to start. Each node has a {@code keep} of its own, and one that is too short
-   * must cost no history. So what all have given up for other reasons counts only as far as the
-   * store has nothing of it.
-   */
-  private Boundary removedEverywhere(Map<Integer, Statement> heard, Manifest base) {
-    Boundary expired =
-        saidByOthers(heard, node -> true, Statement::expired)
-            .reduce(policy.expired(), Boundary::orEarlier);
-    Stream<Boundary> stored =
-        Stream.concat(base.refs().stream(), base.superseded().stream())
-            .map(ref -> ref.span().start());
-    return Stream.concat(saidByOthers(heard, node -> true, Statement::removed), stored)
-        .reduce(catalog.coverage().removed(), Boundary::orEarlier)
-        .orLater(expired);
-  }
-
-  private Stream<Boundary> saidByOthers(
-      Map<Integer, Statement> heard, IntPredicate counts, Function<Statement, Boundary> edge) {
-    return IntStream.of(rules.properNodes(catalog.id().number()))
-        .filter(node -> node != host.self() && counts.test(node))
-        .mapToObj(
-            node ->
-                heard.containsKey(node)
-                    ? edge.apply(heard.get(node))
-                    : catalog.id().kind().origin());
   }
 
   private void afterUpload(Round round, ColdUpload upload, Head newest) {

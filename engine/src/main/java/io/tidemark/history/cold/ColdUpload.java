@@ -20,6 +20,7 @@ import io.tidemark.history.cold.ColdSeries.Source;
 import io.tidemark.host.ColdStoreException;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Tuning;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
@@ -184,23 +185,24 @@ public final class ColdUpload {
   }
 
   public Head commit(Boundary removed) {
-    return commit(removed, List.of());
+    return commit(removed, Micros.NEVER, List.of());
   }
 
   /**
    * Returns the newest manifest afterwards, whoever has written it.
    *
-   * @param removed {@code keep} has passed all before this on every node that should have it
+   * @param removed the cluster has removed all before this
+   * @param keptFromMicros of that, only the pieces before this time are deleted
    * @param lostPages as {@link ColdIndex#without}. This disk must have all of their positions
    */
-  Head commit(Boundary removed, List<Range> lostPages) {
+  Head commit(Boundary removed, long keptFromMicros, List<Range> lostPages) {
     Manifest begun = base.usable().next(id, deletedGarbage);
     Manifest grown =
         piece
             .map(one -> new ColdIndex(store, begun).without(one.span(), lostPages).with(one))
             .orElse(begun);
     Manifest next =
-        new ColdIndex(store, new ColdIndex(store, grown).removeBefore(removed))
+        new ColdIndex(store, new ColdIndex(store, grown).removeBefore(removed, keptFromMicros))
             .packed(
                 tuning.get(SizeLimit.COLD_PAGE_REFS), page -> put(ColdRef.PAGE, page, page.length));
     if (next.equals(base.stored().next(id, 0)) && base.source() == Source.READ) {

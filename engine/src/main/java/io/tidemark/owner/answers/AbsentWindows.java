@@ -14,16 +14,12 @@ final class AbsentWindows {
     if (window < state.oldestMicros()) {
       pending.answer(new Answer.Removed(state.oldestMicros()));
     } else if (state.gaps().contains(window)) {
-      pending.answer(missing(state, state.gaps(), window));
+      pending.answer(missing(state.gaps(), window));
     }
     return pending.hasEnded();
   }
 
-  static Answer missing(PartitionView state, Ranges gaps, long window) {
-    long next = state.removedGaps().skip(window);
-    if (next > window) {
-      return new Answer.Removed(state.influence().roundUp(next) + state.influence().marginMicros());
-    }
+  static Answer missing(Ranges gaps, long window) {
     return new Answer.Missing(
         "This owner does not have window " + window + " yet. Ask another, or again soon.",
         window,

@@ -105,7 +105,7 @@ public final class FinalEvents {
       decline(request, new Answer.Removed(state.oldestMicros()));
       return;
     } else if (until < request.neededBeforeMicros()) {
-      decline(request, AbsentWindows.missing(state, state.gaps(), gap));
+      decline(request, AbsentWindows.missing(state.gaps(), gap));
       return;
     }
     PageScope all = state.scope(request.fromMicros(), until - 1);

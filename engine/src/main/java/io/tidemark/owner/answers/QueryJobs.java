@@ -403,9 +403,9 @@ final class QueryJobs {
               } else if (context.catalog.coverage().cold().contains(damage.window())) {
                 metCold(pending, damage);
               } else if (gaps.contains(damage.window())) {
-                pending.answer(AbsentWindows.missing(state, gaps, damage.window()));
+                pending.answer(AbsentWindows.missing(gaps, damage.window()));
               } else if (state.gaps().contains(damage.window())) {
-                pending.answer(AbsentWindows.missing(state, state.gaps(), damage.window()));
+                pending.answer(AbsentWindows.missing(state.gaps(), damage.window()));
               } else {
                 pending.answer(new Answer.Unavailable(damage.getMessage() + " Ask another owner."));
                 onDamage.accept(damage);
@@ -443,8 +443,7 @@ final class QueryJobs {
    */
   private void metCold(PendingQuery pending, DamagedException damage) {
     if (pending.query instanceof Query.Digest) {
-      pending.answer(
-          AbsentWindows.missing(state, context.catalog.coverage().cold(), damage.window()));
+      pending.answer(AbsentWindows.missing(context.catalog.coverage().cold(), damage.window()));
     } else if (pending.readsCold) {
       pending.answer(new Answer.Unavailable(String.valueOf(damage.getMessage())));
     } else if (!pending.hasEnded()) {

@@ -219,11 +219,6 @@ public final class PartitionState implements PartitionView {
         .orElse(Ranges.NONE);
   }
 
-  @Override
-  public Ranges removedGaps() {
-    return archive.map(Catalog::removedGaps).orElse(Ranges.NONE);
-  }
-
   /** Has a new state begin with the events that it needs to compute that window and later ones. */
   public void warmUpFor(long window) {
     marks.missEventsBefore(Micros.BEGINNING, window);

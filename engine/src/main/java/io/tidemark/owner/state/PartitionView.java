@@ -66,9 +66,6 @@ public interface PartitionView {
   /** The windows that neither the archive nor this state can answer for. */
   Ranges gaps();
 
-  /** The part of the {@link #gaps} that {@code keep} has removed everywhere. */
-  Ranges removedGaps();
-
   // Windows.
 
   /**

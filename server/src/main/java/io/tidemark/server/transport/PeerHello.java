@@ -97,7 +97,7 @@ public record PeerHello(
   static Map<String, String> termsOf(Cluster cluster) {
     Map<String, String> terms = new LinkedHashMap<>();
     terms.put(VERSION_TERM, String.valueOf(Format.PEER_MESSAGES.version()));
-    terms.putAll(cluster.settings().binding());
+    terms.putAll(cluster.settings().shared());
     terms.put(
         "the list of nodes",
         digest(

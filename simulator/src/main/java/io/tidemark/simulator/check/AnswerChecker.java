@@ -267,7 +267,7 @@ public final class AnswerChecker {
       long first = checksums.computeIfAbsent(range, unused -> digest.checksum());
       require(digest.checksum() == first, digest, "the checksum " + first);
     } else if (answer instanceof Answer.Removed removed) {
-      long keep = layout.settings().keepMicros();
+      long keep = replication.keepThatPassed(removed.oldestWindow());
       require(keep > 0, removed, "nothing removed");
       requireClosed(removed.oldestWindow() - layout.settings().windowMicros());
       long age =

@@ -54,6 +54,7 @@ public final class ReplicationChecker {
   private static final long UNSEEN_LIE_MICROS = 10 * Micros.SECOND;
 
   private final World world;
+  private final AgreedKeeps keeps = new AgreedKeeps();
   private final FaultAllowances allowances;
   private final List<LaneHistory> histories = new ArrayList<>();
   private final Map<Long, Long> closedAt = new HashMap<>();
@@ -76,6 +77,7 @@ public final class ReplicationChecker {
 
   public ReplicationChecker(World world, FaultAllowances allowances) {
     this.world = world;
+    world.onNewLayout(keeps::note);
     this.allowances = allowances;
     addLanes(world.layout());
     world.onNewLayout(this::addLanes);
@@ -229,7 +231,7 @@ public final class ReplicationChecker {
   /** A read may be slow, and {@code keep} may remove its entries before it has returned. */
   private void keepEvidenceOfUnread(int lane, int committedBefore) {
     LaneHistory history = histories.get(lane);
-    if (world.layout().settings().keepMicros() == 0) {
+    if (world.layout().founding().settings().keepMicros() == 0) {
       return;
     }
     Map<SimulatedDisk, SimulatedDisk> synced = new HashMap<>();
@@ -306,7 +308,7 @@ public final class ReplicationChecker {
    * which entries are rightly removed are left out, and so are the entries from before a loss.
    */
   public void requireStillSynced(int node) {
-    if (world.layout().settings().keepMicros() != 0 || allowances.membersMayChange()) {
+    if (world.layout().founding().settings().keepMicros() != 0 || allowances.membersMayChange()) {
       return;
     }
     for (int lane = 0; lane < histories.size(); lane++) {
@@ -532,8 +534,14 @@ public final class ReplicationChecker {
     return lane.id() < layout.cluster().size() && layout.state(lane.id()) != MemberState.JOINING;
   }
 
+  /** As {@link AgreedKeeps#shortestThatPassed}. */
+  long keepThatPassed(long timeMicros) {
+    keeps.note(world.layout());
+    return keeps.shortestThatPassed(timeMicros);
+  }
+
   private long removed(Lane lane) {
-    return world.layout().settings().keepMicros() == 0 ? 0 : lane.oldest().after();
+    return world.layout().founding().settings().keepMicros() == 0 ? 0 : lane.oldest().after();
   }
 
   private void read(Host host, Lane lane, long after, LongConsumer reached) {

@@ -149,7 +149,7 @@ public final class SimulatedCluster {
     }
   }
 
-  /** Has one node remove all the finals that a {@code keep} of its own could let go. */
+  /** Has one node remove finals by itself, as one of 0.3.0 with a short {@code keep} did. */
   public void removeOldFinals(int node) {
     call(
         node,

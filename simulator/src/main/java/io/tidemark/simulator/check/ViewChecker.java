@@ -307,7 +307,7 @@ public final class ViewChecker {
         query instanceof Query.Alerts alerts
             ? requireNonNull(outlines.get(query.view())).endFrom(alerts.from().endMicros())
             : ((Query.KeyOfView) query).endMicros();
-    long keep = world.layout().settings().keepMicros();
+    long keep = replication.keepThatPassed(end);
     long now = world.nowMicros();
     checks.add(
         () ->

@@ -26,6 +26,13 @@ final class ConfigurationDraw {
   private static MemberChange.Configure any(Layout layout, RandomDraws draws) {
     List<String> regions = layout.cluster().regions().names();
     Map<String, String> values = new TreeMap<>();
+    // The checks of a run that begins without keep count on every entry.
+    if (layout.founding().settings().keepMicros() > 0 && !draws.oneIn(3)) {
+      values.put("keep", draws.pick(List.of("0", "1s", "3s", "8s", "90d")));
+      if (draws.oneIn(2)) {
+        return new MemberChange.Configure(values);
+      }
+    }
     if (draws.oneIn(2)) {
       values.put(
           "survive",

@@ -221,7 +221,7 @@ final class HistoryHarm {
     Layout layout = world.layout();
     int node = harm.process().self();
     int number = Integer.parseInt(harm.name().group("number"));
-    return layout.settings().keepMicros() == 0
+    return layout.founding().settings().keepMicros() == 0
         && !allowances.mayHaveGivenUpHistory()
         && allowances.timesDamaged(node) == harm.damages()
         && layout.version() == world.machine(node).host().layout().version()

@@ -20,6 +20,7 @@ import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeAddresses;
 import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.time.Micros;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,7 +111,10 @@ public final class MemberCalls {
                 ? Optional.empty()
                 : Optional.of(change),
         (json, after) ->
-            MembersReport.putPlacement(json, after, Survival.onceMoved(after, node -> true)));
+            MembersReport.putPlacement(
+                json.put("keep", Micros.format(after.settings().keepMicros())),
+                after,
+                Survival.onceMoved(after, node -> true)));
   }
 
   /** Needs no lane, so that it works while finals are stalled. */

@@ -1,0 +1,46 @@
+# Telling what `keep` has removed from what was lost
+
+**Problem.** Each node had its own `keep`, and recorded only how far it had gone itself. A node with a gap asked all members, and guessed from their answers whether the gap was removed.
+The guess had grown to four rules for lanes and archives, two for the cold store and one in the owners. Two bugs stayed open: [a loss passed for a removal](bugs/lost-old-history-passes-as-removed-gap.md), and [a removal for a loss](bugs/audit-takes-a-removed-gap-for-damage.md).
+
+**Choice.** The cluster has one `keep` and one time, `removed_before`. [Storage](../docs/internals/storage.md#what-counts-as-removed) has the rules. The options below were weighed on paper, unless a result is given.
+
+## Where `removed_before` lives
+
+| Option | |
+|---|---|
+| A change in the layout for each step | One an hour is 8,760 a year. Every node and client replays them all, and each raises the version that releases of files and moves wait on. It also needs lanes, which a full disk stops |
+| A position for each series, in its lane | Archives have no log, and a closed lane takes no entries. 400 lanes and 4,096 partitions would be as many facts, which must still fit each other |
+| **One time, merged by its maximum** | 8 bytes in gossip and on disk, for ever. Each series' start follows from it |
+
+A maximum needs no vote, but any one node can raise it. So a node raises it only to `keep` before the time up to which it knows all changes. One that is cut off while `keep` is raised stops where the old value was still in force.
+That time is a frontier, so one wrong clock can't move it either. A node deletes a file only once its own running time agrees too. A wrong value would therefore hide history, and delete none.
+
+## The first `keep`
+
+| Option | |
+|---|---|
+| Nodes propose the files' value once all agree | Older clients replay the layout's changes, and fail at one that they don't know. Every cluster with `keep` would have lost them at the upgrade, unasked |
+| The longest of all files, until `configure` | Every node must hear from every other, and one dead node stops all deletion |
+| A fixed setting, checked against the folder | A node that was upgraded with the wrong value could never be corrected |
+| **The greeting compares it** | One more term. A node with another value has no peers, so no checked clock and no frontier |
+
+**Cost.** Once `configure` has set `keep`, disks that are full to the last byte can't shorten it, since no lane commits. The reserve of 256 MB keeps ordinary full disks from that state (`RaisedKeepTest.keepIsShortenedWhileAllDisksAreNearlyFull`).
+
+## Older history that returns
+
+Deleting it was ruled out, since an old backup may be restored just for that. Serving it needs a hole in the middle of each series, which feeds, losses and the audit must all know of. That was the old design.
+Moving its files to another folder needs a second way to expire them, and is not atomic. So they stay where they are, and the coverage begins after them.
+
+## What is left of the guess
+
+Folders of earlier releases record no agreed time. Taking the furthest removal of any node would let one short `keep` hide everyone's history, and taking the least would leave a removed gap as a loss.
+So one rule stays: a disk whose own removal is not explained copies it back, and raises `removed_before` only over entries that all members and the store lack. `Coverage.unagreedRemoval` remembers that across restarts, in the bytes of the old furthest removal. It is never sent.
+The same rule serves if every node loses its file.
+
+The first two horizons after `removed_before` can't be computed again. Keeping the lanes that much longer would need no exception, but would double the margin by which events outlive `keep`. They are given up instead, if no member has their finals.
+
+## Wrong guesses
+
+- At first, deleting a node's files also told it that the cluster had removed them. Three tests of the cold store failed, since one node that deleted by itself then emptied the store. The two are now separate calls, and the simulator still has one node delete by itself.
+- The first recording of 0.3.0 waited for a closed chunk that was new enough. Under a short `keep` there is never a closed one.
