@@ -41,7 +41,7 @@ REFUNDS = view("refunds", "SUM(score) FILTER (WHERE amount < 0) AS risk", 2, 6, 
 SHAPES = view(
     "shapes",
     "AVG(amount) AS mean, MAX(amount) - MIN(amount / 7) AS width, STDDEV_SAMP(amount) AS spread, "
-    "SUM(CASE WHEN amount < 0 THEN 1 ELSE 0 END) / COUNT(score) AS share, "
+    "SUM(CASE WHEN amount < 0 AND NOT vpn THEN 1 ELSE 0 END) / COUNT(score) AS share, "
     "TIMESTAMPDIFF(SECOND, MIN(event_time), MAX(event_time)) AS lasted",
     2,
     4,
@@ -121,6 +121,7 @@ class Users:
                 amount=pick.randrange(-300, 900),
                 card=pick.choice(CARDS),
                 score=pick.choice([None, *range(-3, 5)]),
+                vpn=pick.choice([None, True, False, False]),
                 **pick.choice([stamp, {}]),
             )
             batch.append(event | ({"id": again["id"], "key": again["key"]} if again else {}))
@@ -199,9 +200,8 @@ def judge(
 def through_faults(v: Visitor) -> Evidence:
     cluster, users = v.cluster, Users(v)
     first, second = SPREE("n >= 4 AND shops >= 4"), SPREE("total > 1500 OR COUNT(DISTINCT score) > 3")
-    since = run_sql(
-        cluster, f"ALTER TABLE events ADD card STRING; ALTER TABLE events ADD score INT; {first}; {REFUNDS}; {SHAPES}"
-    )
+    fields = "".join(f"ALTER TABLE events ADD {field}; " for field in ("card STRING", "score INT", "vpn BOOLEAN"))
+    since = run_sql(cluster, f"{fields}{first}; {REFUNDS}; {SHAPES}")
     spree, refunds, shapes, late = (Subscriber(cluster, name) for name in ("spree", "refunds", "shapes", "spree"))
     with repeating(spree.listen, refunds.listen, shapes.listen, users.ask):
         with repeating(users.send, users.flood):
@@ -223,7 +223,7 @@ def through_faults(v: Visitor) -> Evidence:
     records = list(lines)
     logged = {frozenset(record.items()) for record in records}
     yield from ((frozenset(pair for pair in copy.items() if pair[0] != "sent") in logged, copy) for copy in users.saved)
-    events = [{"device": None, "score": None} | each for each in reference.counted(records, ["card", "score"])]
+    events = [{"device": None, "score": None} | each for each in reference.counted(records, ["card", "score", "vpn"])]
     yield from judge(
         "spree", [{since["spree"]: first, edge: second} for edge in edges], events, spree.alerts, users.read
     )

@@ -8,6 +8,7 @@ import io.tidemark.event.EventDraft;
 import io.tidemark.event.Field;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a row's text into an event, alike for CSV and JSON. */
@@ -103,10 +104,22 @@ final class RowConverter {
       if (field.type() == Field.Type.STRING) {
         values[i] = text(field.name(), text);
       } else if (text != null && !text.isEmpty()) {
-        values[i] = CellNumbers.integer(field.name(), text);
+        values[i] =
+            field.type() == Field.Type.BOOLEAN
+                ? truth(field.name(), text)
+                : CellNumbers.integer(field.name(), text);
       }
     }
     return event.withFields(Arrays.asList(values));
+  }
+
+  /** PostgreSQL writes t and f, and spreadsheets write capitals. */
+  private static long truth(String column, String text) throws BadCell {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true", "t", "1" -> 1;
+      case "false", "f", "0" -> 0;
+      default -> throw new BadCell(column, text, "Give true or false.");
+    };
   }
 
   private @Nullable String id(RawRow row, long number) {

@@ -46,7 +46,8 @@ final class RandomCase {
   }
 
   static final List<String> COLUMNS =
-      List.of("id", "key", "kind", "amount", "device", "card", "items", "earliest", "latest");
+      List.of(
+          "id", "key", "kind", "amount", "device", "card", "items", "vpn", "earliest", "latest");
 
   private static final List<String> STRINGS = List.of("id", "key", "kind", "device", "card");
 
@@ -74,6 +75,7 @@ final class RandomCase {
 
   String sql() {
     return "ALTER TABLE events ADD COLUMN card STRING;\nALTER TABLE events ADD COLUMN items BIGINT;\n"
+        + "ALTER TABLE events ADD COLUMN vpn BOOLEAN;\n"
         + views.stream().map(RandomView::sql).collect(joining());
   }
 
@@ -117,6 +119,9 @@ final class RandomCase {
                 : column.equals("items") ? (Object) integer() : pick(TEXTS));
       }
     }
+    if (!isCopy || random.nextInt(3) == 0) {
+      event.put("vpn", random.nextInt(4) == 0 ? null : random.nextBoolean());
+    }
     event.put("earliest", earliest);
     event.put("latest", earliest + width);
     return event;
@@ -133,7 +138,8 @@ final class RandomCase {
                 "items",
                 "SUBSTRING(card, 1, 1)",
                 "items * 2 - amount",
-                "amount > 2"));
+                "amount > 2",
+                "vpn"));
     Collections.shuffle(key, random);
     List<String> aggregates =
         Stream.generate(() -> formula(pick(0, 0, 1, 2))).limit(1 + random.nextInt(4)).toList();
@@ -215,7 +221,7 @@ final class RandomCase {
   }
 
   private String aggregate() {
-    String column = pick("key", "amount", "device", "card", "items");
+    String column = pick("key", "amount", "device", "card", "items", "vpn");
     return switch (random.nextInt(6)) {
       case 0 -> count();
       case 1 ->
@@ -274,7 +280,11 @@ final class RandomCase {
               + pick("'a%'", "'_'", "'%i_%'", "'%b'", "'%!%%' ESCAPE '!'");
       case 1 ->
           "SUBSTRING(card FROM " + pick("1", "2") + pick("", " FOR 1") + ") >= " + literal(true);
-      case 2 -> "(items > 1) IS " + pick("", "NOT ") + pick("TRUE", "FALSE");
+      case 2 ->
+          pick(
+              "vpn",
+              "(vpn = (items > 1))",
+              pick("vpn", "(items > 1)") + " IS " + pick("", "NOT ") + pick("TRUE", "FALSE"));
       default -> number(1) + pick(" > ", " = ") + integer();
     };
   }

@@ -147,9 +147,9 @@ class RandomViewsTest {
           make_timestamp(event_micros) AS event_time
         FROM read_json('%s', format = 'newline_delimited', columns = {
           id: 'TEXT', key: 'TEXT', kind: 'TEXT', amount: 'HUGEINT', device: 'TEXT', card: 'TEXT',
-          items: 'HUGEINT', earliest: 'BIGINT', latest: 'BIGINT'})
+          items: 'HUGEINT', vpn: 'BOOLEAN', earliest: 'BIGINT', latest: 'BIGINT'})
         QUALIFY coalesce(earliest - lag(earliest) OVER (PARTITION BY key, kind, id ORDER BY
-          earliest, latest, amount, device NULLS FIRST, card NULLS FIRST, items NULLS FIRST)
+          earliest, latest, amount, device NULLS FIRST, card NULLS FIRST, items NULLS FIRST, vpn NULLS FIRST)
           > 60000000, true)
         """
             .formatted(folder.resolve("events")));

@@ -29,6 +29,7 @@ final class JsonBodies implements FuzzTarget {
           List.of(
               new Field("card", Field.Type.STRING),
               new Field("i", Field.Type.BIGINT),
+              new Field("vpn", Field.Type.BOOLEAN),
               new Field("earliest_known_country", Field.Type.STRING)),
           List.of(),
           0,
@@ -65,7 +66,7 @@ final class JsonBodies implements FuzzTarget {
   @Override
   public List<byte[]> seeds() {
     return Stream.of(
-            "[{'i':-7,'id':'a','key':'m','kind':'signal','card':'c\\u00e9','sent':1},{'id':'b','key':'m','kind':'signal','earliest_known_country':'','card':null},{'id':'c','key':'m','kind':'signal'}]",
+            "[{'i':-7,'vpn':true,'id':'a','key':'m','kind':'signal','card':'c\\u00e9','sent':1},{'id':'b','key':'m','kind':'signal','earliest_known_country':'','card':null,'vpn':false},{'id':'c','key':'m','kind':'signal'}]",
             "[{'id':'a','key':'m','kind':'signal','card':'a\\nb'},{'id':'b','key':'m','kind':'signal','i':100000000000},{'id':'c','key':'m','kind':'signal','i':null,'i':1},{'id':'d','key':'m','kind':'signal','card':5}]",
             "[{'id':'a1','key':'m','kind':'authorization','amount':-1250,'sent':1800000000000000}]",
             "[{'id': '00ff', 'key': 'Caf\\u00e9 \\ud83d\\ude00\\/', 'kind': 'signal', 'device': null,"

@@ -7,7 +7,6 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.AddedField;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventDraft;
-import io.tidemark.event.Field;
 import io.tidemark.event.Names;
 import java.io.IOException;
 import java.util.Arrays;
@@ -129,9 +128,11 @@ public final class EventFields {
     seenAdded |= 1L << known.position();
     if (given != null) {
       Object value =
-          known.field().type() == Field.Type.STRING
-              ? string(given, name)
-              : number(given, name, "units");
+          switch (known.field().type()) {
+            case STRING -> string(given, name);
+            case BIGINT -> number(given, name, "units");
+            case BOOLEAN -> truth(given, name);
+          };
       note(known.field().fault(value));
       added[known.position()] = value;
     }
@@ -162,6 +163,14 @@ public final class EventFields {
         value == JsonInput.Unfit.TOO_LARGE
             ? "'" + field + "' is out of range: it does not fit in 64 bits."
             : "'" + field + "' must be whole " + unit + ", with no quotes, point or exponent.");
+    return null;
+  }
+
+  private @Nullable Boolean truth(Object given, String field) {
+    if (given instanceof Boolean truth) {
+      return truth;
+    }
+    note("'" + field + "' must be true or false, with no quotes.");
     return null;
   }
 

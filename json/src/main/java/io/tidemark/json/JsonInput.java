@@ -36,10 +36,11 @@ public final class JsonInput {
 
   private JsonInput() {}
 
-  /** The value that the parser is at: a String, a Long, an {@link Unfit} or null. */
+  /** The value that the parser is at: a String, a Long, a Boolean, an {@link Unfit} or null. */
   public static @Nullable Object valueAt(JsonParser in) throws IOException {
     return switch (in.currentToken()) {
       case VALUE_NULL -> null;
+      case VALUE_TRUE, VALUE_FALSE -> in.getBooleanValue();
       case VALUE_STRING -> in.getText();
       case VALUE_NUMBER_INT ->
           in.getTextLength() > MAX_NUMBER_LENGTH

@@ -110,7 +110,7 @@ public record Schema(
   public Map<String, Object> named(Event event) {
     Map<String, Object> named = new LinkedHashMap<>();
     for (int position = 0; position < event.fields().size(); position++) {
-      Object value = event.fields().get(position);
+      Object value = fields.get(position).shown(event.fields().get(position));
       if (value != null) {
         named.put(fields.get(position).name(), value);
       }

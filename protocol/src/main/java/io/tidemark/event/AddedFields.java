@@ -85,13 +85,17 @@ public final class AddedFields {
     if (tag == ABSENT) {
       return in.remaining() > 0;
     } else if (tag == INTEGER) {
-      return type == Field.Type.BIGINT && Field.isInteger(in.zigzag());
+      long number = in.zigzag();
+      return type == Field.Type.BOOLEAN
+          ? Field.isBit(number)
+          : type == Field.Type.BIGINT && Field.isInteger(number);
     }
     return type == Field.Type.STRING && Field.isText(in.array(), in.skip(tag - TEXT), tag - TEXT);
   }
 
   /**
-   * As an {@link Event} keeps them: unmodifiable, with Longs for integers and no null at the end.
+   * As an {@link Event} keeps them: unmodifiable, with Longs for integers and booleans, and no null
+   * at the end.
    */
   static List<@Nullable Object> normal(List<? extends @Nullable Object> values) {
     int count = values.size();
@@ -105,11 +109,15 @@ public final class AddedFields {
     for (Object value : values.subList(0, count)) {
       if (value instanceof Integer || value instanceof Short || value instanceof Byte) {
         kept.add(((Number) value).longValue());
+      } else if (value instanceof Boolean truth) {
+        kept.add(truth ? 1L : 0L);
       } else if (value == null || value instanceof Long || value instanceof String) {
         kept.add(value);
       } else {
         throw new IllegalArgumentException(
-            "A field is a String, a Long or null, and not a " + value.getClass().getName() + ".");
+            "A field is a String, a Long, a Boolean or null, and not a "
+                + value.getClass().getName()
+                + ".");
       }
     }
     return Collections.unmodifiableList(kept);

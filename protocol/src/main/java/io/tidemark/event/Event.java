@@ -83,8 +83,11 @@ public record Event(
     return new Event(id, key, kind, amount, device, sent, stamp, fields);
   }
 
-  /** With a String or an integer for an added field, or with none if that is null. */
+  /** With a String, an integer or a Boolean for an added field, or with none if that is null. */
   public Event with(AddedField field, @Nullable Object value) {
+    if (value instanceof Boolean && field.field().type() != Field.Type.BOOLEAN) {
+      throw new IllegalArgumentException(field.field().fault(value));
+    }
     List<@Nullable Object> values = new ArrayList<>(fields);
     while (values.size() <= field.position()) {
       values.add(null);
@@ -93,9 +96,11 @@ public record Event(
     return withFields(values);
   }
 
-  /** A String or a Long, or null if it is absent. */
+  /** A String, a Long or a Boolean, or null if it is absent. */
   public @Nullable Object get(AddedField field) {
-    return field.position() < fields.size() ? fields.get(field.position()) : null;
+    return field.position() < fields.size()
+        ? field.field().shown(fields.get(field.position()))
+        : null;
   }
 
   public Event withFields(List<? extends @Nullable Object> values) {

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 public record Field(String name, Type type) {
   public enum Type {
     STRING,
-    BIGINT
+    BIGINT,
+    /** An event holds it as the Long 1 or 0. */
+    BOOLEAN
   }
 
   /** The most UTF-8 that a string may have. An integer has the limit of an amount. */
@@ -64,19 +66,33 @@ public record Field(String name, Type type) {
   /** Why this field can't have the value, or null. */
   public @Nullable String fault(@Nullable Object value) {
     boolean fits =
-        type == Type.BIGINT
-            ? value instanceof Long number && isInteger(number)
-            : value instanceof String text
-                && text.length() <= MAX_TEXT_BYTES
-                && isWhole(text)
-                && WireWriter.utf8(text).length <= MAX_TEXT_BYTES;
+        switch (type) {
+          case BIGINT -> value instanceof Long number && isInteger(number);
+          case BOOLEAN -> value instanceof Boolean || (value instanceof Long bit && isBit(bit));
+          case STRING ->
+              value instanceof String text
+                  && text.length() <= MAX_TEXT_BYTES
+                  && isWhole(text)
+                  && WireWriter.utf8(text).length <= MAX_TEXT_BYTES;
+        };
     return value == null || fits ? null : "'" + name + "' must be " + rule() + ".";
   }
 
   /** What a value must be. */
   public String rule() {
-    return type == Type.BIGINT
-        ? "an integer below 10^11 in size"
-        : "a string of up to 256 bytes of UTF-8, without U+0000 or U+FFFD";
+    return switch (type) {
+      case BIGINT -> "an integer below 10^11 in size";
+      case BOOLEAN -> "true or false";
+      case STRING -> "a string of up to 256 bytes of UTF-8, without U+0000 or U+FFFD";
+    };
+  }
+
+  /** A value that an event holds, as users see it. */
+  public @Nullable Object shown(@Nullable Object held) {
+    return type == Type.BOOLEAN && held instanceof Long bit ? (Object) (bit != 0) : held;
+  }
+
+  static boolean isBit(long value) {
+    return value == 0 || value == 1;
   }
 }

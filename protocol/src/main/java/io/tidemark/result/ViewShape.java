@@ -76,7 +76,8 @@ public record ViewShape(
       return new Field(
           "(expression)", column == COMPUTED_INTEGER ? Field.Type.BIGINT : Field.Type.STRING);
     }
-    return columns.get(column);
+    Field field = columns.get(column);
+    return field.type() == Field.Type.BOOLEAN ? new Field(field.name(), Field.Type.STRING) : field;
   }
 
   public ViewOutline outline(String name, long id, long sinceMicros, List<Field> added) {

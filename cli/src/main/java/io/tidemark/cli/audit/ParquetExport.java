@@ -111,6 +111,7 @@ final class ParquetExport implements HistoryReplay.Listener {
       var added = new AddedField(position, fields.get(position));
       switch (added.field().type()) {
         case STRING -> table.text(added.field().name(), row -> row.event.get(added));
+        case BOOLEAN -> table.truth(added.field().name(), row -> row.event.get(added));
         case BIGINT -> table.number(added.field().name(), row -> row.event.get(added));
       }
     }

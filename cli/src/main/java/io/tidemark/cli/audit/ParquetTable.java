@@ -28,6 +28,10 @@ final class ParquetTable<T> {
     return add(Types.optional(PrimitiveTypeName.INT64).named(name), value);
   }
 
+  ParquetTable<T> truth(String name, Function<T, @Nullable Object> value) {
+    return add(Types.optional(PrimitiveTypeName.BOOLEAN).named(name), value);
+  }
+
   ParquetTable<T> time(String name, Function<T, @Nullable Object> micros) {
     var utc = LogicalTypeAnnotation.timestampType(true, LogicalTypeAnnotation.TimeUnit.MICROS);
     return add(Types.optional(PrimitiveTypeName.INT64).as(utc).named(name), micros);

@@ -9,19 +9,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import io.tidemark.cli.members.MembersClient;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.ViewReader;
 import io.tidemark.event.AddedField;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
+import io.tidemark.result.AlertGrade;
+import io.tidemark.result.Bounds;
 import io.tidemark.server.local.Folders;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.time.Micros;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -116,6 +121,68 @@ class SqlTest {
     until(() -> calls.get(nodes.get(0) + "/v1/members").path("whole").asBoolean());
     assertThat(sameOnAll("/v1/views")).isEqualTo(views);
     assertThat(sameOnAll(list + "&local=true")).isEqualTo(events);
+  }
+
+  @Test
+  void booleansNullsAndDecimalsGoInAndOutEverywhere() throws Exception {
+    nodes = LocalCluster.start(new LocalSpec(dir).nodes(1).detached(true)).awaitReady().addresses();
+    post(
+        0,
+        "/v1/sql",
+        """
+        ALTER TABLE events ADD COLUMN vpn BOOLEAN;
+        CREATE VIEW v AS SELECT vpn, AVG(amount) / 30000 AS mean, SUM(amount) FILTER (WHERE NOT vpn) AS plain
+        FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
+        GROUP BY vpn, window_start, window_end HAVING COUNT(*) >= 3 AND mean < 1""");
+    String json =
+        "[{\"id\":\"h\",\"key\":\"m\",\"kind\":\"authorization\",\"amount\":1,\"vpn\":%s,\"sent\":%d}]";
+    for (String wrong : List.of("1", "\"true\"")) {
+      assertThat(post(0, "/v1/events", json.formatted(wrong, now())).toString())
+          .contains("true or false");
+    }
+    post(0, "/v1/events", json.formatted("true", now()));
+    String csv = "id,key,kind,amount,vpn\nf,m,authorization,2,TRUE\ng,m,authorization,9,f\n";
+    succeed("send", "--dir", dir, Files.writeString(files.resolve("a.csv"), csv));
+    assertThat(
+            calls.get(nodes.get(0) + "/v1/keys/m/events/g?kind=authorization&wait=30s").get("vpn"))
+        .isEqualTo(BooleanNode.FALSE);
+    Duration wait = Duration.ofSeconds(30);
+    try (TidemarkClient client = TidemarkClient.connect(new ClientConfig(nodes))) {
+      AddedField vpn = client.field("vpn");
+      client.send(Event.authorization("j", "m", 4).with(vpn, true)).join();
+      assertThat(
+              client
+                  .findEvent("m", Kind.AUTHORIZATION, "h", null, wait)
+                  .join()
+                  .orElseThrow()
+                  .event()
+                  .get(vpn))
+          .isEqualTo(true);
+
+      ViewReader view = client.view("v");
+      until(() -> view.result(List.of("true"), wait).join().grade() == AlertGrade.CERTAIN);
+      BigDecimal mean = new BigDecimal("0.000078");
+      assertThat(view.result(List.of("true"), wait).join().values())
+          .containsExactly(new Bounds(mean, mean, mean), new Bounds(null, null, null));
+    }
+    assertThat(tidemark("views", "get", "--dir", dir, "v", "true").out())
+        .contains("mean=0.000078  plain=null");
+    String alert =
+        tidemark("views", "alerts", "--dir", dir, "v", "--from", 0, "--count", 1, "--json").out();
+    assertThat(alert).contains("\"plain\":{\"value\":null,\"low\":null,\"high\":null}");
+
+    succeed("down", "--dir", dir);
+    succeed(
+        "audit",
+        "--dir",
+        dir,
+        "--check-alerts",
+        Files.writeString(files.resolve("alerts"), alert),
+        "--records",
+        files.resolve("records"));
+    assertThat(Files.readString(files.resolve("records")))
+        .contains("\"vpn\": true", "\"vpn\": false");
+    succeed("export", "--dir", dir, "--out", files.resolve("parquet"));
   }
 
   private void sendByTheClient(TidemarkClient client) {

@@ -242,10 +242,13 @@ public final class ReceiptChecker {
   }
 
   private boolean fits(@Nullable Object value, int position) {
-    boolean isText = world.layout().schema().fields().get(position).type() == Field.Type.STRING;
+    Field.Type type = world.layout().schema().fields().get(position).type();
+    boolean isText = type == Field.Type.STRING;
     return value == null
         || (value instanceof Long number
-            ? !isText && Math.abs(number) < 100_000_000_000L
+            ? type == Field.Type.BOOLEAN
+                ? number == 0 || number == 1
+                : !isText && Math.abs(number) < 100_000_000_000L
             : isText
                 && StandardCharsets.UTF_8.newEncoder().canEncode((String) value)
                 && ((String) value).getBytes(StandardCharsets.UTF_8).length <= 256);

@@ -67,7 +67,11 @@ public final class EventGenerator {
       values.add(
           draws.oneIn(3)
               ? null
-              : field.type() == Field.Type.STRING ? draws.pick(TEXTS) : (Object) amount());
+              : switch (field.type()) {
+                case STRING -> draws.pick(TEXTS);
+                case BIGINT -> (Object) amount();
+                case BOOLEAN -> (Object) (long) draws.below(2);
+              });
     }
     return values;
   }

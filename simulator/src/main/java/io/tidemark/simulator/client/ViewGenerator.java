@@ -1,6 +1,7 @@
 package io.tidemark.simulator.client;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.AddedField;
 import io.tidemark.event.Event;
 import io.tidemark.event.Field;
 import io.tidemark.event.Kind;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Invents views whose alerts come and go under the {@link EventGenerator}'s events. */
 public final class ViewGenerator {
@@ -138,6 +140,12 @@ public final class ViewGenerator {
             "NOT amount > 9000", event -> !isSignal(event) && event.amount() <= 9000));
     all.add(new ModelView.Filter("device IN ('d1')", event -> "d1".equals(event.device())));
     all.add(new ModelView.Filter("id NOT LIKE '%1_'", event -> !event.id().matches(".*1.")));
+    fields(Field.Type.BOOLEAN)
+        .forEach(
+            flag ->
+                all.add(
+                    new ModelView.Filter(
+                        "NOT " + flag.sql(), event -> "false".equals(flag.value().apply(event)))));
     return all;
   }
 
@@ -156,7 +164,11 @@ public final class ViewGenerator {
             i ->
                 new ModelView.Column(
                     fields.get(i).name(),
-                    event -> i < event.fields().size() ? event.fields().get(i) : null));
+                    event -> asKey(event.get(new AddedField(i, fields.get(i))))));
+  }
+
+  private static @Nullable Object asKey(@Nullable Object value) {
+    return value instanceof Boolean truth ? truth.toString() : value;
   }
 
   private static boolean isSignal(Event event) {

@@ -17,7 +17,8 @@ public final class SchemaOperator {
       List.of(
           new Field("card", Field.Type.STRING),
           new Field("score", Field.Type.BIGINT),
-          new Field("note", Field.Type.STRING));
+          new Field("note", Field.Type.STRING),
+          new Field("vpn", Field.Type.BOOLEAN));
 
   private final SimulatedCluster nodes;
   private final World world;

@@ -6,6 +6,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Field;
 import io.tidemark.views.ViewCatalog;
 import io.tidemark.views.expr.Expression;
+import io.tidemark.views.expr.Operator;
 import java.math.BigInteger;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +38,13 @@ final class RowScope implements ExpressionBinder.Scope {
     Expression column = new Expression.Column(index);
     return switch (columns.get(index).type()) {
       case STRING -> Typed.leaf(column, SqlType.STRING, BigInteger.valueOf(Field.MAX_TEXT_BYTES));
+      case BOOLEAN ->
+          Typed.call(
+              Operator.EQUAL,
+              SqlType.BOOLEAN,
+              List.of(
+                  Typed.leaf(column, SqlType.BIGINT, BigInteger.ONE),
+                  Typed.literal(1L, SqlType.BIGINT)));
       case BIGINT -> Typed.leaf(column, SqlType.BIGINT, BigInteger.valueOf(Event.AMOUNT_LIMIT));
     };
   }

@@ -3,7 +3,8 @@ package io.tidemark.views.sql;
 /** What is allowed in each place, as errors say it. */
 final class SqlForms {
   static final String ALTER = "Write ALTER TABLE events ADD COLUMN name type.";
-  static final String TYPE = "A column is STRING (or TEXT, VARCHAR) or BIGINT (or INTEGER, INT).";
+  static final String TYPE =
+      "A column is STRING (or TEXT, VARCHAR), BIGINT (or INTEGER, INT) or BOOLEAN.";
   static final String CREATE = "Write CREATE [OR REPLACE] VIEW name AS SELECT ...";
   static final String DROP = "Write DROP VIEW [IF EXISTS] name.";
   static final String STATEMENT =

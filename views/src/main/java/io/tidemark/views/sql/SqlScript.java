@@ -92,6 +92,9 @@ public final class SqlScript {
   }
 
   private Field.Type type() {
+    if (in.skip("BOOLEAN") || in.skip("BOOL")) {
+      return Field.Type.BOOLEAN;
+    }
     boolean isString = in.skip("STRING") || in.skip("TEXT") || in.skip("VARCHAR");
     if (!(isString || in.skip("BIGINT") || in.skip("INTEGER") || in.skip("INT"))) {
       throw SqlTokens.unexpected(in.peek(), SqlForms.TYPE);

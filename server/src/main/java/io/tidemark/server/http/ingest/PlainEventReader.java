@@ -10,6 +10,7 @@ import io.tidemark.event.RowParts;
 import io.tidemark.json.EventFields;
 import io.tidemark.wire.LittleEndian;
 import io.tidemark.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,6 +23,8 @@ import java.util.stream.LongStream;
  * checks.
  */
 final class PlainEventReader {
+  private static final byte[] TRUE = "true".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] FALSE = "false".getBytes(StandardCharsets.UTF_8);
   private static final int ID = Event.MEMBERS.indexOf("id");
   private static final int KEY = Event.MEMBERS.indexOf("key");
   private static final int KIND = Event.MEMBERS.indexOf("kind");
@@ -299,9 +302,16 @@ final class PlainEventReader {
 
   private boolean readAdded(int position) {
     RowParts.Text text = added.texts[position];
-    return added.isText[position]
-        ? readText(text) && (text.length == 0 || Names.isKey(text.bytes, text.offset, text.length))
-        : readNumber(added.integers, position) && Field.isInteger(added.integers[position]);
+    return switch (added.types[position]) {
+      case STRING ->
+          readText(text) && (text.length == 0 || Names.isKey(text.bytes, text.offset, text.length));
+      case BIGINT ->
+          readNumber(added.integers, position) && Field.isInteger(added.integers[position]);
+      case BOOLEAN -> {
+        added.integers[position] = take(TRUE) ? 1 : 0;
+        yield added.integers[position] == 1 || take(FALSE);
+      }
+    };
   }
 
   private boolean readText(RowParts.Text into) {

@@ -12,7 +12,7 @@ final class PlainFields {
   /** In quotes. */
   final byte[][] names;
 
-  final boolean[] isText;
+  final Field.Type[] types;
   final RowParts.Text[] texts;
   final long[] integers;
 
@@ -20,12 +20,12 @@ final class PlainFields {
 
   PlainFields(List<Field> fields) {
     names = new byte[fields.size()][];
-    isText = new boolean[names.length];
+    types = new Field.Type[names.length];
     texts = new RowParts.Text[names.length];
     integers = new long[names.length];
     for (int position = 0; position < names.length; position++) {
       names[position] = ('"' + fields.get(position).name() + '"').getBytes(StandardCharsets.UTF_8);
-      isText[position] = fields.get(position).type() == Field.Type.STRING;
+      types[position] = fields.get(position).type();
       texts[position] = new RowParts.Text();
     }
   }
@@ -37,7 +37,7 @@ final class PlainFields {
       RowParts.Text text = texts[position];
       if ((given & 1) == 0) {
         encoded.varint(AddedFields.ABSENT);
-      } else if (isText[position]) {
+      } else if (types[position] == Field.Type.STRING) {
         AddedFields.writeText(text.bytes, text.offset, text.length, encoded);
       } else {
         AddedFields.writeInteger(integers[position], encoded);

@@ -42,6 +42,8 @@ final class EventJson {
               ObjectNode parent = TAKEN.contains(name) ? json.withObjectProperty("fields") : json;
               if (value instanceof Long number) {
                 parent.put(name, number);
+              } else if (value instanceof Boolean truth) {
+                parent.put(name, truth);
               } else {
                 parent.put(name, (String) value);
               }
