@@ -164,19 +164,23 @@ public final class Partial {
    * Reads a written partial, and throws {@link MalformedException} unless that view can have it.
    */
   public static void check(WireReader in, View view) {
-    read(
-        in,
-        (aggregate, roles, weight, value, offset, length) -> {
-          if (aggregate >= view.aggregates().size()
-              || (view.aggregates().get(aggregate).function() != Aggregate.Function.SUM
-                  ? length == 0 || weight <= 0
-                  : length > CARRY.length)) {
-            throw new MalformedException(
-                "A partial has a term that fits no aggregate of its view.");
-          } else if (view.aggregates().get(aggregate).isExtreme()) {
-            TermValues.readNumber(value, offset, length);
-          }
-        });
+    for (int head = in.natural(); !isEnd(head); head = in.natural()) {
+      long weight = in.zigzagIf(1);
+      int offset = in.position();
+      skipValue(head, in);
+      int length = in.position() - offset;
+      int number = aggregateOf(head);
+      Aggregate aggregate =
+          number < view.aggregates().size() ? view.aggregates().get(number) : null;
+      if (aggregate == null
+          || (aggregate.function() == Aggregate.Function.SUM
+              ? length > CARRY.length
+              : length == 0 || weight <= 0)) {
+        throw new MalformedException("A partial has a term that fits no aggregate of its view.");
+      } else if (aggregate.isExtreme()) {
+        TermValues.readNumber(in.array(), offset, length);
+      }
+    }
   }
 
   /** A written term is {@code head:natural weight:zigzag value}. The last head has no term. */
@@ -290,13 +294,16 @@ public final class Partial {
       return false;
     }
     long sum = before + weight;
-    if ((sum ^ weight) >= 0 && sum != Long.MIN_VALUE) {
-      terms[2 * term + 1] = sum;
-    } else {
-      terms[2 * term + 1] = sum ^ Long.MIN_VALUE;
-      pass(kind, Long.signum(weight), CARRY, 0, CARRY.length, this::addTerm);
+    terms[2 * term + 1] = sum;
+    if ((sum ^ weight) < 0 || sum == Long.MIN_VALUE) {
+      carry(term, Long.signum(weight));
     }
     return true;
+  }
+
+  private void carry(int term, int sign) {
+    terms[2 * term + 1] ^= Long.MIN_VALUE;
+    pass(kindOf(term), sign, CARRY, 0, CARRY.length, this::addTerm);
   }
 
   private void append(int kind, long weight, byte[] value, int offset, int length) {
