@@ -107,7 +107,7 @@ class ViewReadersTest {
       assertThat(view.outline().named(result)).isEqualTo(Map.of("n", Bounds.of(2, 1, 2)));
       assertThat(view.result(List.of("idle", 1L), WAIT).join().status()).isEqualTo(Status.FINAL);
       assertThatThrownBy(() -> view.result(List.of("", 7), end + 1, WAIT).join())
-          .hasMessageContaining("multiple");
+          .hasMessageContaining("No window of the view ends at");
       assertThatThrownBy(() -> view.result(List.of("", "7"), WAIT).join())
           .hasMessageContaining("'amount' must be");
       assertThatThrownBy(() -> view.result(List.of(""), WAIT).join())
