@@ -20,12 +20,14 @@
     <module>files</module>
     <module>cli</module>
     <module>bench</module>
+    <module>kafka</module>
     <module>connect</module>
     <module>fuzz</module>
   </modules>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <kafka.version>4.4.0</kafka.version>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- The launcher sets this, for the version that the program shows. -->
     <build.commit>unknown</build.commit>
@@ -263,7 +265,7 @@
           -XepOpt:NullAway:AnnotatedPackages=io.tidemark
           <!-- Frameworks set these fields, and call these methods, before anything else. -->
           -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Spec,picocli.CommandLine.Mixin,picocli.CommandLine.ParentCommand,picocli.CommandLine.Parameters,picocli.CommandLine.Option
-          -XepOpt:NullAway:KnownInitializers=org.apache.kafka.connect.sink.SinkTask.start,org.apache.kafka.connect.source.SourceTask.start,io.netty.channel.ChannelHandlerAdapter.handlerAdded
+          -XepOpt:NullAway:KnownInitializers=org.apache.kafka.connect.source.SourceTask.start,io.netty.channel.ChannelHandlerAdapter.handlerAdded
         </errorprone.options>
       </properties>
       <build>

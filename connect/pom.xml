@@ -9,19 +9,11 @@
   <artifactId>tidemark-connect</artifactId>
   <description>Kafka Connect connectors: a topic into Tidemark, and finals into a topic.</description>
 
-  <properties>
-    <kafka.version>4.4.0</kafka.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-client</artifactId>
+      <artifactId>tidemark-kafka</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-core</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
@@ -67,6 +59,7 @@
         <configuration>
           <systemPropertyVariables>
             <org.slf4j.simpleLogger.defaultLogLevel>warn</org.slf4j.simpleLogger.defaultLogLevel>
+            <maven.home>${maven.home}</maven.home>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -919,6 +919,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [unreadable-lane-file-blocks-start](bugs/unreadable-lane-file-blocks-start.md): One unreadable file of a lane kept its node from starting
 - [unreadable-lane-file-ends-start-for-good](bugs/unreadable-lane-file-ends-start-for-good.md): One unreadable file of a lane ended a start for good
 - [unreadable-segment-stops-other-partitions](bugs/unreadable-segment-stops-other-partitions.md): One unreadable segment kept a starting node from computing its other partitions
+- [unreplicated-record-goes-unnoticed](bugs/unreplicated-record-goes-unnoticed.md): A record that waits for a stuck Kafka follower can go unnoticed
 - [unseen-rollback](bugs/unseen-rollback.md): Disks that went back by under 10 s gave a wrong final
 - [unstarted-joiner-blocks-removal](bugs/unstarted-joiner-blocks-removal.md): While an added node had not been started, no node was whole and no removal ended
 - [unstarted-joiner-gives-up-the-past](bugs/unstarted-joiner-gives-up-the-past.md): `--accept-loss` gave up the whole past for a joining node that had never run

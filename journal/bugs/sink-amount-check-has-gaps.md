@@ -9,12 +9,8 @@
 **What was tried.** With `Cast$Value`, a record was `malformed` if its amount was nowhere in its bytes, but was what some cast makes of a number that was. That missed records that are not JSON, and those in which another field equals the result.
 It was undone, since it [refused valid payments](cast-check-refuses-valid-payments.md). To require every amount to be in the bytes would shut out transforms that compute one.
 
-**Fix.** `CastCheck` adds steps around each `Cast$Value` in the worker's own chain, and compares each field before and after. It follows a changed number by the identity of its object, so an equal number in another field is never mistaken for it.
-A record is `malformed` only if that very number ends up as its amount or one of its times. On real processes, both cut amounts were dead letters, and 10,001 valid payments counted, though a cast cut another field of each.
+A second check followed each number through the worker's private chain of casts. It believed every other transform, and a `"NaN"` that was renamed and cast counted as 0.
 
-**Tests.** `CastCheckTest`, which runs Kafka's transforms in the worker's chain.
+**Fix.** [The intake](../kafka-intake.md) reads a record's bytes itself, and refuses transforms. `tidemark.rename` changes only names.
 
-**Cost.** It reads and sets more of the worker's private fields. A chain without a cast is left as it is.
-
-**What stays open.** Any other transform is believed, unless it changes a JSON member of that name. Nothing tells one that spoils an amount from one that computes it. `TransformsTest.aRenamedAmountThatAnotherTransformChangesIsMalformed` is expected to fail.
-A float or double that is written as `"NaN"` or an infinity, and then renamed and cast, [counts as 0](record-key-forced-by-default-or-type.md). `EventRecordsTest.anAmountThatIsNotANumberDoesNotCountAsZero` expects that failure.
+**Tests.** `EventRecordsTest.noValueIsCutOrForcedUnderAnyNameOrSchema`, `ConverterFormatTest` and `IntakeOptionsTest`.

@@ -6,11 +6,8 @@
 
 **Cause.** The task notes each record that it refuses before the letter is written. The worker writes its own letters while it converts a poll, before the task is called.
 
-**Fix.** `PendingLetters` already stood between the worker and its reporters. It now defers those letters. At the end of `put` the task commits their notes, and then has them written.
-Noting them at once would be simpler, but a note's filter may then cover good records of the same poll that have not been sent yet.
+**Fix.** [The intake](../kafka-intake.md) calls the converter itself, and commits every letter with the offset that passes its record.
 
-**Tests.** `PendingLettersTest.theLetterOfARecordThatTheConverterRefusedFollowsItsNote`.
+**What it does not cover.** A typed record that was saved, and comes again after a crash to a converter that fails, can't be looked up. Its letter says that it may have counted.
 
-**Cost.** Two more calls to Kafka for each poll that has such a record. With `errors.tolerance=none`, the record that stops the task gets no letter, so it may count once its cause is put right.
-
-**What it does not cover.** A record that was saved, and is delivered again to a converter that has since been broken, gets a letter although it counts. The task can't look up what it can't read.
+**Tests.** `ConverterFormatTest` and `DeadLettersTest`.

@@ -9,10 +9,8 @@
 **Fix.** A note also has a Bloom filter of the offsets and Kafka timestamps of the records that were refused, and covers only records that pass it. Each refused record does.
 The topic's id would not do: a record does not say from which topic of that name it came. Nor would a latest timestamp alone, which may be from the fast clock too.
 
-**What is left.** A record of the new topic passes by chance about once in 200,000 if the note has 500 records, once in 40 if it has 2,000, and mostly if it has over 6,000. It is then a dead letter, as before.
-The task could also [commit an offset of the old topic on the new one](sink-fence-commits-old-offset-on-new-topic.md).
+A record of the new topic still passed that filter by chance: once in 40 if the note had 2,000 records, and mostly if it had over 6,000.
 
-**Tests.** `NewTopicTest.aNoteThatIsWrittenOntoANewTopicCoversNoneOfItsRecords`, and `RefusalNotesTest`.
+**Second fix.** [The intake](../kafka-intake.md) writes no such notes. A letter is committed with the offset that passes its record, after the topic's id has been confirmed, and an offset that names another topic is void.
 
-**Cost.** A note takes up to 3,300 bytes, not 50. Its format has changed: old notes are still read, but an older task overlooks a new one.
-A transform that gives a record another timestamp at each delivery now lets it escape its note.
+**Tests.** `NewTopicTest`, and on a real broker `RemadeTopicTest`.

@@ -6,12 +6,8 @@
 
 **Cause.** A letter is kept from counting by [a note](sink-dead-letter-also-counts.md) until the offset has passed it, and by the offset from then on. A reset removes both.
 
-**Why it is open.** The sink has no other memory. After a reset, Kafka gives it exactly what it gives a new connector, which must count those records. The nodes never saw them.
+**Fix.** [The intake](../kafka-intake.md) copies each offset to a second consumer group, in the same transaction as any letters, and never begins before that copy. A reset can move an offset on, but not back. To read a topic again takes another name.
 
-| Options, on paper | Why not |
-|---|---|
-| Read the dead-letter topic | Retention removes letters, the headers that name their records are optional, and the sink may have no right to read it |
-| Refuse resets in `alterOffsets` | Kafka's own tools bypass that, and the manual relies on setting offsets |
-| Save each refusal in the cluster | A new kind of stored data that can never expire, since a record may be years ahead |
+**What it does not cover.** Whoever resets the second group too, or lets both expire, has a new intake.
 
-**Test.** `TransformsTest.aDeadLetterDoesNotCountAfterTheOffsetsAreReset`, which is expected to fail.
+**Tests.** `LongerIgnoreListTest.aRecordThatHasItsLetterIsNotReadAgainAfterACrashOrAReset`, `BookmarksTest`, and on a real broker `KafkaCommandTest`.

@@ -13,9 +13,9 @@
 | A hold that is renewed at one time is refused once that is a horizon old, and still keeps finals back | dismissed | By reading. It lapses a horizon after it was last set, and keeps finals no further back than that, as the manual says |
 | A hold on one node ends with that node, and is saved only after it is confirmed | as documented | [The guarantees](../../docs/reference/guarantees.md#holds) say both. The sink's are on every node, so only a power cut of all, within about 200 ms of its very first hold, takes them. Not run |
 | A slow clock with a partition to itself delays finals | shows, and no fix is possible | [sink-slow-clock-stalls-finals](../bugs/sink-slow-clock-stalls-finals.md) |
-| A changed transform or converter makes a redelivered record count twice, or a letter too | open | [sink-changed-transform](../bugs/sink-changed-transform.md) |
+| A changed transform or converter makes a redelivered record count twice, or a letter too | fixed | [sink-changed-transform](../bugs/sink-changed-transform.md) |
 | Amounts are checked only in JSON, and under their own name | fixed | [sink-amount-check-has-gaps](../bugs/sink-amount-check-has-gaps.md) |
-| A dead letter counts after an offset reset | open | [sink-reset-forgets-its-letters](../bugs/sink-reset-forgets-its-letters.md) |
+| A dead letter counts after an offset reset | fixed | [sink-reset-forgets-its-letters](../bugs/sink-reset-forgets-its-letters.md) |
 | A running node that a task can't reach keeps its holds | fixed | [unreachable-node-keeps-the-sinks-holds](../bugs/unreachable-node-keeps-the-sinks-holds.md) |
 | An offset passes a letter that Kafka did not take | held | A tester's one run: a refused record that was too large for a letter failed the task, and the offset stayed. Another version of Kafka was not tried |
 | After many refusals, a topic that is made again loses good records | held | A tester's one run: after 8,000 refusals, all 8,000 good records counted. No stale note was forced. A deposed leader and a stuck watermark were not tried |

@@ -47,6 +47,7 @@ import picocli.CommandLine.ScopeType;
     footer = {
       "%nAlso:",
       "  bench     Runs a workload on a new cluster, and checks every answer.",
+      "  kafka     Reads Kafka's topics into a cluster.",
       "  simulate  Runs the deterministic simulation.",
       "%nStart with: tidemark demo"
     })

@@ -8,17 +8,13 @@ final class WorkerFields {
   private WorkerFields() {}
 
   static Object field(Object owner, String name) throws ReflectiveOperationException {
-    return declared(owner, name).get(owner);
+    return declaredIn(owner.getClass(), name).get(owner);
   }
 
   /** One that the owner has from that superclass. */
   static Object field(Class<?> type, Object owner, String name)
       throws ReflectiveOperationException {
     return declaredIn(type, name).get(owner);
-  }
-
-  static Field declared(Object owner, String name) throws NoSuchFieldException {
-    return declaredIn(owner.getClass(), name);
   }
 
   private static Field declaredIn(Class<?> type, String name) throws NoSuchFieldException {

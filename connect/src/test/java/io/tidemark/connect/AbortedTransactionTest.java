@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 @Timeout(280)
 class AbortedTransactionTest {
-  private static final String REMEDY = "consumer.override.isolation.level";
+  private static final String ISOLATION = "consumer.override.isolation.level";
 
   @Test
   void aSinkThatWouldCountAbortedRecordsDoesNotStart(@TempDir Path dir) throws Exception {
@@ -56,11 +56,13 @@ class AbortedTransactionTest {
       sink.put("tidemark.nodes", cluster.address(0));
       // The records are older than the sink.
       sink.put("tidemark.time", "arrival");
-      // Kafka's default, which the fixture's worker has changed.
-      sink.put(REMEDY, "read_uncommitted");
+      sink.put(ISOLATION, "read_uncommitted");
       await(() -> kafka.tryToAdd("careless", sink));
-      await(() -> kafka.workerLog().contains(REMEDY + "=read_committed") || sum(client, first) > 0);
-      sink.put(REMEDY, "read_committed");
+      await(
+          () ->
+              kafka.workerLog().contains("aborted transactions would count")
+                  || sum(client, first) > 0);
+      sink.remove(ISOLATION);
       // Its hold must get past the records and markers that it is never given.
       sink.put("tidemark.hold.ms", "1000");
       await(() -> kafka.tryToAdd("careful", sink));

@@ -7,6 +7,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.event.Kind;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.result.Stage;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.time.Micros;
@@ -15,14 +16,13 @@ import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A real worker's topic grows. By itself its consumer would notice after 5 minutes. */
+/** A real worker's topic grows. */
 @Tag("slow")
 @Timeout(280)
 class AddedPartitionTest {
@@ -56,7 +56,8 @@ class AddedPartitionTest {
               "tidemark.hold.ms",
               "1");
       kafka.add("in", sink);
-      awaitAMovingHold(client, kafka.clusterId() + "/in");
+      kafka.awaitTask("in", "RUNNING");
+      awaitAMovingHold(client);
 
       producer.initTransactions();
       kafka.growTopic("events", 2);
@@ -82,14 +83,12 @@ class AddedPartitionTest {
     }
   }
 
-  private static void awaitAMovingHold(TidemarkClient client, String connector) throws Exception {
-    String name = new MovingHold(client, connector).nameOf(new TopicPartition("events", 0));
-    while (client.findHold(0, name).get().isEmpty()) {
-      Thread.sleep(100);
-    }
-    long first = client.findHold(0, name).get().orElseThrow();
-    while (client.findHold(0, name).get().orElseThrow() < first + Micros.SECOND) {
-      Thread.sleep(100);
-    }
+  /** The hold stands once the task runs, so only its moves can make a later window final. */
+  private static void awaitAMovingHold(TidemarkClient client) throws Exception {
+    long window = client.layout().settings().windowOf(System.currentTimeMillis() * Micros.MILLI);
+    Stage stage;
+    do {
+      stage = client.result("m42", window + Micros.SECOND, Duration.ofSeconds(5)).get().stage();
+    } while (stage != Stage.FINAL);
   }
 }

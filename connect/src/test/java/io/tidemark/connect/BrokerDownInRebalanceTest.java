@@ -37,7 +37,7 @@ class BrokerDownInRebalanceTest {
       sink.put("consumer.override.default.api.timeout.ms", "10000");
       sink.put("consumer.override.allow.auto.create.topics", "false");
       kafka.add("in", sink);
-      while (!kafka.workerLog().contains("before the position for partition")) {
+      while (!kafka.workerLog().contains("The holds stay where they are")) {
         Thread.sleep(100);
       }
 

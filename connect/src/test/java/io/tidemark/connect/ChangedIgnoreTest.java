@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -78,21 +77,23 @@ class ChangedIgnoreTest {
       var last = new Query.FindEvent(partition, "m42", Kind.SIGNAL, "last", nowMicros);
       await(() -> client.ask(last, Duration.ZERO).get() instanceof Answer.Found);
 
+      String firstSettings = settingsIn(committed(admin));
       sink.remove("tidemark.ignore");
       await(() -> kafka.tryToAdd("sink", sink));
-      await(() -> hasNotedUntil(4, committed(admin)));
+      // The second task has them again once it has noted its settings.
+      await(() -> !settingsIn(committed(admin)).equals(firstSettings));
+      assertThat(committed(admin).offset()).isZero();
       client.liftHold(0, "other").get();
       await(() -> committed(admin).offset() == 4);
 
-      var end = admin.listOffsets(Map.of(DEAD, OffsetSpec.latest())).partitionResult(DEAD).get();
-      assertThat(end.offset()).isEqualTo(1);
-      assertThat(committed(admin).metadata())
-          .matches("tidemark topic [^ ;]+ [^ ;]+; tidemark sent [-\\d ]+");
+      try (var ledger = new Ledger(kafka, cluster)) {
+        assertThat(ledger.letters()).hasSize(1);
+      }
     }
   }
 
-  private static boolean hasNotedUntil(long offset, OffsetAndMetadata committed) {
-    return RefusalNotes.Note.of(committed).untilOffset() == offset;
+  private static String settingsIn(OffsetAndMetadata committed) {
+    return committed.metadata().replaceFirst(".*tidemark sent (\\S+).*", "$1");
   }
 
   private static OffsetAndMetadata committed(Admin admin) throws Exception {

@@ -162,9 +162,8 @@ class ConnectorsTest {
             "topics", "events",
             "tidemark.nodes", cluster.address(0),
             "tidemark.hold.ms", "5000",
-            "errors.tolerance", "all",
-            "errors.deadletterqueue.topic.name", "dead",
-            "errors.deadletterqueue.context.headers.enable", "true");
+            "tidemark.max.pause.ms", "70000",
+            "errors.deadletterqueue.topic.name", "dead");
     var source =
         Map.of(
             "connector.class",

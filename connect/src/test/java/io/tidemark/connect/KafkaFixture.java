@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.server.local.Ports;
+import io.tidemark.testkit.CuttableLink;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -11,6 +12,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -20,7 +23,8 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.ClassicGroupState;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.connect.cli.ConnectDistributed;
+import org.apache.kafka.connect.json.JsonConverter;
+import org.apache.kafka.connect.storage.StringConverter;
 
 /** One or two real brokers and Connect workers, each in a process of its own. */
 final class KafkaFixture implements AutoCloseable {
@@ -29,6 +33,7 @@ final class KafkaFixture implements AutoCloseable {
 
   private final HttpClient http = HttpClient.newHttpClient();
   private final Path dir;
+  private final KafkaRelease release;
   private final int brokerPort;
   private final int restPort;
   private final int controllerPort;
@@ -43,6 +48,7 @@ final class KafkaFixture implements AutoCloseable {
   private final int secondReplicationPort;
   private final Process broker;
   private Process secondBroker;
+  private int compilerLevel = 1;
   private final Process[] workers = new Process[2];
 
   KafkaFixture(Path dir) throws IOException {
@@ -50,6 +56,12 @@ final class KafkaFixture implements AutoCloseable {
   }
 
   KafkaFixture(Path dir, String moreBrokerSettings) throws IOException {
+    this(dir, moreBrokerSettings, null);
+  }
+
+  /** Without a release, all processes have the test's own class path. */
+  KafkaFixture(Path dir, String moreBrokerSettings, KafkaRelease release) throws IOException {
+    this.release = release;
     this.dir = Files.createDirectories(dir);
     brokerPort = Ports.findFree(9);
     controllerPort = brokerPort + 1;
@@ -95,12 +107,6 @@ final class KafkaFixture implements AutoCloseable {
   void createTopic(String name, int partitions) throws Exception {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap()))) {
       admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1))).all().get();
-    }
-  }
-
-  String clusterId() throws Exception {
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap()))) {
-      return admin.describeCluster().clusterId().get();
     }
   }
 
@@ -242,6 +248,15 @@ final class KafkaFixture implements AutoCloseable {
     return "127.0.0.1:" + (restPort + number);
   }
 
+  /** For the processes that start from now on. */
+  void compileFully() {
+    compilerLevel = 4;
+  }
+
+  Duration workerCpu() {
+    return workers[0].info().totalCpuDuration().orElseThrow();
+  }
+
   void killWorker(int number) {
     if (workers[number] != null) {
       workers[number].destroyForcibly().onExit().join();
@@ -254,8 +269,15 @@ final class KafkaFixture implements AutoCloseable {
     }
   }
 
-  /** Returns false while the worker is still starting. */
-  boolean tryToAdd(String connector, Map<String, String> config) throws InterruptedException {
+  /** Returns false while the worker is still starting. A sink gets what it can't see of that. */
+  boolean tryToAdd(String connector, Map<String, String> given) throws InterruptedException {
+    Map<String, String> config = new HashMap<>(given);
+    if (config.containsValue(TidemarkSinkConnector.class.getName())) {
+      config.put("kafka.bootstrap.servers", bootstrap());
+      config.putIfAbsent("key.converter", StringConverter.class.getName());
+      config.putIfAbsent("value.converter", JsonConverter.class.getName());
+      config.putIfAbsent("value.converter.schemas.enable", "false");
+    }
     try {
       var response =
           call("PUT", connector + "/config", new ObjectMapper().writeValueAsString(config));
@@ -323,40 +345,27 @@ final class KafkaFixture implements AutoCloseable {
   }
 
   private Process start(String role, String properties) throws IOException {
+    if (release != null) {
+      // Before 3.9, a controller may not advertise an address.
+      properties =
+          properties.replaceFirst("(advertised.listeners=.*),CONTROLLER://[^,]*", "$1")
+              + "\nplugin.path="
+              + release.plugins();
+    }
     Files.writeString(dir.resolve(role + ".properties"), properties);
     return new ProcessBuilder(
             System.getProperty("java.home") + "/bin/java",
             "-Xmx512m",
             "-XX:+UseSerialGC",
-            "-XX:TieredStopAtLevel=1",
+            "-XX:TieredStopAtLevel=" + compilerLevel,
             "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
             "-cp",
-            System.getProperty("java.class.path"),
-            KafkaFixture.class.getName(),
+            release == null ? System.getProperty("java.class.path") : release.classPath(),
+            KafkaProcess.class.getName(),
             role)
         .directory(dir.toFile())
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(dir.resolve(role + ".log").toFile()))
         .start();
-  }
-
-  /** Runs the broker or the worker, until the test's process ends. */
-  public static void main(String[] args) {
-    ProcessHandle.current()
-        .parent()
-        .orElseThrow()
-        .onExit()
-        .thenRun(() -> Runtime.getRuntime().halt(0));
-    String[] properties = {args[0] + ".properties"};
-    if (args[0].endsWith("broker")) {
-      kafka.tools.StorageTool.execute(
-          new String[] {
-            "format", "--ignore-formatted", "-t", "q1Sh-9_ISia_zwGINzRvyQ", "-c", properties[0]
-          },
-          System.out);
-      kafka.Kafka.main(properties);
-    } else {
-      ConnectDistributed.main(properties);
-    }
   }
 }

@@ -28,15 +28,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.data.Struct;
-import org.apache.kafka.connect.errors.RetriableException;
-import org.apache.kafka.connect.sink.ErrantRecordReporter;
-import org.apache.kafka.connect.sink.SinkRecord;
-import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTaskContext;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
@@ -51,8 +44,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 @Timeout(180)
 class LostWindowsTest {
-  private static final TopicPartition PARTITION = new TopicPartition("events", 0);
-
   private static LocalCluster cluster;
   private static TidemarkClient client;
   private static long outageMicros;
@@ -93,38 +84,18 @@ class LostWindowsTest {
   }
 
   @Test
-  void aRecordOfTheLostTimeIsADeadLetterThatSaysItMayHaveCounted() throws Exception {
+  void aRecordOfTheLostTimeIsADeadLetterThatSaysItMayHaveCounted(@TempDir Path dir)
+      throws Exception {
     List<String> deadLetters = new ArrayList<>();
-    ErrantRecordReporter reporter =
-        (record, why) -> {
-          deadLetters.add(why.getMessage());
-          return CompletableFuture.completedFuture(null);
-        };
-    var kafka = new FakeOffsets();
-    EventsTask sink = FakeWorker.sinkForAnyHorizon(kafka);
-    sink.initialize(stub(SinkTaskContext.class, FakeWorker.watchable(reporter)));
-    sink.start(
-        settings(
-            Map.of(
-                "errors.deadletterqueue.topic.name", "dead",
-                "consumer.override.isolation.level", "read_committed")));
-    sink.open(List.of(PARTITION));
-    var value = Map.of("id", "s", "kind", "signal", "sent", outageMicros);
-    List<SinkRecord> poll = List.of(new SinkRecord("events", 0, null, "m42", null, value, 0));
-    var delivered = Map.of(PARTITION, new OffsetAndMetadata(1));
-    try {
-      do {
-        try {
-          sink.put(poll);
-          poll = List.of();
-        } catch (RetriableException again) {
-          // The worker would deliver it again too.
-        }
-        Thread.sleep(100);
-        sink.preCommit(poll.isEmpty() ? delivered : Map.of());
-      } while (!poll.isEmpty() || kafka.committed.get(PARTITION).offset() < 1);
-    } finally {
-      sink.stop();
+    try (var kafka = new KafkaFixture(dir);
+        var ledger = new Ledger(kafka, cluster)) {
+      kafka.createTopic("events", 1);
+      ledger.write(
+          "events", 0, "m42", "{'id': 's', 'kind': 'signal', 'sent': " + outageMicros + "}");
+      try (var intake = new InProcessIntake(kafka, cluster, Map.of("topics", "events"))) {
+        ledger.awaitCommitted("in", 1);
+      }
+      ledger.letters().forEach(one -> deadLetters.add(Ledger.header(one, "exception.message")));
     }
 
     assertThat(deadLetters)

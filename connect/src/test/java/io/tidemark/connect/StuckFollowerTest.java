@@ -8,6 +8,7 @@ import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,6 +78,39 @@ class StuckFollowerTest {
       assertThat(List.of(unreplicatedCount, finalCount(client, kept)))
           .as(kafka.workerLog())
           .containsExactly(1L, 1L);
+    }
+  }
+
+  @Test
+  void theHoldWaitsThoughAnOlderRecordHasALaterTimestamp(@TempDir Path dir) throws Exception {
+    var spec = new LocalSpec(dir.resolve("cluster")).nodes(1).settings(Map.of("horizon", "10m"));
+    try (var kafka = new KafkaFixture(dir.resolve("kafka"));
+        var cluster = LocalCluster.start(spec).awaitReady();
+        var client = TidemarkClient.connect(new ClientConfig(cluster.addresses()));
+        var producer =
+            new KafkaProducer<>(
+                Map.of("bootstrap.servers", kafka.bootstrap()),
+                new StringSerializer(),
+                new StringSerializer())) {
+      kafka.createTopic("dead", 1);
+      var settings = Map.of("topics", "events", "tidemark.hold.ms", "1000");
+      try (var intake = new InProcessIntake(kafka, cluster, settings)) {
+        // Kafka's own topics are made while there is one broker.
+        await(kafka::hasWorkerJoined);
+        kafka.startSecondBroker();
+        await(() -> kafka.tryToCreate("events", Map.of(0, List.of(0, 1))));
+        long ahead = System.currentTimeMillis() + 1_000_000;
+        String signal =
+            "{\"kind\": \"signal\", \"sent\": " + System.currentTimeMillis() * Micros.MILLI + "}";
+        producer.send(new ProducerRecord<>("events", 0, ahead, "other", signal)).get();
+        await(() -> finalCount(client, send(producer)) > 0);
+
+        kafka.setReplicationCut(true);
+        long count = finalCount(client, send(producer));
+
+        KnownBug.expectFailure(
+            "unreplicated-record-goes-unnoticed", () -> assertThat(count).isOne());
+      }
     }
   }
 

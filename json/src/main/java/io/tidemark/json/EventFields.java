@@ -112,6 +112,12 @@ public final class EventFields {
     }
   }
 
+  /** Gives one of {@link Event#MEMBERS} that was absent or null a value from elsewhere. */
+  public void supply(String field, @Nullable Object value) {
+    seen &= ~(1 << Event.MEMBERS.indexOf(field));
+    add(field, value);
+  }
+
   private void readAdded(String name, @Nullable Object given) {
     AddedField known = schema.field(name).orElse(null);
     if (known == null) {

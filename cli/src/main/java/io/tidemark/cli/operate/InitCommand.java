@@ -132,6 +132,11 @@ public final class InitCommand implements Callable<Integer> {
           "It has %d partitions, for life, so at most %d nodes will ever compute keys. If it may grow beyond that, make it again with --set partitions=N, for a third of the nodes that it may reach.%n",
           layout.partitions(), layout.partitions() * cluster.replicas());
     }
+    if (!settings.containsKey("horizon")) {
+      System.err.printf(
+          "Its horizon is %s, for life, and older events are refused. If it may ever read from Kafka, make it again with --set horizon=10m, which outlasts a dead worker.%n",
+          Micros.format(cluster.settings().horizonMicros()));
+    }
     ClusterSize.warnings(cluster).forEach(warning -> System.err.println("Warning: " + warning));
     if (!insecure) {
       System.err.println(

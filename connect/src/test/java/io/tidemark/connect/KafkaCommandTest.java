@@ -1,0 +1,187 @@
+package io.tidemark.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.kafka.KafkaCommand;
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Processes of {@code tidemark kafka} share a topic of which every fifth record is refused. */
+@Tag("slow")
+@Timeout(400)
+class KafkaCommandTest {
+  private static final int PARTITIONS = 4;
+
+  @TempDir Path dir;
+  private final List<Process> started = new ArrayList<>();
+  private KafkaFixture kafka;
+  private LocalCluster cluster;
+
+  @AfterEach
+  void stopAll() throws IOException {
+    started.forEach(process -> process.destroyForcibly().onExit().join());
+    cluster.close();
+    kafka.close();
+  }
+
+  @Test
+  void eachRecordCountsOnceOrIsOneLetterThroughCrashesPausesAResetAndChangedSettings()
+      throws Exception {
+    try (Ledger ledger = startKafkaAndACluster()) {
+      Process[] both = {intake(), intake()};
+      ledger.write("events", 0, "shop", "{'amount': 0}");
+      ledger.awaitCommitted("in", 1);
+      var isOver = new AtomicBoolean();
+      var writing = new FutureTask<>(() -> writeUntil(isOver, ledger));
+      new Thread(writing).start();
+
+      var random = new Random(62);
+      for (int fault = 0; fault < 4; fault++) {
+        Thread.sleep(6_000 + random.nextInt(4_000));
+        Process victim = both[fault % 2];
+        if (fault == 2) {
+          signal("STOP", victim);
+          Thread.sleep(15_000);
+          signal("CONT", victim);
+        } else {
+          victim.destroyForcibly().waitFor();
+          both[fault % 2] = intake();
+        }
+      }
+      isOver.set(true);
+      long records = writing.get();
+      ledger.awaitCommitted("in", records);
+      for (Process process : both) {
+        process.destroy();
+        process.waitFor();
+      }
+      Map<TopicPartition, OffsetAndMetadata> reset = new HashMap<>(ledger.offsets("in"));
+      reset.replaceAll((partition, last) -> new OffsetAndMetadata(0));
+      alterOnceEmpty(ledger, reset);
+      intake("--set=tidemark.ignore=till", "--set=tidemark.time=arrival");
+      ledger.awaitCommitted("in", records);
+      // Arrival time moves no hold.
+      started.get(started.size() - 1).destroy();
+      intake("--set=tidemark.ignore=till");
+
+      assertThat(ledger.amounts("shop"))
+          .containsExactlyInAnyOrderElementsOf(
+              LongStream.range(0, records).filter(n -> n % 5 != 0).boxed().toList());
+      assertThat(ledger.letters())
+          .map(letter -> Long.valueOf(letter.value().replaceAll("\\D", "")))
+          .containsExactlyInAnyOrderElementsOf(
+              LongStream.range(0, records).filter(n -> n % 5 == 0).boxed().toList());
+    }
+  }
+
+  @Test
+  void aRefusalWithoutATopicOrALetterThatIsTooLargeEndsItAndLosesNothing() throws Exception {
+    try (Ledger ledger = startKafkaAndACluster()) {
+      var small = new NewTopic("small", 1, (short) 1).configs(Map.of("max.message.bytes", "200"));
+      ledger.admin.createTopics(List.of(small)).all().get();
+      ledger.write("events", 0, "shop", "{'amount': 5}");
+
+      assertThat(intake("--set=transforms=cast").waitFor()).isEqualTo(2);
+      assertThat(intake("--dead-letters=").waitFor()).isEqualTo(1);
+      assertThat(intake("--dead-letters=small").waitFor()).isEqualTo(1);
+      intake();
+      ledger.awaitCommitted("in", 1);
+
+      assertThat(Files.readString(dir.resolve("log")))
+          .containsSubsequence(
+              "Remove the setting 'transforms'",
+              "refused offset 0 of events-0: malformed: 'kind' is missing.",
+              "does not take the dead letter for offset 0 of events-0");
+      assertThat(ledger.letters())
+          .singleElement()
+          .satisfies(
+              letter -> {
+                assertThat(letter.value()).isEqualTo("{\"amount\": 5}");
+                assertThat(Ledger.header(letter, "offset")).isEqualTo("0");
+              });
+    }
+  }
+
+  private Ledger startKafkaAndACluster() throws Exception {
+    kafka = new KafkaFixture(dir.resolve("kafka"));
+    var spec = new LocalSpec(dir.resolve("cluster")).nodes(1).settings(Map.of("horizon", "10m"));
+    cluster = LocalCluster.start(spec).awaitReady();
+    kafka.createTopic("events", PARTITIONS);
+    return new Ledger(kafka, cluster);
+  }
+
+  /** Returns how many the topic has then. Each record's amount is its number. */
+  private static long writeUntil(AtomicBoolean isOver, Ledger ledger) throws Exception {
+    long number = 1;
+    for (; !isOver.get(); number++) {
+      String till = number % 5 == 0 ? ", 'till': 'x'" : "";
+      String json = "{'kind': 'authorization', 'amount': " + number + till + "}";
+      ledger.write("events", (int) (number % PARTITIONS), "shop", json);
+      Thread.sleep(5);
+    }
+    return number;
+  }
+
+  /** A member that was killed stays in the group until its session has ended. */
+  private static void alterOnceEmpty(Ledger ledger, Map<TopicPartition, OffsetAndMetadata> offsets)
+      throws Exception {
+    while (!ledger
+        .admin
+        .describeConsumerGroups(List.of("connect-in"))
+        .all()
+        .get()
+        .get("connect-in")
+        .members()
+        .isEmpty()) {
+      Thread.sleep(200);
+    }
+    ledger.admin.alterConsumerGroupOffsets("connect-in", offsets).all().get();
+  }
+
+  private static void signal(String name, Process process) throws Exception {
+    assertThat(
+            new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().waitFor())
+        .isZero();
+  }
+
+  private Process intake(String... more) throws IOException {
+    Path config = dir.resolve("in.properties");
+    Files.writeString(config, "name=in\nerrors.deadletterqueue.topic.name=dead\n");
+    var command =
+        new ProcessBuilder(
+            System.getProperty("java.home") + "/bin/java",
+            "-Xmx256m",
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1",
+            "-cp",
+            System.getProperty("java.class.path"),
+            KafkaCommand.class.getName(),
+            "--config=" + config,
+            "--brokers=" + kafka.bootstrap(),
+            "--topics=events",
+            "--url=" + cluster.address(0));
+    command.command().addAll(List.of(more));
+    var log = ProcessBuilder.Redirect.appendTo(dir.resolve("log").toFile());
+    started.add(command.redirectErrorStream(true).redirectOutput(log).start());
+    return started.get(started.size() - 1);
+  }
+}

@@ -1,0 +1,143 @@
+package io.tidemark.kafka;
+
+import static io.tidemark.kafka.EventRecords.malformed;
+
+import io.tidemark.json.JsonInput.Unfit;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.connect.data.Decimal;
+import org.apache.kafka.connect.data.Field;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaAndValue;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.storage.Converter;
+import org.jspecify.annotations.Nullable;
+
+/** Typed records, such as Avro's, as one of Kafka Connect's converters gives them. */
+final class ConverterFormat implements RecordFormat {
+  /** The fault may be the converter's own, so an earlier task may have read the same record. */
+  static final class Failure extends DataException {
+    Failure(RuntimeException cause) {
+      super("The converter can't read the record: %.500s".formatted(cause), cause);
+    }
+  }
+
+  private final Converter converter;
+  private final String description;
+
+  /** A worker's class loader also finds the converters of its other plugins. */
+  ConverterFormat(String setting, String className, Map<String, Object> settings) {
+    try {
+      var type = (Class<?>) ConfigDef.parseType(setting, className, ConfigDef.Type.CLASS);
+      converter = type.asSubclass(Converter.class).getConstructor().newInstance();
+    } catch (ConfigException | ClassCastException | ReflectiveOperationException e) {
+      throw new ConfigException(
+          setting, className, "There is no such converter. Give its full name, and add its jars.");
+    }
+    inItsLoader(
+        () -> {
+          converter.configure(settings, setting.equals(IntakeOptions.KEY_CONVERTER));
+          return converter;
+        });
+    // Any other setting may be an address or a password, which must be free to change.
+    Map<String, String> switches = new TreeMap<>();
+    settings.forEach(
+        (name, value) -> switches.put(name, String.valueOf(value).trim().toLowerCase(Locale.ROOT)));
+    switches.values().retainAll(List.of("true", "false"));
+    switches.remove("schemas.enable");
+    description = converter.getClass().getName() + switches;
+  }
+
+  @Override
+  public List<Member> members(ConsumerRecord<byte[], byte[]> record) {
+    SchemaAndValue converted = convert(record, record.value());
+    List<Member> members = new ArrayList<>();
+    if (converted.value() instanceof Struct struct) {
+      for (Field field : struct.schema().fields()) {
+        members.add(new Member(field.name(), valueOf(struct.get(field), field.schema())));
+      }
+    } else if (converted.value() instanceof Map<?, ?> map) {
+      Schema whole = converted.schema();
+      Schema each = whole != null && whole.type() == Schema.Type.MAP ? whole.valueSchema() : null;
+      map.forEach(
+          (name, value) -> members.add(new Member(String.valueOf(name), valueOf(value, each))));
+    } else {
+      throw malformed("The converter must give a struct or a map.");
+    }
+    return members;
+  }
+
+  @Override
+  public @Nullable Object key(ConsumerRecord<byte[], byte[]> record) {
+    return convert(record, record.key()).value();
+  }
+
+  private SchemaAndValue convert(ConsumerRecord<byte[], byte[]> record, byte[] bytes) {
+    try {
+      return inItsLoader(() -> converter.toConnectData(record.topic(), record.headers(), bytes));
+    } catch (RetriableException | org.apache.kafka.common.errors.RetriableException notNow) {
+      throw new RetriableException("The converter can't read records now.", notNow);
+    } catch (RuntimeException e) {
+      throw new Failure(e);
+    }
+  }
+
+  private <T> T inItsLoader(Supplier<T> call) {
+    Thread thread = Thread.currentThread();
+    ClassLoader before = thread.getContextClassLoader();
+    thread.setContextClassLoader(converter.getClass().getClassLoader());
+    try {
+      return call.get();
+    } finally {
+      thread.setContextClassLoader(before);
+    }
+  }
+
+  private static @Nullable Object valueOf(@Nullable Object value, @Nullable Schema schema) {
+    if (value == null || value instanceof String || value instanceof Long) {
+      return value;
+    } else if (value instanceof Integer || value instanceof Short || value instanceof Byte) {
+      return ((Number) value).longValue();
+    }
+    // A converter may give 12 for a decimal of 12.00, which must not pass for 12 cents.
+    boolean isWhole =
+        schema == null
+            || schema.parameters() == null
+            || schema.parameters().getOrDefault(Decimal.SCALE_FIELD, "0").equals("0");
+    return isWhole && value instanceof BigDecimal decimal && decimal.scale() == 0
+        ? whole(decimal.unscaledValue())
+        : Unfit.OTHER;
+  }
+
+  static Object whole(BigInteger number) {
+    return number.bitLength() < Long.SIZE ? (Object) number.longValue() : Unfit.TOO_LARGE;
+  }
+
+  @Override
+  public String description() {
+    return description;
+  }
+
+  @Override
+  public void close() {
+    try {
+      // Before Kafka 4.0, only some are.
+      if ((Object) converter instanceof AutoCloseable closeable) {
+        closeable.close();
+      }
+    } catch (Exception e) {
+      throw new IllegalStateException("The converter did not close.", e);
+    }
+  }
+}

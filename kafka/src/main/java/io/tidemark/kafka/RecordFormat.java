@@ -1,0 +1,25 @@
+package io.tidemark.kafka;
+
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a record's key or value is written. Its methods throw a {@code DataException} for bytes that
+ * are not in this format, and a {@code RetriableException} if they can't tell now.
+ */
+interface RecordFormat {
+  /** Its value is one that {@link io.tidemark.json.JsonInput#valueAt} can give. */
+  record Member(String name, @Nullable Object value) {}
+
+  /** Those of the record's value, in their order and with any repeats. */
+  List<Member> members(ConsumerRecord<byte[], byte[]> record);
+
+  /** The record's own key, in the same form as a member's value. */
+  @Nullable Object key(ConsumerRecord<byte[], byte[]> record);
+
+  /** Differs for formats that may read the same bytes in other ways. It has no secret. */
+  String description();
+
+  default void close() {}
+}

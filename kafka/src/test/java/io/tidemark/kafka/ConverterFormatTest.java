@@ -1,0 +1,113 @@
+package io.tidemark.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.connect.data.Decimal;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaAndValue;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.storage.Converter;
+import org.junit.jupiter.api.Test;
+
+/** Typed records, from a converter that gives what the test says. */
+class ConverterFormatTest {
+  static Supplier<Object> next;
+
+  public static final class Scripted implements Converter {
+    @Override
+    public void configure(Map<String, ?> settings, boolean isKey) {}
+
+    @Override
+    public byte[] fromConnectData(String topic, Schema schema, Object value) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public SchemaAndValue toConnectData(String topic, byte[] value) {
+      return new SchemaAndValue(null, next.get());
+    }
+  }
+
+  @Test
+  void integersOfAnyWidthAndWholeDecimalsAreAmounts() {
+    assertThat(payment(Schema.INT16_SCHEMA, (short) 1250).amount()).isEqualTo(1250);
+    assertThat(payment(Schema.INT64_SCHEMA, 1250L).amount()).isEqualTo(1250);
+    assertThat(payment(Decimal.schema(0), new BigDecimal("1250")).amount()).isEqualTo(1250);
+    assertThat(payment(SchemaBuilder.int32().optional().defaultValue(7).build(), null).amount())
+        .isEqualTo(7);
+    assertThat(read(() -> Map.of("kind", "authorization", "amount", 5)).amount()).isEqualTo(5);
+  }
+
+  @Test
+  void nothingElseIs() {
+    assertThatThrownBy(() -> payment(Decimal.schema(2), new BigDecimal("12")))
+        .hasMessageContaining("whole cents");
+    assertThatThrownBy(() -> payment(Decimal.schema(0), new BigDecimal("18446744073709551621")))
+        .hasMessageContaining("64 bits");
+    assertThatThrownBy(() -> payment(Schema.FLOAT64_SCHEMA, Double.NaN))
+        .hasMessageContaining("whole cents");
+    assertThatThrownBy(() -> read(() -> "text")).hasMessageContaining("struct or a map");
+  }
+
+  @Test
+  void aFailureMakesTheRecordMalformedUnlessTheConverterAsksForARetry() {
+    assertThatThrownBy(() -> read(failing(new IllegalStateException("Unknown magic byte"))))
+        .isInstanceOf(DataException.class)
+        .hasMessageContaining("Unknown magic byte");
+    assertThatThrownBy(() -> read(failing(new RetriableException("The registry is down."))))
+        .isInstanceOf(RetriableException.class);
+  }
+
+  @Test
+  void aConvertersSwitchesArePartOfTheMappingAndItsPasswordIsNot() {
+    long hash = records(Map.of()).mappingHash();
+
+    assertThat(records(Map.of("value.converter.password", "x")).mappingHash()).isEqualTo(hash);
+    assertThat(records(Map.of("value.converter.use.latest", "true")).mappingHash())
+        .isNotEqualTo(hash);
+  }
+
+  @Test
+  void aConverterThatIsMissingIsNamed() {
+    assertThatThrownBy(() -> records(Map.of("value.converter", "Avro")))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContainingAll("Avro", "full name");
+  }
+
+  static Supplier<Object> failing(RuntimeException failure) {
+    return () -> {
+      throw failure;
+    };
+  }
+
+  private static Event payment(Schema type, Object amount) {
+    Schema schema =
+        SchemaBuilder.struct().field("kind", Schema.STRING_SCHEMA).field("amount", type);
+    return read(() -> new Struct(schema).put("kind", "authorization").put("amount", amount));
+  }
+
+  private static Event read(Supplier<Object> value) {
+    next = value;
+    return records(Map.of())
+        .toEvent(
+            Records.of(0, 0, 1, "shop", ""), Settings.DEFAULTS, io.tidemark.cluster.Schema.EMPTY);
+  }
+
+  private static EventRecords records(Map<String, String> more) {
+    Map<String, String> settings =
+        new HashMap<>(Map.of("value.converter", Scripted.class.getName()));
+    settings.putAll(more);
+    return new EventRecords(Records.options(settings));
+  }
+}

@@ -1,0 +1,85 @@
+package io.tidemark.kafka;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/** A Kafka that keeps commits and letters, and never tells the holds where a partition ends. */
+class FakeOffsets implements KafkaOffsets {
+  final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
+  final Map<TopicPartition, OffsetAndMetadata> copies = new HashMap<>();
+  final Map<TopicPartition, Long> seeks = new HashMap<>();
+  final List<String> letters = new ArrayList<>();
+
+  /** That of every topic. Null once they are deleted. */
+  TopicId topic = new TopicId("kafka", "first");
+
+  CompletableFuture<Long> highWatermark = CompletableFuture.completedFuture(1_000L);
+
+  @Override
+  public String clusterId() {
+    return "kafka";
+  }
+
+  @Override
+  public CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions) {
+    return new CompletableFuture<>();
+  }
+
+  @Override
+  public long position(TopicPartition partition) {
+    return -1;
+  }
+
+  @Override
+  public void seek(TopicPartition partition, long offset) {
+    seeks.put(partition, offset);
+  }
+
+  @Override
+  public Map<TopicPartition, CompletableFuture<Long>> highWatermarks(Set<TopicPartition> asked) {
+    Map<TopicPartition, CompletableFuture<Long>> ends = new HashMap<>();
+    asked.forEach(partition -> ends.put(partition, highWatermark));
+    return ends;
+  }
+
+  @Override
+  public CompletableFuture<Map<String, TopicId>> topicIds(Set<String> topics) {
+    Map<String, TopicId> ids = new HashMap<>();
+    topics.forEach(name -> ids.compute(name, (same, none) -> topic));
+    return CompletableFuture.completedFuture(ids);
+  }
+
+  @Override
+  public Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
+    return Map.copyOf(committed);
+  }
+
+  @Override
+  public Map<TopicPartition, OffsetAndMetadata> copies(Set<TopicPartition> partitions) {
+    return Map.copyOf(copies);
+  }
+
+  @Override
+  public void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    committed.putAll(offsets);
+  }
+
+  @Override
+  public void commitCopies(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    copies.putAll(offsets);
+  }
+
+  @Override
+  public void commitWithLetters(
+      Map<TopicPartition, OffsetAndMetadata> offsets, List<DeadLetter> written) {
+    committed.putAll(offsets);
+    copies.putAll(offsets);
+    written.forEach(letter -> letters.add(letter.reason()));
+  }
+}

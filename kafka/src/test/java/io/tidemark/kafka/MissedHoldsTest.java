@@ -1,0 +1,123 @@
+package io.tidemark.kafka;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.TidemarkClient;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Nodes that miss what a task does with its holds, and a task that has yet to place any. */
+@Tag("slow")
+class MissedHoldsTest extends TaskFixture {
+  @Test
+  void aTaskMovesTheHoldsOfANodeThatDidNotAnswerAsItStarted() throws Exception {
+    startCluster(spec(4).perProcess(1));
+    TidemarkClient client = client();
+    List<Integer> holders = IntStream.of(client.layout().holders(0)).boxed().toList();
+    int paused = cluster.nodes().stream().filter(n -> !holders.contains(n)).findAny().orElseThrow();
+    var earlier = new MovingHold(client, "kafka/test");
+    String name = earlier.nameOf(partition(0));
+    for (int node : List.of(0, paused)) {
+      client.holdAsFarAs(node, name, 0).get();
+      client.holdAsFarAs(node, earlier.sharedName(), 0).get();
+    }
+
+    cluster.pause(paused);
+    Task sink = sink(holdNear(0), 0);
+    pollUntilTheHoldMoves(sink);
+    cluster.resume(paused);
+    cluster.awaitReady();
+
+    // Twice, since the lane may pass the first time before the node has it back.
+    for (int round = 0; round < 2; round++) {
+      long later = now() + SECOND;
+      while (find(client, paused, name).orElse(0) < later) {
+        Thread.sleep(100);
+        put(sink);
+      }
+    }
+  }
+
+  @Test
+  void aNodeThatMissesTheLiftOfADeletedTopicsHoldIsToldAgain() throws Exception {
+    startCluster(spec(3).perProcess(1));
+    Task sink = sink(holdNear(0), 0);
+    beginABacklog(sink);
+    TidemarkClient client = client();
+    String name = new MovingHold(client, "kafka/test").nameOf(partition(0));
+    // A hold that was saved when it had been set only once would soon lapse.
+    pollForAWhile(sink);
+
+    // With most nodes down no frontier passes the hold, so the node keeps it as it starts.
+    cluster.kill(1);
+    cluster.kill(2);
+    unknownToTheBroker = Set.of(partition(0));
+    committed.clear();
+    sink.close(List.of(partition(0)));
+    cluster.startNode(1);
+    cluster.startNode(2);
+    cluster.awaitReady();
+
+    while (find(client, 1, name).isPresent() || find(client, 2, name).isPresent()) {
+      Thread.sleep(100);
+      put(sink);
+    }
+  }
+
+  @Test
+  void aDeletedTopicsHoldIsLiftedThoughItsOffsetsGoOnlyAfterTheRebalance() throws Exception {
+    startCluster(1);
+    Task sink = sink(HOLD, 0);
+    beginABacklog(sink);
+    TidemarkClient client = client();
+    String name = new MovingHold(client, "kafka/test").nameOf(partition(0));
+    unknownToTheBroker = Set.of(partition(0));
+    sink.close(List.of(partition(0)));
+    pollForAWhile(sink);
+    assertThat(client.findHold(0, name).get()).isPresent();
+
+    committed.clear();
+    pollForAWhile(sink);
+
+    assertThat(client.findHold(0, name).get()).isEmpty();
+  }
+
+  @Test
+  void aPartitionWhoseTaskWaitsForANodeIsCoveredByTheOtherTasks() throws Exception {
+    startCluster(1);
+    subscribed = Set.of(partition(0), partition(1));
+    Task healthy = sink(HOLD, 0);
+    put(healthy);
+    long start = now();
+    for (int i = 0; i < 3; i++) {
+      pollForAWhile(healthy);
+    }
+
+    Task late = sink(HOLD, 1);
+    put(late, stamped(1, start));
+
+    assertThat(deadLettersOnceCommitted(late)).isEmpty();
+    TidemarkClient client = client();
+    String shared = new MovingHold(client, "kafka/test").sharedName();
+    while (find(client, 0, shared).orElse(0) < start + 5 * SECOND) {
+      Thread.sleep(100);
+      put(healthy);
+      put(late);
+    }
+  }
+
+  /** A node that does not answer yet is taken to have a hold at the beginning of time. */
+  private static OptionalLong find(TidemarkClient client, int node, String name) {
+    return client
+        .findHold(node, name)
+        .orTimeout(1, TimeUnit.SECONDS)
+        .exceptionally(noAnswer -> OptionalLong.of(0))
+        .join();
+  }
+}
