@@ -41,11 +41,16 @@ Once the lanes' proof is 1.5 s old, messages also have each member's promise, in
 **A node that is joining or leaving counts against both sides.** Then no change needs a further step of agreement. The sides may differ by one step for each node. With two, the model breaks.
 That takes a side that misses both halves of a change, while the other side still reads its lanes.
 
+## Measured
+
+All in simulation. On 24 nodes, no event was refused for the lease alone after a restart of one node, or of all: the clocks' check and the election took longer.
+With the lease taken out, 6 of 12 seeds of `--disasters --nodes 6` gave wrong answers. With it, none of 80 did. It was not measured on 400 nodes.
+
 ## What failed
 
 - Regions first had equal weights however few they were. In a cluster of six nodes and one, the single node and any other then had a lease, and `norInAClusterOfTooFewRegionsToSurviveOne` showed it. Weights now count from three regions on.
 - Gossip already had a time at which each lane had a quorum, for the failure detector. It could not be used as it was: a leader noted the present whenever no report was overdue, and time in which it was paused did not count. It is now the time of its last committed entry.
-- The first model saved the record node by node, and three searches passed 11 million states without ending. Saving in one step loses no run, since only the first promise after it matters.
+- The first model saved the record node by node, and kept promises of times that were proven already. Its larger searches did not end. It now saves in one step, and those with emptied machines have fewer restarts.
 
 ## What is left
 
