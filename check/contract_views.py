@@ -232,21 +232,22 @@ def through_faults(v: Visitor) -> Evidence:
 
 
 def one_name(v: Visitor) -> Evidence:
-    """A subscriber comes back after the view has been replaced by one with shorter steps."""
+    """A subscriber comes back after the view has been replaced by one with shorter steps, and then dropped."""
 
     def define(step: int) -> int:
-        return run_sql(v.cluster, view("v", "COUNT(*) AS n", step, step, "key", "n > 0", "amount > 0"))["v"]
+        return run_sql(v.cluster, view("v", "COUNT(*) AS n", step, 86400, "key", "n > 0", "amount > 0"))["v"]
 
     since, subscriber = define(86400), Subscriber(v.cluster, "v")
-    v.save([v.event("before")])
     subscriber.listen()
     yield bool(subscriber.place) and define(1) > since, "no place, or the same since"
     v.save([v.event("after")])
+    time.sleep(2)
+    run_sql(v.cluster, "DROP VIEW v")
     with repeating(subscriber.listen):
-        web.eventually(partial(subscriber.has_passed, now() + 3 * SECOND))
-    raised = [(alert["key"][0], alert["grade"]) for alert in subscriber.alerts]
-    yield same("the keys with alerts", {key for key, _ in raised}, {"before", "after"})
-    yield same("the first alert, which is of the day so far", raised[0], ("before", "certain"))
+        web.eventually(lambda: any("closing" in alert for alert in subscriber.alerts))
+    got = [(alert["version"], *alert["key"], alert["grade"], "closing" in alert) for alert in subscriber.alerts]
+    yield same("the last alerts", got[-2:], [(2, "after", "certain", False), (2, "after", "none", True)])
+    yield same("the versions and keys with alerts", {alert[:2] for alert in got}, {(2, "after")})
 
 
 def replaced_under_load(v: Visitor) -> Evidence:
@@ -276,6 +277,13 @@ def replaced_under_load(v: Visitor) -> Evidence:
             time.sleep(3)
         yield web.eventually(partial(subscriber.has_passed, now() + 2 * SECOND)), "alerts stall"
     raised = [(*alert["key"], *alert["values"], alert["window_end"]) for alert in subscriber.alerts]
+    places = [(alert["window_end"], alert["key"]) for alert in subscriber.alerts]
+    yield all(one < later for one, later in itertools.pairwise(places)), "a window has two alerts of one key"
+    versions = {(alert["version"], *alert["values"]) for alert in subscriber.alerts}
+    yield same("the versions and their columns", versions, {(n + 1, f"total{n}") for n in range(4)})
+    last = {alert["key"][0]: alert for alert in subscriber.alerts}
+    left = [key for key, alert in last.items() if alert["grade"] != "none" and alert["version"] < 4]
+    yield same("keys that a replaced version left raised", left, [])
     yield same("alerts that came twice", len(raised) - len(set(raised)), 0)
     yield same("the views that gave alerts", {total for _, total, _ in raised}, {f"total{n}" for n in range(4)})
     yield same("keys that alerted without cause", {key for key, _, _ in raised} - sent, set())

@@ -63,7 +63,8 @@ class Cluster:
 
     def up(self, nodes: int, *settings: str) -> None:
         chosen = [f"horizon={HORIZON_SECONDS}s", "partitions=2", *settings]
-        self.run("up", "--detach", "--nodes", nodes, *(f"--set={one}" for one in chosen))
+        port = [f"--port={os.environ['PORT']}"] if "PORT" in os.environ else []
+        self.run("up", "--detach", "--nodes", nodes, *port, *(f"--set={one}" for one in chosen))
 
     def nodes(self) -> dict[str, Json]:
         return {node["name"]: node for node in json.loads((self.folder / "nodes.json").read_text())}
@@ -325,6 +326,45 @@ def removed_gap(cluster: Cluster) -> str | None:
     return None
 
 
+def changed_views(cluster: Cluster) -> str | None:
+    """`spend` gets a new aggregate, shares a window with its successor, and is cut short. `again` is made twice."""
+
+    def define(name: str, step: int, least: int, having: str = "SUM(amount) > 1000") -> None:
+        hop = f"HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '{step}' SECOND, INTERVAL '1' HOUR)"
+        run_sql(
+            f"CREATE OR REPLACE VIEW {name} AS SELECT id, SUM(amount) AS total FROM TABLE({hop}) "
+            f"WHERE amount > {least} GROUP BY id, window_start, window_end HAVING {having}"
+        )
+        cluster.send_to_all()
+
+    def run_sql(text: str) -> None:
+        statements = cluster.folder.with_suffix(".sql")
+        statements.write_text(text)
+        cluster.run("sql", statements)
+
+    def stream(name: str) -> list[Json]:
+        with cluster.open(f"/v1/views/{name}/alerts?from=0&to={now() + 2 * SECOND}") as reply:
+            events = re.findall(r"(?m)^id: (.*)\n(?:data: (.*))?", reply.read().decode())
+        return [{"id": place, "alert": json.loads(data or "null")} for place, data in events]
+
+    cluster.up(1)
+    define("again", 1, 0)
+    cluster.facts["dropped"] = stream("again")
+    run_sql("DROP VIEW again")
+    define("again", 1, 1)
+    define("spend", 1, 0)
+    define("spend", 1, 0, "COUNT(*) > 0 AND SUM(amount) > 40000000000")
+    time.sleep(-time.time() % 20)
+    define("spend", 20, 1)
+    define("spend", 20, 2)
+    time.sleep(-time.time() % 20 + 1)
+    define("spend", 3600, 3)
+    define("spend", 1, 4)
+    cluster.facts["alerts"] = stream("spend")
+    time.sleep(3 * HORIZON_SECONDS)
+    return None
+
+
 def read(cluster: Cluster, path: str, window: int | None = None) -> Json:
     with cluster.open(path) as reply:
         return {"get": path, "window": window, "status": reply.status, "body": json_lines(reply.read().decode())}
@@ -478,7 +518,8 @@ def main() -> None:
         sys.exit(__doc__)
     checkout, out = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
     out.mkdir(parents=True, exist_ok=True)
-    every = (one_node, changed_members, accepted_loss, lost_history, cold_store, removed_history, removed_gap)
+    every = [one_node, changed_members, accepted_loss, lost_history, cold_store]
+    every += [removed_history, removed_gap, changed_views]
     stories = {one.__name__.replace("_", "-"): one for one in every}
     for case in sys.argv[3:] or [*stories, "interfaces"]:
         if case == "interfaces":

@@ -669,6 +669,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [repeated-event-stalls-finals](bugs/repeated-event-stalls-finals.md): A million repeats of one event stopped a partition's finals for minutes
 - [repeated-header-saved-as-an-event](bugs/repeated-header-saved-as-an-event.md): A repeated CSV header was saved as an event, if only one column was read
 - [replaced-view-never-grades-its-last-windows](bugs/replaced-view-never-grades-its-last-windows.md): Replacing a view dropped the alerts of payments from before the statement
+- [replaced-views-alert-never-clears](bugs/replaced-views-alert-never-clears.md): A replaced or dropped view left its keys raised
 - [replaced-views-never-stop](bugs/replaced-views-never-stop.md): Frequent statements kept every replaced view computing
 - [replacement-window-repeats-on-resume](bugs/replacement-window-repeats-on-resume.md): A reader that resumed within a replaced view's last window got it again
 - [replay-after-lost-older-history-withholds-two-horizons](bugs/replay-after-lost-older-history-withholds-two-horizons.md): After lost older history, a replay gives up two horizons of new finals (a cost that was kept)
@@ -905,6 +906,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [trysend-saves-broken-names](bugs/trysend-saves-broken-names.md): `trySend` still made one event of two
 - [twice-replaced-view-silences-its-stream](bugs/twice-replaced-view-silences-its-stream.md): A view that was replaced twice kept its readers waiting until midnight
 - [twice-restarted-home-passes-the-hold](bugs/twice-restarted-home-passes-the-hold.md): A home that restarted twice passed its holders' hold
+- [two-finals-for-one-view-window](bugs/two-finals-for-one-view-window.md): Two finals of one view, key and window differed
 - [two-rolled-back-drops-new-events](bugs/two-rolled-back-drops-new-events.md): After two holders were rolled back, later events were in no final
 - [two-starts-both-exit](bugs/two-starts-both-exit.md): Two processes that started under one name could end each other
 - [undone-removal-explains-a-loss](bugs/undone-removal-explains-a-loss.md): A removal that had been undone was taken for the cause of a later loss

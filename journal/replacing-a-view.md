@@ -1,5 +1,7 @@
 # Who grades the events around a replacement?
 
+This is how release 0.3.0 did it, and how its history still reads. [Versions](view-versions.md) have replaced it.
+
 A view that is replaced in more than `HAVING` was dropped at the frontier, and its successor began at the clock. With `grace=10s`, [7 of 16 alerts were lost](bugs/replaced-view-never-grades-its-last-windows.md) in between. The options were weighed by reading, and only the last was built.
 
 | Option | For | Against |

@@ -71,7 +71,7 @@ def results(statement: str, events: list[Event]) -> Iterator[tuple[str, Event]]:
             window.verify(list(selected.values()), rule)
             values = {alias: bounds(tree, window) for alias, tree in selected.items()}
             now = window.grade(rule) if rule else "none"
-            result = {"view": name, "key": list(key), "window_start": start, "window_end": end}
+            result = {"view": name, "version": 1, "key": list(key), "window_start": start, "window_end": end}
             result |= {"status": "final", "grade": now, "values": values}
             yield "all", result
             if any(end - step <= midpoint(e) < end for e in own):
@@ -86,8 +86,8 @@ def on_a_cluster(texts: dict[int, str], events: list[Event]) -> Iterator[tuple[s
     since = min(texts)
     own = [e for e in events if midpoint(e) >= since]
     found = [
-        result | ({"partial": True} if result["window_start"] < since else {})
-        for time, text in texts.items()
+        result | {"version": version} | ({"partial": True} if result["window_start"] < since else {})
+        for version, (time, text) in enumerate(sorted(texts.items()), 1)
         for kind, result in results(plain(text), own)
         if kind == "all" and time == max((t for t in texts if t < result["window_end"]), default=None)
     ]

@@ -7,8 +7,7 @@ A source on a daily view had no offset yet, and skipped 3 of 4 alerts when its v
 
 **Cause.** Such an offset is stored under its view's identity, which a drop takes out of the schema. Such an id names no view.
 
-**Fix.** A source that finds no offset looks for one under every view that has ever had the name, by the cluster's history of changes, and fails if there is one.
+**Fix.** A dropped view now stays readable, so an id or a source without an offset just goes through it: such a source starts with the first version of the name.
+That leaves the views that an earlier release dropped or replaced, which the schema records. An id without a view is refused if its time lies in a dropped one. A source without an offset fails until `tidemark.from` is set.
 
-**Why the rest is open.** No fix is possible. A source that has stored nothing is the same as a new one, and an id with neither key nor view is the same as a plain time. So let readers catch up after the upgrade before you change a view.
-
-**Tests.** In `AlertsGapTest`: `anOffsetThatWasKeptUnderTheViewsIdentityShowsADropToo`, and `aSourceWithoutAnOffsetWritesTheAlertsOfAViewThatWasReplacedMeanwhile`, which is expected to fail.
+**Tests.** `AlertOffsetsTest`; `AlertsGapTest.aSourceWithoutAnOffsetWritesTheAlertsOfAViewThatWasReplacedOrDroppedMeanwhile`; `RecordedViewsTest`.

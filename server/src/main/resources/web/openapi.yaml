@@ -319,11 +319,11 @@ paths:
       x-right: read
       summary: A view's alerts as server-sent events, ordered by `window_end` and then by key.
       description: |
-        Ids, and events of the types `position`, `problem` and `end`, are as in `/v1/results`. If the view is dropped, the problem is `not-found`. So it is after the last alerts of a view that is replaced.
+        Ids, and events of the types `position`, `problem` and `end`, are as in `/v1/results`. The stream goes on through all versions of the view. After the closing alerts of a dropped view, the problem is `not-found`.
         An event of type `incomplete` names the window ends, `from` up to `until`, whose alerts may be missing or wrong after an accepted loss.
       parameters:
         - $ref: "#/components/parameters/view"
-        - {name: from, in: query, description: "Only windows that end at this time or later, also of replaced views of this name; by default, the present view's open ones.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: from, in: query, description: "Only windows that end at this time or later, of any version; by default, the open ones.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: to, in: query, description: "Only windows that end before this time; by default, no end.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: Last-Event-ID, in: header, description: Wins over `from`., schema: {type: string}}
       responses:
@@ -495,6 +495,7 @@ paths:
                 properties:
                   fields: {$ref: "#/components/schemas/Fields"}
                   views: {$ref: "#/components/schemas/Views"}
+                  restarted: {type: array, items: {type: string}, description: The views whose counts these statements have started again.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/fields:
@@ -914,10 +915,12 @@ components:
       type: array
       items:
         type: object
-        required: [name, sql, since, step, size, key, values]
+        required: [name, version, sql, since, first_window_end, step, size, key, values]
         properties:
           name: {type: string}
+          version: {type: integer}
           sql: {type: string}
+          first_window_end: {$ref: "#/components/schemas/Time", description: Earlier windows are those of a view that it has replaced.}
           since: {$ref: "#/components/schemas/Time", description: Events with earlier midpoints are left out.}
           step: {type: integer, format: int64, description: "From one window's end to the next, in microseconds."}
           size: {type: integer, format: int64, description: "A window's length, in microseconds."}
@@ -967,15 +970,17 @@ components:
 
     ViewResult:
       type: object
-      required: [view, key, window_start, window_end, status, grade, values]
+      required: [view, version, key, window_start, window_end, status, grade, values]
       properties:
         view: {type: string}
+        version: {type: integer, description: "Counts the statements that have defined the view's name, from 1."}
         key: {type: array, items: {type: [string, integer]}}
         window_start: {$ref: "#/components/schemas/Time"}
         window_end: {$ref: "#/components/schemas/Time"}
         status: {$ref: "#/components/schemas/Finality"}
         grade: {enum: [certain, likely, possible, none]}
         partial: {const: true, description: "Present if the window starts before the view's `since`."}
+        closing: {const: true, description: "Present if the alert clears its key because the view was dropped, or replaced by one with another key. Its window is empty."}
         values:
           type: object
           additionalProperties:

@@ -56,10 +56,10 @@ function chooseView(view) {
 export async function refreshAlerts(frontier) {
   const asked = feed;
   if (!asked || !frontier) return;
-  const { name, since, step, key } = asked.view;
+  const { name, first_window_end, step, key } = asked.view;
   const to = frontier - (frontier % step) + 1;
   const from = Math.max(asked.next, frontier - Math.min(RECENT_MICROS, MOST_WINDOWS * step));
-  const first = Math.max(from, since + 1);
+  const first = Math.max(from, first_window_end);
   const events = first < to ? await getEvents(`/v1/views/${name}/alerts?from=${first}&to=${to}`) : [];
   if (asked !== feed) return;
   // A hidden tab asks nothing, and the list must have no gap.
@@ -87,7 +87,7 @@ function rowOf({ key, window_end, grade }) {
 }
 
 function chooseKey(key) {
-  plot = { view: feed.view, key: key.map(String), results: new Map(), oldest: feed.view.since + 1 };
+  plot = { view: feed.view, key: key.map(String), results: new Map(), oldest: feed.view.first_window_end };
   key.forEach((value, place) => (byId("plot-key").children[place].value = value));
   ["plot", "plot-result", "plot-note"].forEach((id) => say(id, ""));
 }

@@ -4,18 +4,25 @@ import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
 import io.tidemark.result.IncompleteSpan;
+import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
- * A running subscription to a view's alerts. Any thread may call it: from its listener a call takes
- * effect at once, and from elsewhere after the callback that may be running.
+ * A running subscription to the alerts of all versions of a view. Any thread may call it: from its
+ * listener a call takes effect at once, and from elsewhere after the callback that may be running.
  */
 public final class AlertStream implements AutoCloseable {
   /** It runs on the client's thread, and must not block. What it throws is logged. */
   public interface Listener {
+    /**
+     * The alerts that follow have this view's key and windows. It comes before the first alert, and
+     * whenever a new version has other windows or columns, or counts again.
+     */
+    default void onView(ViewOutline view) {}
+
     /** Once for each alert, ordered by the window's end and then by key. */
     void onAlert(ViewResult alert);
 
@@ -26,14 +33,14 @@ public final class AlertStream implements AutoCloseable {
     default void onIncompleteWindows(IncompleteSpan ends) {}
 
     /**
-     * All alerts of the windows that end before this time have been delivered, unless a replacement
-     * cuts the next window short.
+     * All alerts of the windows that end before this time have been delivered, unless the view is
+     * replaced or dropped before then.
      */
     default void onCompleteBefore(long endMicros) {}
 
     /**
-     * It can't go on: {@link Answer.Invalid} if the view was dropped or the token is refused, or
-     * {@link Answer.Removed}.
+     * It can't go on: {@link Answer.Invalid} after the last alerts of a dropped view or if the
+     * token is refused, or {@link Answer.Removed}.
      */
     void onEnd(Answer why);
   }
@@ -43,10 +50,11 @@ public final class AlertStream implements AutoCloseable {
   private final Listener listener;
   private final Consumer<AlertStream> onClose;
 
-  /** The callbacks that are due. This and the next two are only for the loop. */
+  /** The callbacks that are due. This and the next three are only for the loop. */
   private final Deque<Runnable> due = new ArrayDeque<>();
 
   private boolean asking;
+  private long announcedView;
   private long completeBeforeMicros;
   private volatile AlertPosition position;
   private volatile boolean paused;
@@ -62,8 +70,7 @@ public final class AlertStream implements AutoCloseable {
     this.subscription = subscription;
     this.listener = listener;
     this.onClose = onClose;
-    position = subscription.place();
-    completeBeforeMicros = subscription.view().endFrom(subscription.position().endMicros());
+    position = subscription.position();
   }
 
   /** A paused stream asks for nothing more, and loses nothing. */
@@ -104,11 +111,14 @@ public final class AlertStream implements AutoCloseable {
 
   private void take(AlertSubscription.Batch batch) {
     asking = false;
+    if (batch.view().id() != announcedView) {
+      due.add(() -> announce(batch.view()));
+    }
     batch.incomplete().forEach(ends -> due.add(() -> listener.onIncompleteWindows(ends)));
     for (ViewResult alert : batch.alerts()) {
       due.add(
           () -> {
-            position = AlertPosition.behind(alert).in(subscription.view().id());
+            position = batch.behind(alert);
             listener.onAlert(alert);
           });
     }
@@ -120,14 +130,21 @@ public final class AlertStream implements AutoCloseable {
             listener.onEnd(end);
           });
     } else {
-      due.add(() -> completeUpTo(batch.position()));
+      due.add(() -> completeUpTo(batch.view(), batch.position()));
     }
     deliver();
   }
 
-  private void completeUpTo(AlertPosition reached) {
-    position = reached.in(subscription.view().id());
-    long nextEndMicros = subscription.view().endFrom(reached.endMicros());
+  private void announce(ViewOutline view) {
+    announcedView = view.id();
+    completeBeforeMicros = Math.max(view.firstEndMicros(), view.endFrom(position.endMicros()));
+    listener.onView(view);
+  }
+
+  private void completeUpTo(ViewOutline view, AlertPosition reached) {
+    position = reached;
+    // After its last window, the view's next edge may lie among a later one's windows.
+    long nextEndMicros = Math.min(view.endFrom(reached.endMicros()), subscription.nextEndMicros());
     if (nextEndMicros > completeBeforeMicros) {
       completeBeforeMicros = nextEndMicros;
       listener.onCompleteBefore(nextEndMicros);

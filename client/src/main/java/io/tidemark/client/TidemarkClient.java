@@ -171,9 +171,9 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   /**
-   * A reader of the results and alerts of the view that has this name now. It blocks to ask the
-   * cluster, so keep the reader. If no node is sure, or on the client's own thread, it takes the
-   * view that this client last heard of.
+   * A reader of the results and alerts of the view of this name, in all its versions. It blocks to
+   * ask the cluster, so keep the reader. If no node is sure, or on the client's own thread, it
+   * takes the view that this client last heard of.
    *
    * @throws UnavailableException if it has then heard of none
    * @throws TidemarkException if there is no such view
@@ -183,22 +183,23 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   /**
-   * As {@link #view(String)}, but the view of that name that has the alerts after a stream's
-   * position. That is a replaced one until all of its alerts have been read.
+   * As {@link #view(String)}, for a stream that goes on from that position. The view may have been
+   * dropped since: its last alerts are still given.
    *
-   * @throws TidemarkException if the position's view was dropped, even if another now has its name
+   * @throws TidemarkException if a release before 0.4.0 dropped the view, with alerts after that
+   *     position
    */
   public ViewReader view(String name, AlertPosition position) {
     return view(
         name,
         position.view(),
         schema -> {
-          if (position.isInDroppedView(schema, name)) {
+          if (position.isInForgottenView(schema, name)) {
             throw new TidemarkException(
                 "The position is in a view '%s' that was dropped, with any alerts that were unread. To read the one made since, start from AlertPosition.before(0)."
                     .formatted(name));
           }
-          return position.nextView(schema, name);
+          return ViewOutline.newest(schema, name);
         });
   }
 

@@ -2,37 +2,41 @@ package io.tidemark.client;
 
 import io.tidemark.event.Field;
 import io.tidemark.query.AlertPosition;
+import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
+import io.tidemark.time.Micros;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * Reads one view. Any thread may use it. Once that view is dropped, or replaced in more than its
- * HAVING, its calls fail, even if another has the name.
- */
+/** Reads the view of one name, whichever version has the window. Any thread may use it. */
 public final class ViewReader {
   private final TidemarkClient client;
-  private final ViewOutline outline;
+  private final ViewOutline first;
 
-  ViewReader(TidemarkClient client, ViewOutline outline) {
+  ViewReader(TidemarkClient client, ViewOutline first) {
     this.client = client;
-    this.outline = outline;
+    this.first = first;
   }
 
+  /** That of the newest version that this client has heard of. */
   public ViewOutline outline() {
-    return outline;
+    return outlineAt(Micros.NEVER);
+  }
+
+  private ViewOutline outlineAt(long endMicros) {
+    return ViewOutline.find(client.layout().schema(), first.name(), endMicros).orElse(first);
   }
 
   /**
-   * A key's result in the newest final window, with zeros if it was idle. While no window is final,
-   * it is that of the first, as it stands after {@code wait}.
+   * A key's result in the newest version's newest final window, with zeros if it was idle. While no
+   * window is final, it is that of the first, as it stands after {@code wait}.
    *
    * @param key a String, a Long or an Integer for each column of GROUP BY
    * @throws IllegalArgumentException if the key does not fit the view
@@ -46,23 +50,40 @@ public final class ViewReader {
    * wait}. It fails with an {@link IncompleteException} where a loss was accepted.
    */
   public CompletableFuture<ViewResult> result(List<?> key, long endMicros, Duration wait) {
-    ViewKey checked = keyOf(key);
-    int partition = outline.partitionOf(checked, client.layout().partitions());
+    ViewOutline view = outlineAt(endMicros);
+    ViewKey checked = keyOf(view, key);
+    int partition = view.partitionOf(checked, client.layout().partitions());
     return client
-        .ask(new Query.KeyOfView(partition, outline.id(), checked, endMicros), wait)
-        .thenApply(answer -> Answers.expect(Answer.ViewResults.class, answer).results().get(0));
+        .ask(new Query.KeyOfView(partition, view.id(), checked, endMicros), wait)
+        .thenCompose(
+            answer ->
+                AlertSubscription.OVER.equals(answer)
+                    ? client
+                        .fetchSchema()
+                        .thenCompose(
+                            newest ->
+                                outlineAt(endMicros).id() == view.id()
+                                    ? resultIn(answer)
+                                    : result(key, endMicros, wait))
+                    : resultIn(answer));
+  }
+
+  private static CompletableFuture<ViewResult> resultIn(Answer answer) {
+    return CompletableFuture.completedFuture(
+        Answers.expect(Answer.ViewResults.class, answer).results().get(0));
   }
 
   /**
-   * Delivers each alert from that place on exactly once, whichever nodes fail meanwhile.
+   * Delivers each alert from that place on exactly once, whichever nodes fail meanwhile, and
+   * however often the view is replaced.
    *
    * @param from {@link AlertPosition#before} a time, or an earlier stream's position
    */
   public AlertStream subscribe(AlertPosition from, AlertStream.Listener listener) {
-    return client.subscribe(outline, from, listener);
+    return client.subscribe(first, from, listener);
   }
 
-  private ViewKey keyOf(List<?> key) {
+  private static ViewKey keyOf(ViewOutline outline, List<?> key) {
     List<Field> columns = outline.keyColumns();
     if (key.size() != columns.size() || key.stream().anyMatch(Objects::isNull)) {
       throw new IllegalArgumentException(

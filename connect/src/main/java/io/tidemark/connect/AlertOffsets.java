@@ -2,46 +2,39 @@ package io.tidemark.connect;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.Proposal;
+import io.tidemark.cluster.Schema;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.result.ViewOutline;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The offset of a source of alerts. It goes by the view's name, and says which view of that name it
- * is for, so that a source whose view was replaced does not take itself for new.
- */
+/** The offset of a source of alerts: an {@link AlertPosition}, under the view's name. */
 final class AlertOffsets {
-  private static final String VIEW = "view";
   private static final String POSITION = "position";
-
   private static final String BEGAN = "began";
 
-  record Place(ViewOutline view, AlertPosition position) {}
+  /** Releases before 0.4.0 named the position's view beside it, and 0.2.0 in its partition. */
+  private static final String VIEW = "view";
 
   private AlertOffsets() {}
 
-  static Map<String, ?> partition(ViewOutline view) {
-    return Map.of("alerts", view.name().toLowerCase(Locale.ROOT));
+  static Map<String, ?> partition(String name) {
+    return Map.of("alerts", name.toLowerCase(Locale.ROOT));
   }
 
-  static Map<String, ?> offset(ViewOutline view, AlertPosition position) {
-    return Map.of(VIEW, identity(view), POSITION, position.format());
+  static Map<String, ?> offset(AlertPosition position) {
+    return Map.of(POSITION, position.format());
   }
 
   /** That of a new source, which says where and when it began. */
-  static Map<String, ?> unread(ViewOutline view, AlertPosition position, long beganMicros) {
-    return Map.of(VIEW, identity(view), POSITION, position.format(), BEGAN, beganMicros);
+  static Map<String, ?> unread(AlertPosition position, long beganMicros) {
+    return Map.of(POSITION, position.format(), BEGAN, beganMicros);
   }
 
   static boolean isUnread(@Nullable Map<String, ?> offset) {
@@ -57,54 +50,76 @@ final class AlertOffsets {
   }
 
   /**
-   * Where the source goes on. Empty for a new one. Release 0.2.0 kept an offset under each view's
-   * identity.
+   * Where the source goes on. Empty for a new one.
    *
-   * @param views those that have had the name since it was last free, oldest first
-   * @param start where it begins in a view of which it has read nothing
-   * @throws ConnectException if the offset is for none of those views
+   * @throws ConnectException if alerts after that are gone
    */
-  static Optional<Place> read(
-      OffsetStorageReader reader,
-      List<ViewOutline> views,
-      Function<ViewOutline, AlertPosition> start) {
-    ViewOutline oldest = views.get(0);
-    Map<String, Object> stored = reader.offset(partition(oldest));
+  static Optional<AlertPosition> read(OffsetStorageReader reader, Schema schema, String name) {
+    Optional<AlertPosition> stored = stored(reader, schema, name);
+    if (stored.filter(position -> position.isInForgottenView(schema, name)).isPresent()) {
+      throw dropped(name);
+    }
+    return stored;
+  }
+
+  private static Optional<AlertPosition> stored(
+      OffsetStorageReader reader, Schema schema, String name) {
+    Map<String, Object> byName = reader.offset(partition(name));
+    if (byName != null && !byName.containsKey(VIEW)) {
+      return Optional.of(position(byName));
+    }
+    List<Schema.SavedView> views =
+        Stream.concat(schema.forgotten().stream().map(Schema.EndedView::view), schema.readable())
+            .filter(view -> view.isNamed(name))
+            .toList();
     for (int i = views.size() - 1; i >= 0; i--) {
-      ViewOutline view = views.get(i);
-      var offset = stored != null ? stored : reader.offset(Map.of(VIEW, identity(view)));
-      if (offset != null && offset.getOrDefault(VIEW, identity(view)).equals(identity(view))) {
-        boolean startsLater = isUnread(offset) && start.apply(view).compareTo(position(offset)) > 0;
-        return Optional.of(new Place(view, startsLater ? start.apply(view) : position(offset)));
+      ViewOutline view = ViewOutline.of(schema, views.get(i));
+      String identity = view.id() + " since " + view.sinceMicros();
+      var offset = byName != null ? byName : reader.offset(Map.of(VIEW, identity));
+      if (offset != null && offset.getOrDefault(VIEW, identity).equals(identity)) {
+        if (schema.readable().noneMatch(one -> one.id() == view.id())) {
+          throw dropped(name);
+        }
+        return Optional.of(behindLastWindow(position(offset), view).in(view.id()));
       }
     }
-    if (stored != null) {
-      throw dropped(oldest.name());
+    if (byName != null) {
+      throw dropped(name);
     }
     return Optional.empty();
   }
 
-  /** Once {@link #read} has found none. Only the cluster's history names a dropped view. */
-  static void requireNoneOfDroppedView(OffsetStorageReader reader, Layout now, String name) {
-    Layout then = new Layout(now.founding());
-    Set<String> identities = new HashSet<>();
-    for (Proposal change : now.history()) {
-      then = then.after(change);
-      ViewOutline.find(then.schema(), name).map(AlertOffsets::identity).ifPresent(identities::add);
-    }
-    if (identities.stream().anyMatch(each -> reader.offset(Map.of(VIEW, each)) != null)) {
-      throw dropped(name);
+  /**
+   * Such an offset may name the view's next edge, and a later version may have alerts before it.
+   */
+  private static AlertPosition behindLastWindow(AlertPosition position, ViewOutline view) {
+    long endMicros = position.endMicros();
+    return position.after() == null && view.endFrom(endMicros) == endMicros
+        ? AlertPosition.before(endMicros - view.stepMicros() + 1)
+        : position;
+  }
+
+  /**
+   * For a source with neither an offset nor a start. Release 0.2.0 stored no offset before its
+   * first record, so it may have been waiting for an earlier view's alerts. It can't just write
+   * those, since they never clear, or are gone.
+   */
+  static void requireWholeHistory(String name, Schema schema) {
+    if (Stream.concat(schema.ended().stream(), schema.forgotten().stream())
+        .anyMatch(old -> old.view().isNamed(name) && old.ending() == Schema.Ending.LEAVES_RAISED)) {
+      throw new ConnectException(
+          "This source has no offset, and a release before 0.4.0 has replaced or dropped a view '%s'. Set %s to the first window_end that you want. For all of the present view, that is %d."
+              .formatted(
+                  name,
+                  ConnectorOptions.FROM,
+                  ViewOutline.newest(schema, name).orElseThrow().firstEndMicros()));
     }
   }
 
   /** Nothing can tell any more whether the view had alerts that the source had not read. */
-  static ConnectException dropped(String name) {
+  private static ConnectException dropped(String name) {
     return new ConnectException(
         "The view '%s' that this source read was dropped or lost, with any alerts that were not written yet. To go on with a new view of that name, reset this connector's offsets."
             .formatted(name));
-  }
-
-  private static String identity(ViewOutline view) {
-    return view.id() + " since " + view.sinceMicros();
   }
 }

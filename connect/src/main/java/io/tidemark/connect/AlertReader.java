@@ -11,7 +11,6 @@ import io.tidemark.result.ViewResult;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -22,38 +21,41 @@ import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.jspecify.annotations.Nullable;
 
-/** One view's alerts as records, which another thread takes. It pauses while that one lags. */
+/**
+ * The alerts of a view's name as records, which another thread takes. It pauses while that one
+ * lags.
+ */
 final class AlertReader implements AlertStream.Listener {
   private static final int RECORDS_AHEAD = 10_000;
 
-  private final ViewOutline view;
-  private final AlertRecords records;
+  private final String name;
   private final String topic;
   private final String progressTopic;
   private final long quietMicros;
   private final BlockingQueue<SourceRecord> ready = new LinkedBlockingQueue<>();
   private final CompletableFuture<AlertStream> stream = new CompletableFuture<>();
-  private AlertPosition reached;
+  private volatile ViewOutline view;
+  private AlertRecords records;
   private long recordedMicros = Micros.BEGINNING;
   private volatile @Nullable Answer end;
 
-  private AlertReader(
-      ViewOutline view, AlertPosition from, ConnectorOptions options, Settings settings) {
+  private AlertReader(ViewOutline view, ConnectorOptions options, Settings settings) {
+    name = view.name();
     this.view = view;
     records = new AlertRecords(view);
     topic = options.getString(ConnectorOptions.TOPIC);
     progressTopic = options.progressTopic();
     quietMicros = FinalsTask.quietMicros(settings);
-    reached = from;
   }
 
   static AlertReader subscribe(
       TidemarkClient client, ViewOutline view, AlertPosition from, ConnectorOptions options) {
-    AlertReader alerts = new AlertReader(view, from, options, client.layout().settings());
+    AlertReader alerts = new AlertReader(view, options, client.layout().settings());
     alerts.stream.complete(client.view(view).subscribe(from, alerts));
     return alerts;
   }
 
+  /** The one that it has come to. */
   ViewOutline view() {
     return view;
   }
@@ -67,9 +69,8 @@ final class AlertReader implements AlertStream.Listener {
     return taken;
   }
 
-  /** Whether the view has been replaced, and this has come to the end of its last window. */
-  boolean hasReadAll(io.tidemark.cluster.Schema schema) {
-    return view.nextEndMicros(stream.join().position().endMicros(), schema) == Micros.NEVER;
+  AlertPosition position() {
+    return stream.join().position();
   }
 
   /** Why no more records will come, or null. */
@@ -79,8 +80,13 @@ final class AlertReader implements AlertStream.Listener {
   }
 
   @Override
+  public void onView(ViewOutline next) {
+    view = next;
+    records = new AlertRecords(next);
+  }
+
+  @Override
   public void onAlert(ViewResult alert) {
-    reached = AlertPosition.behind(alert);
     add(topic, AlertRecords.toKey(alert), records.toValue(alert));
   }
 
@@ -94,35 +100,27 @@ final class AlertReader implements AlertStream.Listener {
   /** Without these records, a restart would have the owners compute all of a quiet time again. */
   @Override
   public void onCompleteBefore(long endMicros) {
-    // A window that was cut short lies after the previous edge.
-    AlertPosition complete = AlertPosition.before(endMicros).earliest(view);
-    if (complete.compareTo(reached) > 0) {
-      reached = complete;
-    }
     if (!progressTopic.isEmpty() && endMicros - recordedMicros > quietMicros) {
       add(progressTopic, view.name(), ResultRecords.toProgress(endMicros));
     }
   }
 
   private void add(String to, String key, Struct value) {
+    // This waits only if the first alert has come before subscribe() returned.
+    AlertPosition reached = position();
     recordedMicros = reached.endMicros();
-    Map<String, ?> offset = AlertOffsets.offset(view, reached);
-    ready.add(record(view, offset, to, key, value));
+    ready.add(
+        new SourceRecord(
+            AlertOffsets.partition(name),
+            AlertOffsets.offset(reached),
+            to,
+            Schema.STRING_SCHEMA,
+            key,
+            value.schema(),
+            value));
     if (ready.size() >= RECORDS_AHEAD) {
       stream.thenAccept(AlertStream::pause);
     }
-  }
-
-  private static SourceRecord record(
-      ViewOutline view, Map<String, ?> offset, String topic, String key, Struct value) {
-    return new SourceRecord(
-        AlertOffsets.partition(view),
-        offset,
-        topic,
-        Schema.STRING_SCHEMA,
-        key,
-        value.schema(),
-        value);
   }
 
   @Override

@@ -1,7 +1,7 @@
 package io.tidemark.connect;
 
+import io.tidemark.cluster.ValueType;
 import io.tidemark.result.Bounds;
-import io.tidemark.result.ValueType;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
 import java.math.BigDecimal;
@@ -45,6 +45,9 @@ final class AlertRecords {
             .field("grade", Schema.STRING_SCHEMA)
             .field("values", values.build())
             .field("error", Schema.OPTIONAL_STRING_SCHEMA)
+            // A registry takes a new field only if earlier records may lack it.
+            .field("version", Schema.OPTIONAL_INT32_SCHEMA)
+            .field("closing", Schema.OPTIONAL_BOOLEAN_SCHEMA)
             .build();
   }
 
@@ -60,13 +63,15 @@ final class AlertRecords {
     Struct whole =
         new Struct(schema)
             .put("view", view.name())
+            .put("version", alert.version())
+            .put("closing", alert.isClosing())
             .put("key", alert.key().values().stream().map(Object::toString).toList())
-            .put("window_start", view.startMicros(alert.endMicros()))
+            .put("window_start", view.startMicros(alert))
             .put("window_end", alert.endMicros())
             .put("partial", view.isPartial(alert))
             .put("status", alert.status().text())
             .put("grade", alert.grade().code());
-    Map<String, Bounds> named = view.named(alert);
+    Map<String, Bounds> named = alert.named();
     named.forEach(
         (name, bounds) -> {
           try {

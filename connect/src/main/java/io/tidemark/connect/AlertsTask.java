@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.cluster.Schema;
-import io.tidemark.connect.AlertOffsets.Place;
 import io.tidemark.query.AlertPosition;
+import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Micros;
@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
@@ -77,7 +76,7 @@ public final class AlertsTask extends SourceTask {
     List<SourceRecord> records = alerts.next();
     if (isNew && !records.isEmpty()) {
       isNew = false;
-      storeFirstOffset(alerts.view(), records.get(0));
+      storeFirstOffset(records.get(0));
     }
     if (records.stream().anyMatch(this::isProgress)) {
       progressWatch.handedOver(options.progressTopic());
@@ -85,13 +84,13 @@ public final class AlertsTask extends SourceTask {
     return records.isEmpty() ? null : records;
   }
 
-  /** A new source would begin elsewhere once {@code keep} has moved on, or the view is replaced. */
-  private void storeFirstOffset(ViewOutline view, SourceRecord first) throws InterruptedException {
-    long endMicros = AlertOffsets.position(first.sourceOffset()).endMicros();
+  /** A new source would begin elsewhere once {@code keep} has moved on. */
+  private void storeFirstOffset(SourceRecord first) throws InterruptedException {
+    AlertPosition position = AlertOffsets.position(first.sourceOffset());
     firstOffset.store(
         context.offsetStorageReader(),
-        AlertOffsets.partition(view),
-        AlertOffsets.offset(view, AlertPosition.before(endMicros)));
+        first.sourcePartition(),
+        AlertOffsets.offset(AlertPosition.before(position.endMicros()).in(position.view())));
   }
 
   private void tryToSubscribe() throws InterruptedException {
@@ -102,12 +101,13 @@ public final class AlertsTask extends SourceTask {
     String name = options.getString(ConnectorOptions.VIEW);
     try {
       Schema schema = client.fetchSchema().join();
-      if (alerts != null && isDropped(alerts.view(), schema)) {
-        throw AlertOffsets.dropped(name);
+      ViewOutline newest = ViewOutline.newest(schema, name).orElseThrow(() -> noView(name));
+      AlertPosition from =
+          alerts == null ? firstPosition(name, schema) : positionAfter(alerts, schema);
+      if (from.nextView(schema, name).isEmpty()) {
+        throw noView(name);
       }
-      List<ViewOutline> views = viewsNamed(name, schema);
-      Place from = alerts == null ? firstPlace(views, schema) : placeAfter(alerts, views, schema);
-      alerts = AlertReader.subscribe(client, from.view(), from.position(), options);
+      alerts = AlertReader.subscribe(client, newest, from, options);
     } catch (CompletionException e) {
       LOG.warn("The task waits for its cluster. {}", e.getMessage());
       // Only a new connection tells a refused token from an outage.
@@ -116,87 +116,73 @@ public final class AlertsTask extends SourceTask {
     }
   }
 
-  private static boolean isDropped(ViewOutline view, Schema schema) {
-    return schema.replaced(view.id()).isEmpty()
-        && schema.views().stream().noneMatch(one -> one.id() == view.id());
+  private static ConnectException noView(String name) {
+    return new ConnectException(
+        "There is no view '%s': it was dropped, or never made. Make it, and restart this task."
+            .formatted(name));
   }
 
-  /** The view that has the name, after those that it has replaced. */
-  private static List<ViewOutline> viewsNamed(String name, Schema schema) {
-    ViewOutline newest =
-        ViewOutline.find(schema, name)
-            .orElseThrow(
-                () ->
-                    new ConnectException(
-                        "There is no view '%s'. Make it, and restart this task.".formatted(name)));
-    Stream<ViewOutline> replaced =
-        schema.replaced().stream()
-            .filter(one -> one.view().name().equalsIgnoreCase(name))
-            .map(one -> ViewOutline.of(schema, one.view()));
-    return Stream.concat(replaced, Stream.of(newest)).toList();
-  }
-
-  private Place firstPlace(List<ViewOutline> views, Schema schema) throws InterruptedException {
-    Optional<Place> stored = AlertOffsets.read(context.offsetStorageReader(), views, this::startOf);
+  private AlertPosition firstPosition(String name, Schema schema) throws InterruptedException {
+    Optional<AlertPosition> stored = AlertOffsets.read(context.offsetStorageReader(), schema, name);
     long from = options.getLong(ConnectorOptions.FROM);
-    ViewOutline newest = views.get(views.size() - 1);
-    Map<String, Object> offset =
-        context.offsetStorageReader().offset(AlertOffsets.partition(newest));
-    isNew = from == 0 && (stored.isEmpty() || AlertOffsets.isUnread(offset));
+    Map<String, Object> offset = context.offsetStorageReader().offset(AlertOffsets.partition(name));
+    boolean isUnread = stored.isEmpty() || AlertOffsets.isUnread(offset);
+    isNew = from == 0 && isUnread;
     beganMicros = AlertOffsets.isUnread(offset) ? AlertOffsets.beganMicros(offset) : nowMicros();
-    if (stored.isPresent()) {
-      return stored.get();
+    if (stored.isEmpty() && from == 0) {
+      AlertOffsets.requireWholeHistory(name, schema);
     }
-    AlertOffsets.requireNoneOfDroppedView(
-        context.offsetStorageReader(), requireNonNull(client).layout(), newest.name());
-    ViewOutline first =
-        from == 0
-            ? newest
-            : AlertPosition.before(from).nextView(schema, newest.name()).orElse(newest);
-    noteStart(first, first.sinceMicros() + 1);
-    return new Place(first, startOf(first));
+    AlertPosition start =
+        stored.isPresent() ? stored.get() : noteStart(name, startOf(name, schema));
+    return isUnread && from > start.endMicros() ? AlertPosition.before(from) : start;
   }
 
-  /** The view may be replaced before its first window ends, and the next task must not skip it. */
-  private void noteStart(ViewOutline view, long fromMicros) throws InterruptedException {
-    Map<String, ?> offset =
-        AlertOffsets.unread(view, AlertPosition.before(fromMicros), beganMicros);
-    startOffset.store(context.offsetStorageReader(), AlertOffsets.partition(view), offset);
+  private static long startOf(String name, Schema schema) {
+    return schema
+            .readable()
+            .filter(view -> view.isNamed(name))
+            .findFirst()
+            .orElseThrow()
+            .sinceMicros()
+        + 1;
   }
 
-  /** A view's id is higher than that of any before it. */
-  private Place placeAfter(AlertReader ended, List<ViewOutline> views, Schema schema)
-      throws InterruptedException {
-    if (!ended.hasReadAll(schema)) {
-      return new Place(ended.view(), afterEnd(ended.view(), ended.end()));
-    }
-    ViewOutline next =
-        views.stream().filter(view -> view.id() > ended.view().id()).findFirst().orElseThrow();
-    return new Place(next, startOf(next));
-  }
-
-  private AlertPosition startOf(ViewOutline view) {
-    return AlertPosition.before(
-        Math.max(options.getLong(ConnectorOptions.FROM), view.sinceMicros() + 1));
+  /** The next task must not take itself for new, and skip what {@code keep} removes meanwhile. */
+  private AlertPosition noteStart(String name, long fromMicros) throws InterruptedException {
+    AlertPosition start = AlertPosition.before(fromMicros);
+    startOffset.store(
+        context.offsetStorageReader(),
+        AlertOffsets.partition(name),
+        AlertOffsets.unread(start, beganMicros));
+    return start;
   }
 
   /** {@code keep} moves on while a window is computed again, so each try aims further ahead. */
-  private AlertPosition afterEnd(ViewOutline view, @Nullable Answer end)
+  private AlertPosition positionAfter(AlertReader ended, Schema schema)
       throws InterruptedException {
+    Answer end = ended.end();
+    if (AlertSubscription.DROPPED.equals(end)) {
+      return ended.position();
+    }
     if (!(end instanceof Answer.Removed removed)) {
       throw new ConnectException(
           end instanceof Answer.Invalid invalid ? invalid.detail() : String.valueOf(end));
     }
-    long from = removed.oldestWindow() + view.sizeMicros() + view.stepMicros() + marginMicros;
+    ViewOutline view = ended.view();
+    // A later version may need fewer events.
+    long from =
+        Math.min(
+            removed.oldestWindow() + view.sizeMicros() + view.stepMicros() + marginMicros,
+            schema.ended(view.id()).map(old -> old.closingMicros() + 1).orElse(Micros.NEVER));
     if (!maySkipTo(from)) {
       throw new ConnectException(
           "The next alerts need events that the cluster no longer keeps. To skip the gap, reset this connector's offsets and leave out %s."
               .formatted(ConnectorOptions.FROM));
     }
-    marginMicros *= 2;
+    marginMicros *=
+        schema.ended(view.id()).filter(old -> from > old.closingMicros()).isPresent() ? 1 : 2;
     LOG.warn("The view is older than what is kept. Its alerts are written from {} on.", from);
-    noteStart(view, from);
-    return AlertPosition.before(from);
+    return noteStart(view.name(), from);
   }
 
   /**

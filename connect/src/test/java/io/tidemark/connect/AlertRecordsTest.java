@@ -2,11 +2,11 @@ package io.tidemark.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.ValueType;
 import io.tidemark.event.Field;
 import io.tidemark.result.AlertGrade;
 import io.tidemark.result.Bounds;
 import io.tidemark.result.Status;
-import io.tidemark.result.ValueType;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
@@ -24,6 +24,7 @@ class AlertRecordsTest {
         new ViewOutline(
             "spend",
             1,
+            0,
             0,
             1,
             10,
@@ -46,13 +47,15 @@ class AlertRecordsTest {
                 Bounds.of(2, 1, 10),
                 new Bounds(BigDecimal.ONE, BigDecimal.ONE, huge),
                 new Bounds(null, BigDecimal.ZERO, BigDecimal.TEN),
-                new Bounds(new BigDecimal("0.333333"), null, null)));
+                new Bounds(new BigDecimal("0.333333"), null, null)),
+            new ViewResult.Origin(3, List.of("n", "total", "none", "mean"), false));
 
     Struct value = new AlertRecords(view).toValue(alert);
 
     value.validate();
     assertThat(AlertRecords.toKey(alert)).isEqualTo("a%2F%25/7");
     assertThat(value.getArray("key")).containsExactly("a/%", "7");
+    assertThat(value.getInt32("version")).isEqualTo(3);
     assertThat(value.getBoolean("partial")).isTrue();
     assertThat(value.getStruct("values").getStruct("n").getInt64("high")).isEqualTo(10);
     assertThat(value.getStruct("values").get("total")).isNull();

@@ -20,7 +20,6 @@ import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -32,7 +31,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.source.SourceRecord;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,63 +45,68 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 @Timeout(180)
 class AlertsGapTest {
+  private static final String LONG_VIEW =
+      """
+      CREATE VIEW any_event AS SELECT id, COUNT(*) AS n
+      FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
+      GROUP BY id, window_start, window_end HAVING n > 0""";
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aSourceFailsIfItsViewWasDroppedThoughAnotherHasTheNameByThen(
+  void aSourceWritesEveryAlertOfADroppedViewAndGoesOnOnceAnotherHasTheName(
       boolean restarts, @TempDir Path dir) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
         TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
-      makeView(cluster, "first");
+      runSql(cluster, LONG_VIEW, "first");
       Map<Object, Object> offsets = new HashMap<>();
-      AlertsTask paused = alertSourceWith(cluster, offsets);
-      AlertsTask next = restarts ? alertSourceWith(cluster, offsets) : paused;
-      AlertsTask reset = alertSourceWith(cluster, new HashMap<>());
+      AlertsTask first = alertSourceWith(cluster, offsets);
+      AlertsTask next = restarts ? alertSourceWith(cluster, offsets) : first;
+      List<String> written = new ArrayList<>();
       try {
-        awaitAlert(paused, client, "first");
+        while (offsets.isEmpty()) {
+          first.poll();
+        }
+        assertThat(client.send(Event.signal("early", "m42")).get())
+            .isInstanceOf(Receipt.Saved.class);
+        Thread.sleep(2_000);
         runSql(cluster, "DROP VIEW any_event", "drop");
+        assertThatThrownBy(
+                () -> {
+                  while (true) {
+                    for (SourceRecord alert : SourceStartTest.finalsIn(first.poll())) {
+                      Struct value = (Struct) alert.value();
+                      written.add(
+                          alert.key() + " " + value.get("grade") + " " + value.get("closing"));
+                      offsets.put(alert.sourcePartition(), alert.sourceOffset());
+                    }
+                  }
+                })
+            .hasMessageContainingAll("was dropped", "restart this task");
+        assertThat(written).contains("early certain false").endsWith("early none true");
+
         makeView(cluster, "second");
-
-        assertThatThrownBy(() -> awaitAlert(next, client, "second"))
-            .hasMessageContainingAll("was dropped", "reset this connector's offsets");
-        awaitAlert(reset, client, "second");
+        List<Object> keys = new ArrayList<>();
+        collectUntilAlertOf("second", next, client, keys);
+        assertThat(keys).doesNotContain("early");
       } finally {
-        Stream.of(paused, next, reset).distinct().forEach(AlertsTask::stop);
-      }
-    }
-  }
-
-  @Test
-  void anOffsetThatWasKeptUnderTheViewsIdentityShowsADropToo(@TempDir Path dir) throws Exception {
-    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
-        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
-      makeView(cluster, "first");
-      var first = client.view("any_event").outline();
-      Map<Object, Object> offsets = new HashMap<>();
-      offsets.put(
-          Map.of("view", first.id() + " since " + first.sinceMicros()),
-          Map.of("position", first.firstEndMicros() + "-"));
-      runSql(cluster, "DROP VIEW any_event", "drop");
-      makeView(cluster, "second");
-
-      AlertsTask upgraded = alertSourceWith(cluster, offsets);
-      try {
-        assertThatThrownBy(() -> awaitAlert(upgraded, client, "second"))
-            .hasMessageContaining("was dropped");
-      } finally {
-        upgraded.stop();
+        Stream.of(first, next).distinct().forEach(AlertsTask::stop);
       }
     }
   }
 
   /** Release 0.2.0 stored none before its first record, so it looks like a new source. */
-  @Test
-  void aSourceWithoutAnOffsetWritesTheAlertsOfAViewThatWasReplacedMeanwhile(@TempDir Path dir)
-      throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSourceWithoutAnOffsetWritesTheAlertsOfAViewThatWasReplacedOrDroppedMeanwhile(
+      boolean isDropped, @TempDir Path dir) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
         TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
-      makeView(cluster, "first", "DAY");
+      makeView(cluster, "first");
       assertThat(client.send(Event.signal("early", "m42")).get()).isInstanceOf(Receipt.Saved.class);
       Thread.sleep(2_000);
+      if (isDropped) {
+        runSql(cluster, "DROP VIEW any_event", "drop");
+      }
       makeView(cluster, "second");
 
       AlertsTask upgraded = alertSourceWith(cluster, new HashMap<>());
@@ -110,8 +116,7 @@ class AlertsGapTest {
       } finally {
         upgraded.stop();
       }
-      KnownBug.expectFailure(
-          "old-offset-hides-a-dropped-view", () -> assertThat(keys).contains("early"));
+      assertThat(keys).contains("early");
     }
   }
 

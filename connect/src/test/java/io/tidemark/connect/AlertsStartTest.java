@@ -112,8 +112,12 @@ class AlertsStartTest {
       ViewOutline first = client.view("any_event").outline();
       Map<Object, Object> offsets = new HashMap<>();
       offsets.put(
-          AlertOffsets.partition(first),
-          AlertOffsets.offset(first, AlertPosition.before(first.firstEndMicros())));
+          Map.of("alerts", "any_event"),
+          Map.of(
+              "view",
+              first.id() + " since " + first.sinceMicros(),
+              "position",
+              first.firstEndMicros() + "-"));
       for (String next : List.of("second", "third")) {
         assertThat(client.send(Event.signal(next, "m42")).get()).isInstanceOf(Receipt.Saved.class);
         makeView(cluster, next);
@@ -197,34 +201,17 @@ class AlertsStartTest {
       } finally {
         young.stop();
       }
-      assertThat(client.send(Event.signal("early", "m42")).get()).isInstanceOf(Receipt.Saved.class);
       makeView(cluster, "second");
+      assertThat(client.send(Event.signal("early", "m42")).get()).isInstanceOf(Receipt.Saved.class);
+      Thread.sleep(1_000);
+      makeView(cluster, "third");
 
       AlertsTask restarted = alertSourceWith(cluster, direct);
       try {
-        assertThat(viewsUpTo("second", restarted, client)).containsExactly("first", "second");
+        assertThat(viewsUpTo("third", restarted, client)).containsExactly("second", "third");
       } finally {
         restarted.stop();
       }
-    }
-  }
-
-  @Test
-  void anOffsetWithinAStepDoesNotGoBackToItsEdge(@TempDir Path dir) throws Exception {
-    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
-        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
-      makeView(cluster, "first", "DAY");
-      var view = client.view("any_event").outline();
-      long edge = (now() / view.stepMicros() + 2) * view.stepMicros();
-      AlertPosition behindCut = AlertPosition.before(edge + Micros.SECOND + 1);
-      var values = Map.of("topic", "finals", "tidemark.nodes", cluster.address(0));
-      var options = new ConnectorOptions(ConnectorOptions.SOURCE, values);
-      AlertReader reader = AlertReader.subscribe(client, view, behindCut, options);
-
-      reader.onCompleteBefore(edge + view.stepMicros());
-
-      assertThat(reader.next().get(0).sourceOffset())
-          .isEqualTo(AlertOffsets.offset(view, behindCut));
     }
   }
 
@@ -239,26 +226,6 @@ class AlertsStartTest {
                   written.add(alert.valueSchema().field("values").schema().fields().get(0).name()));
     }
     return written;
-  }
-
-  @Test
-  void alertsGoOnFromAnOffsetThatWasKeptUnderTheViewsIdentity() {
-    var view = new ViewOutline("V", 7, 1_000, 1_000, 1_000, 0, List.of(), List.of(), List.of());
-    AlertPosition reached = AlertPosition.before(9_000);
-    var stored =
-        (OffsetStorageReader)
-            Proxy.newProxyInstance(
-                OffsetStorageReader.class.getClassLoader(),
-                new Class<?>[] {OffsetStorageReader.class},
-                (self, method, arguments) ->
-                    arguments[0].equals(Map.of("view", "7 since 1000"))
-                        ? Map.of("position", "9000-")
-                        : null);
-
-    var successor =
-        new ViewOutline("V", 8, 20_000, 1_000, 1_000, 0, List.of(), List.of(), List.of());
-    assertThat(AlertOffsets.read(stored, List.of(view, successor), any -> AlertPosition.before(0)))
-        .contains(new AlertOffsets.Place(view, reached));
   }
 
   /**

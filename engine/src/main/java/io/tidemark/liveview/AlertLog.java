@@ -9,6 +9,7 @@ import io.tidemark.result.Bounds;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewResult;
+import io.tidemark.views.LiveView;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class AlertLog {
 
   private static final int MOST_WINDOWS_AHEAD = 256;
+
+  /** An alert's origin follows from its end, so it is not stored. */
+  private static final ViewResult.Origin UNSTORED = new ViewResult.Origin(0, List.of(), false);
 
   private final ViewScratch.Share scratch;
   private final NavigableMap<Long, Run> byEnd = new TreeMap<>();
@@ -83,7 +87,8 @@ final class AlertLog {
    * The next alerts, as finals, of the windows before {@code limit}. Empty if they are no longer
    * kept.
    */
-  Optional<Answer.ViewResults> page(AlertPosition from, AlertPosition limit, long mostBytes)
+  Optional<Answer.ViewResults> page(
+      LiveView view, AlertPosition from, AlertPosition limit, long mostBytes)
       throws DamagedException {
     List<ViewResult> alerts = new ArrayList<>();
     long leftBytes = mostBytes;
@@ -91,12 +96,13 @@ final class AlertLog {
         window != null && window.getKey() < limit.endMicros() && leftBytes > 0;
         window = firstFrom(window.getKey() + 1)) {
       ViewKey after = window.getKey() == from.endMicros() ? from.after() : null;
+      ViewResult.Origin origin = view.originAt(window.getKey());
       Run.Cursor cursor =
           window
               .getValue()
               .read(after == null ? 0 : firstAfter(window.getValue(), after), Long.MAX_VALUE);
       while (leftBytes > 0 && cursor.next()) {
-        alerts.add(alertAt(cursor));
+        alerts.add(alertAt(cursor).with(origin));
         leftBytes -= alerts.get(alerts.size() - 1).memoryBytes();
       }
     }
@@ -122,7 +128,7 @@ final class AlertLog {
   }
 
   private static ViewResult alertAt(Run.Cursor cursor) {
-    return ViewResult.read(cursor.value(), Status.FINAL);
+    return ViewResult.read(cursor.value(), Status.FINAL, UNSTORED);
   }
 
   /**
@@ -145,7 +151,7 @@ final class AlertLog {
     }
 
     void add(ViewKey key, AlertGrade grade, List<Bounds> values) throws IOException {
-      ViewResult alert = new ViewResult(key, endMicros, Status.FINAL, grade, values);
+      ViewResult alert = new ViewResult(key, endMicros, Status.FINAL, grade, values, UNSTORED);
       unsorted.add(alert);
       count++;
       bytes += alert.memoryBytes();

@@ -50,13 +50,17 @@ final class Grader {
   private int lastEntered;
   private boolean hasOldestLeft;
 
-  /** Takes over with what the store has of that step, and all before it. */
+  /**
+   * Takes over with what the store has of that step, and all before it. Its first alerts are
+   * changes from the grades that {@code previousRule} gives the window before.
+   */
   Grader(
       ViewContext context,
       ViewPlan plan,
       StepStore store,
       ViewMemory.Holding holding,
-      long openStep)
+      long openStep,
+      AlertRule previousRule)
       throws IOException {
     this.context = context;
     this.plan = plan;
@@ -64,7 +68,7 @@ final class Grader {
     this.holding = holding;
     this.openStep = openStep;
     rule = plan.ruleOf(openStep);
-    previousRule = plan.ruleOf(openStep - 1);
+    this.previousRule = previousRule;
     List<Run> bothWindows = store.steps(oldestStep(), openStep);
     boolean isNewRule = !rule.equals(previousRule);
     if (isNewRule) {

@@ -2,14 +2,19 @@ package io.tidemark.liveview;
 
 import io.tidemark.event.Field;
 import io.tidemark.owner.archive.Run;
+import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewResult;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewTotals;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** Reads single keys from runs, for one job. It is quickest if their hashes rise. */
 final class KeyReader {
@@ -30,6 +35,43 @@ final class KeyReader {
     this.scratch = scratch;
     cursors = new Run.Cursor[runs.size()];
     hashes = new long[runs.size()];
+  }
+
+  /**
+   * Those keys in the window with that end, as finals of what is stored before a time. Empty if the
+   * store no longer keeps that window.
+   */
+  static Optional<List<ViewResult>> results(
+      ViewContext context,
+      ViewPlan plan,
+      StepStore store,
+      List<ViewKey> keys,
+      long endMicros,
+      long storedBeforeMicros)
+      throws IOException {
+    long step = plan.stepOf(endMicros) - 1;
+    long firstStep = step - plan.stepsInWindow() + 1;
+    long lastStored = Math.min(step, plan.stepOf(storedBeforeMicros - 1));
+    Optional<List<Run>> runs = store.covering(firstStep, step);
+    if (runs.isEmpty()) {
+      return Optional.empty();
+    }
+    KeyReader reader = new KeyReader(runs.get(), store.scratch());
+    List<ViewResult> results = new ArrayList<>();
+    for (ViewKey key : keys.stream().sorted(Comparator.comparingInt(context.order::of)).toList()) {
+      ViewTotals totals =
+          reader.count(
+              plan, context.order.of(key), key, firstStep, lastStored, context.memory.keyBytes());
+      results.add(
+          new ViewResult(
+              key,
+              endMicros,
+              Status.FINAL,
+              totals.grade(plan.ruleOf(step)),
+              plan.view.values(totals),
+              plan.live.originAt(endMicros)));
+    }
+    return Optional.of(results);
   }
 
   /** Passes on all entries with that hash, in the order of their steps. */

@@ -24,6 +24,9 @@ final class Stepper {
   final StepStore store;
   final AlertLog alerts;
 
+  /** Once they are listed, the keys that are raised in the view's last window. */
+  final AlertLog raised;
+
   /** The pieces that are still to be stored, by step. The loop adds to them between jobs. */
   final NavigableMap<Long, List<Partials.Piece>> pending = new TreeMap<>();
 
@@ -47,6 +50,7 @@ final class Stepper {
             openStep,
             fromMicros == plan.neededFromMicros(Micros.BEGINNING));
     alerts = new AlertLog(scratch, firstEndMicros);
+    raised = new AlertLog(scratch, Micros.BEGINNING);
   }
 
   /** Stores all pending pieces. They must include all before that time. Returns the open step. */
@@ -81,6 +85,23 @@ final class Stepper {
     }
   }
 
+  /**
+   * Fills {@link #raised}, by grading the last window again as if none had come before it. That
+   * must be closed. Returns the open step.
+   */
+  long listRaised(ViewPlan plan) throws IOException {
+    dropGrader();
+    long lastStep = plan.stepOf(plan.lastEndMicros) - 1;
+    try (AlertLog.Window window =
+        raised.new Window(plan.lastEndMicros, context.memory.jobBytes())) {
+      new Grader(context, plan, store, holding, lastStep, AlertRule.never()).closeStep(window);
+      window.finish();
+    } finally {
+      dropGrader();
+    }
+    return openStep;
+  }
+
   boolean needsTidying() {
     return store.needsMerge() || scratch.needsWriteBack();
   }
@@ -101,6 +122,7 @@ final class Stepper {
     holding.close();
     store.clear();
     alerts.clear();
+    raised.clear();
     return openStep;
   }
 
@@ -172,7 +194,7 @@ final class Stepper {
       dropGrader();
     } else if (grader == null || !grader.serves(rule)) {
       dropGrader();
-      grader = new Grader(context, plan, store, holding, openStep);
+      grader = new Grader(context, plan, store, holding, openStep, plan.ruleOf(openStep - 1));
     }
     return grader;
   }

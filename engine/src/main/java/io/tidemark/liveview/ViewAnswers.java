@@ -1,5 +1,8 @@
 package io.tidemark.liveview;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.cluster.Schema;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.SizeLimit;
@@ -7,7 +10,6 @@ import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.LostStatements;
-import io.tidemark.owner.archive.Run;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
@@ -15,11 +17,8 @@ import io.tidemark.query.Query;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
-import io.tidemark.result.ViewResult;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
-import io.tidemark.views.ViewTotals;
-import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -116,20 +115,29 @@ final class ViewAnswers {
         return;
       }
       ViewPlan plan = plans.apply(query.view());
-      ViewShard live = plan == null ? null : shards.live(plan, query.partition());
       if (plan == null || plan.isOverFor(query)) {
-        answer(ViewOwner.DROPPED);
-      } else if (live == null) {
+        answer(AlertSubscription.OVER);
+      } else if (query instanceof Query.Alerts alerts) {
+        attemptAlerts(plan, alerts.from());
+      } else {
+        ViewShard live = liveShard(plan);
+        if (live != null) {
+          attemptKey(live, (Query.KeyOfView) query);
+        }
+      }
+    }
+
+    /** Null, having answered, if there is none. */
+    private @Nullable ViewShard liveShard(ViewPlan plan) {
+      ViewShard live = shards.live(plan, query.partition());
+      if (live == null) {
         decline(
             shards
                 .room
-                .whyStopped(query.view())
+                .whyStopped(plan.outline.id())
                 .orElse("This node does not compute that partition, or is catching up."));
-      } else if (query instanceof Query.KeyOfView one) {
-        attemptKey(live, one);
-      } else {
-        attemptAlerts(live, ((Query.Alerts) query).from());
       }
+      return live;
     }
 
     private void attemptKey(ViewShard live, Query.KeyOfView one) {
@@ -160,7 +168,8 @@ final class ViewAnswers {
           ViewJobs.Line.READ_KEYS,
           shard,
           () ->
-              count(plan, shard.store(), one.key(), end, storedBefore, status)
+              KeyReader.results(context, plan, shard.store(), List.of(one.key()), end, storedBefore)
+                  .map(results -> results.get(0).with(status))
                   .map(
                       result ->
                           new Answer.ViewResults(
@@ -173,77 +182,117 @@ final class ViewAnswers {
                               claim)));
     }
 
-    private Optional<ViewResult> count(
-        ViewPlan plan,
-        StepStore store,
-        ViewKey key,
-        long endMicros,
-        long storedBeforeMicros,
-        Status status)
-        throws IOException {
-      long step = plan.stepOf(endMicros) - 1;
-      long firstStep = step - plan.stepsInWindow() + 1;
-      long lastStored = Math.min(step, plan.stepOf(storedBeforeMicros - 1));
-      Optional<List<Run>> runs = store.covering(firstStep, step);
-      if (runs.isEmpty()) {
-        return Optional.empty();
+    private void attemptAlerts(ViewPlan plan, AlertPosition from) {
+      long nextEnd = plan.nextEndMicros(from.endMicros());
+      if (nextEnd == Micros.NEVER) {
+        attemptClosing(plan, from);
+        return;
       }
-      ViewTotals totals =
-          new KeyReader(runs.get(), store.scratch())
-              .count(
-                  plan,
-                  context.order.of(key),
-                  key,
-                  firstStep,
-                  lastStored,
-                  context.memory.keyBytes());
-      return Optional.of(
-          new ViewResult(
-              key, endMicros, status, totals.grade(plan.ruleOf(step)), plan.view.values(totals)));
-    }
-
-    private void attemptAlerts(ViewShard live, AlertPosition from) {
-      ViewPlan plan = live.plan();
-      AlertPosition start = plan.toLog(from);
-      long end = start.endMicros();
-      ViewShard shard = live.alerts().keeps(end) ? live : oldShard(plan, null, end);
+      long end = plan.outline.endFrom(nextEnd);
+      ViewKey after = nextEnd == from.endMicros() ? from.after() : null;
+      // Asking for that plan keeps it computed while this waits.
+      ViewPlan earlier = plan.takesOverAt(end) ? planOf(plan.handingOver) : null;
+      ViewShard shard = shardWith(plan, end, end, from);
       if (shard == null) {
         return;
-      } else if (end > shard.lastEndMicros()) {
-        if (!sleepUntil(shard, end)) {
-          answer(
-              new Answer.ViewResults(
-                  Status.PROVISIONAL,
-                  List.of(),
-                  from,
-                  plan.completeBeforeMicros(shard.storedBeforeMicros())));
+      }
+      Status status = statusAt(plan, end);
+      if (earlier != null) {
+        RaisedKeys raised = raisedKeys(earlier, from);
+        if (raised != null) {
+          readAlerts(shard, status, () -> raised.handOver(context, plan, shard, after));
         }
         return;
       }
       Ranges lost = incompleteEnds(plan, query.partition());
-      Status status = statusAt(plan, end);
       long statusChangesAt = status == Status.FINAL ? lost.firstFrom(end) : lost.skip(end);
       long last =
           Math.min(
               Math.min(shard.lastEndMicros(), plan.outline.endFrom(plan.lastEndMicros)),
               statusChangesAt - plan.outline.stepMicros());
-      AlertPosition beyond = AlertPosition.before(last + plan.outline.stepMicros());
+      // Not the next edge, since the view may yet be replaced by one with an earlier end.
+      AlertPosition beyond = AlertPosition.before(last + 1);
       if (shard.alerts().isQuiet(end, last)) {
         answer(plan.fromLog(new Answer.ViewResults(status, List.of(), beyond, 0)));
       } else {
-        // A subscriber holds a page of every partition.
-        long mostBytes =
-            AlertSubscription.pageBytes(plan.outline.shares(context.host.layout().partitions()));
-        long pageBytes = Math.min(mostBytes, context.host.tuning().get(SizeLimit.ALERT_PAGE_BYTES));
-        read(
-            ViewJobs.Line.READ_ALERTS,
+        var start = new AlertPosition(end, after);
+        long pageBytes = pageBytes(plan);
+        readAlerts(
             shard,
-            () ->
-                shard
-                    .alerts()
-                    .page(start, beyond, pageBytes)
-                    .map(page -> plan.fromLog(page.with(status, 0))));
+            status,
+            () -> shard.alerts().page(plan.live, start, beyond, pageBytes).map(plan::fromLog));
       }
+    }
+
+    private void attemptClosing(ViewPlan plan, AlertPosition from) {
+      Schema.EndedView ended = requireNonNull(plan.ended);
+      ViewPlan cleared = planOf(plan.cleared);
+      // Until the frontier is there, another statement may end the view sooner.
+      long aheadMicros = ended.untilMicros() - context.frontierMicros();
+      if (aheadMicros > 0) {
+        if (!sleepFor(Math.max(aheadMicros / 2, Timing.BATCH_MICROS), 0)) {
+          answerNothingYet(from, context.frontierMicros());
+        }
+        return;
+      }
+      RaisedKeys raised = raisedKeys(cleared, from);
+      if (raised != null) {
+        boolean mayLackKeys =
+            statusAt(cleared, cleared.lastEndMicros) != Status.FINAL
+                || lostStatements.times().contains(ended.untilMicros() - 1);
+        ViewKey after = from.endMicros() == ended.closingMicros() ? from.after() : null;
+        readAlerts(
+            raised.shard(),
+            mayLackKeys ? Status.INCOMPLETE : Status.FINAL,
+            () -> raised.close(plan, after));
+      }
+    }
+
+    private ViewPlan planOf(Schema.@Nullable EndedView ended) {
+      return requireNonNull(plans.apply(requireNonNull(ended).view().id()));
+    }
+
+    /** Null if it has answered, or will try again. */
+    private @Nullable RaisedKeys raisedKeys(ViewPlan plan, AlertPosition from) {
+      ViewShard shard = shardWith(plan, plan.lastEndMicros, plan.lastEndMicros + 1, from);
+      return shard == null ? null : new RaisedKeys(plan, shard, pageBytes(plan));
+    }
+
+    /**
+     * One that has the alerts with that end, and has {@linkplain ViewShard#reachedMicros come so
+     * far}. Null if this has answered, or will try again.
+     */
+    private @Nullable ViewShard shardWith(
+        ViewPlan plan, long endMicros, long reachedMicros, AlertPosition from) {
+      ViewShard live = liveShard(plan);
+      ViewShard shard =
+          live == null || live.keepsAlerts(endMicros) ? live : oldShard(plan, null, endMicros);
+      if (shard == null || shard.reachedMicros() >= reachedMicros) {
+        return shard;
+      } else if (!sleepUntil(shard, reachedMicros)) {
+        answerNothingYet(from, plan.completeBeforeMicros(shard.storedBeforeMicros()));
+      }
+      return null;
+    }
+
+    private void answerNothingYet(AlertPosition from, long completeBeforeMicros) {
+      answer(new Answer.ViewResults(Status.PROVISIONAL, List.of(), from, completeBeforeMicros));
+    }
+
+    /** A subscriber holds a page of every partition. */
+    private long pageBytes(ViewPlan plan) {
+      int shares = plan.outline.shares(context.host.layout().partitions());
+      return Math.min(
+          AlertSubscription.pageBytes(shares),
+          context.host.tuning().get(SizeLimit.ALERT_PAGE_BYTES));
+    }
+
+    private void readAlerts(
+        ViewShard shard, Status status, Worker.Job<Optional<Answer.ViewResults>> job) {
+      read(
+          ViewJobs.Line.READ_ALERTS,
+          shard,
+          () -> requireNonNull(job.run()).map(page -> page.with(status, 0)));
     }
 
     private Status statusAt(ViewPlan plan, long endMicros) {
@@ -271,14 +320,19 @@ final class ViewAnswers {
     private boolean sleepUntil(ViewShard shard, long endMicros) {
       // An old window is final already, so even a reader that won't wait gives it a moment.
       long extraMicros = shard.onlyKey == null ? 0 : Timing.FAILOVER_MICROS;
+      boolean sleeps = sleepFor(Timing.REFRESH_MICROS, extraMicros);
+      if (sleeps) {
+        sleep = shard.lastEnd.await(endMicros, this::attempt);
+      }
+      return sleeps;
+    }
+
+    /** Returns false if the wait is over, even with so much more. */
+    private boolean sleepFor(long micros, long extraMicros) {
       long leftMicros = deadlineMicros + extraMicros - context.host.loop().nowMicros();
       if (leftMicros > 0) {
-        sleep = shard.lastEnd.await(endMicros, this::attempt);
-        timer =
-            context
-                .host
-                .loop()
-                .schedule(Math.min(leftMicros, Timing.REFRESH_MICROS), this::attempt);
+        long pauseMicros = Math.min(leftMicros, Math.min(micros, Timing.REFRESH_MICROS));
+        timer = context.host.loop().schedule(pauseMicros, this::attempt);
       }
       return leftMicros > 0;
     }

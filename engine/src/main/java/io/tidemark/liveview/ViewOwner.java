@@ -7,6 +7,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.membership.LostStatements;
 import io.tidemark.owner.Owner;
+import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.ViewOutline;
@@ -27,12 +28,6 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 public final class ViewOwner {
-  /**
-   * The answer about a view that has been dropped, or replaced by one that starts afresh. A
-   * replaced one still gives its alerts, up to its last.
-   */
-  public static final Answer.Invalid DROPPED = new Answer.Invalid("The view has been dropped.");
-
   /**
    * How views stand on this node.
    *
@@ -56,6 +51,9 @@ public final class ViewOwner {
   private final ViewPlans plans;
   private @Nullable Running running;
 
+  /** An ended view may be wanted here though this node computes none. */
+  private long askedAtMicros = Long.MIN_VALUE;
+
   /** The host's layout has every change from before {@code knownBeforeMicros}. */
   public ViewOwner(
       Host host, Owner owner, LostStatements lostStatements, LongSupplier knownBeforeMicros) {
@@ -69,17 +67,8 @@ public final class ViewOwner {
 
   /** Must be called whenever the host has adopted a layout, before it counts as known. */
   public void followSchema() {
-    if (!plans.followSchema()) {
-      return;
-    }
-    if (running == null && !plans.computed().isEmpty()) {
-      running = start();
-    }
-    arrange();
-    if (running != null && plans.computed().isEmpty()) {
-      running.timers().forEach(Cancellable::cancel);
-      running.context().memory.close();
-      running = null;
+    if (plans.followSchema()) {
+      arrange();
     }
   }
 
@@ -92,19 +81,47 @@ public final class ViewOwner {
         new PartialSource(context, owner),
         new StepSource(context),
         shards,
-        new ViewAnswers(context, shards, owner.incomplete(), lostStatements, plans::forReader),
+        new ViewAnswers(context, shards, owner.incomplete(), lostStatements, this::forReader),
         List.of(
             host.loop().every(settings.paced(Timing.HEARTBEAT_MICROS), shards::goOn),
             host.loop().every(settings.paced(Timing.RETRY_MICROS), this::arrange)));
   }
 
   private void arrange() {
+    long now = host.loop().nowMicros();
+    plans.forgetUnread(knownBeforeMicros.getAsLong());
+    boolean isNeeded = !plans.computed().isEmpty() || askedAtMicros > now - Timing.GIVE_UP_MICROS;
+    if (running == null && isNeeded) {
+      running = start();
+    }
     if (running != null) {
       running.context().forgetOwners();
-      running.source().forgetBefore(host.loop().nowMicros() - Timing.SILENCE_MICROS);
-      plans.forgetUnread();
+      running.source().forgetBefore(now - Timing.SILENCE_MICROS);
       running.shards().arrange(plans.computed(), owner.partitions(), owner.caughtUpPartitions());
     }
+    if (running != null && !isNeeded) {
+      running.timers().forEach(Cancellable::cancel);
+      running.context().memory.close();
+      running = null;
+    }
+  }
+
+  private Running forAsker() {
+    askedAtMicros = host.loop().nowMicros();
+    if (running == null) {
+      arrange();
+    }
+    return requireNonNull(running);
+  }
+
+  /** A reader that is still waiting keeps an ended view computed. */
+  private @Nullable ViewPlan forReader(long id) {
+    askedAtMicros = host.loop().nowMicros();
+    ViewPlan plan = plans.find(id);
+    if (plan != null && plans.noteReader(plan)) {
+      arrange();
+    }
+    return plan;
   }
 
   /** As {@link Owner#ask}. */
@@ -112,18 +129,15 @@ public final class ViewOwner {
       Query.OfView query, String token, long waitMicros, Consumer<Answer> reply) {
     ViewPlan plan = plans.find(query.view());
     Answer refusal = plan == null ? whyUnknown(query) : objection(plan, query);
-    if (plan != null && refusal == null && plans.noteReader(plan)) {
-      arrange();
-    }
     return refusal != null
         ? host.loop().schedule(0, () -> reply.accept(refusal))
-        : requireNonNull(running).answers().ask(query, token, waitMicros, reply);
+        : forAsker().answers().ask(query, token, waitMicros, reply);
   }
 
   private Answer whyUnknown(Query.OfView query) {
     return query.view() <= host.layout().schema().lastViewId()
             || query.view() < knownBeforeMicros.getAsLong()
-        ? DROPPED
+        ? AlertSubscription.OVER
         : new Answer.Missing(
             "This node has not heard of that view yet.",
             Micros.BEGINNING,
@@ -133,7 +147,7 @@ public final class ViewOwner {
 
   private @Nullable Answer objection(ViewPlan plan, Query.OfView query) {
     if (plan.isOverFor(query)) {
-      return DROPPED;
+      return AlertSubscription.OVER;
     }
     ViewOutline view = plan.outline;
     int partitions = host.layout().partitions();
@@ -147,7 +161,8 @@ public final class ViewOwner {
     } else if (Arrays.binarySearch(view.partitions(partitions), query.partition()) < 0) {
       return new Answer.Invalid("The view has no keys in partition " + query.partition() + ".");
     } else {
-      end = view.endFrom(((Query.Alerts) query).from().endMicros());
+      end =
+          Math.max(view.firstEndMicros(), view.endFrom(((Query.Alerts) query).from().endMicros()));
     }
     return end >= view.firstEndMicros() && end < Micros.NEVER && end == view.endFrom(end)
         ? null
@@ -158,10 +173,14 @@ public final class ViewOwner {
 
   /** Takes a message of {@link MessageTopic#VIEWS}, after its topic byte. */
   public void receive(int from, WireReader in) {
+    int type = in.below(StepMessages.REPLY + 1);
+    boolean isAsk = type == Exchange.ASK || type == StepMessages.ASK;
+    Running running =
+        isAsk && !host.layout().schema().ended().isEmpty() ? forAsker() : this.running;
     if (running == null) {
       return;
     }
-    switch (in.below(StepMessages.REPLY + 1)) {
+    switch (type) {
       case Exchange.ASK -> {
         Exchange.Ask ask = Exchange.Ask.read(in, host.layout().partitions());
         running.source().serve(from, ask, plans.find(ask.view()));
@@ -190,8 +209,13 @@ public final class ViewOwner {
   public long neededFromMicros(long timeMicros) {
     long marginMicros = host.layout().settings().recomputeMicros();
     return plans
-        .withWindowsFrom(timeMicros)
-        .mapToLong(plan -> plan.neededFromMicros(timeMicros + marginMicros) - marginMicros)
+        .neededFrom(timeMicros)
+        .mapToLong(
+            plan ->
+                plan.neededFromMicros(
+                        Math.min(
+                            timeMicros + marginMicros, plan.outline.endFrom(plan.lastEndMicros)))
+                    - marginMicros)
         .reduce(timeMicros, Math::min);
   }
 
@@ -200,7 +224,8 @@ public final class ViewOwner {
     if (running != null) {
       for (ViewShard shard : running.shards().allLive()) {
         long due =
-            knownBeforeMicros.getAsLong() - shard.plan().roundEnd(shard.storedBeforeMicros());
+            Math.min(knownBeforeMicros.getAsLong(), shard.plan().stopMicros())
+                - shard.plan().roundEnd(shard.storedBeforeMicros());
         lags.merge(shard.plan().outline.name(), Math.max(0, due), Math::max);
       }
       for (ViewPlan plan : plans.computed().values()) {

@@ -2,27 +2,26 @@ package io.tidemark.liveview;
 
 import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
-import io.tidemark.event.Field;
 import io.tidemark.host.Timing;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.result.Heir;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Micros;
 import io.tidemark.views.AlertRule;
 import io.tidemark.views.LiveView;
-import io.tidemark.views.LiveViews;
 import io.tidemark.views.MergedView;
 import io.tidemark.views.View;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How owners compute one version of a view. It is immutable.
+ * How owners compute one {@linkplain Schema.SavedView saved view}. It is immutable.
  *
  * <p>Steps are numbered from the epoch, plus the offset. Each is gathered in <em>rounds</em> of
  * about a second, so that the end of a long step finds little work left.
  */
-public final class ViewPlan {
+final class ViewPlan {
   final ViewOutline outline;
   final Settings settings;
   final MergedView merged;
@@ -30,34 +29,42 @@ public final class ViewPlan {
   /** It has the aggregates of all revisions, so that one state serves each HAVING. */
   final View view;
 
-  /** {@link Micros#NEVER} unless the view has been replaced. */
+  final LiveView live;
+
+  /** Null for a present view. */
+  final Schema.@Nullable EndedView ended;
+
+  /** {@link Micros#NEVER} unless the view has ended. */
   final long lastEndMicros;
 
-  /** The same, but only if that is within a step. */
+  /** The view whose raised keys it takes over in its first window. */
+  final Schema.@Nullable EndedView handingOver;
+
+  /** The view whose raised keys get its closing alerts. */
+  final Schema.@Nullable EndedView cleared;
+
+  /** The last end whose alerts need its state: its own, or that of a later view's. */
+  final long neededUntilMicros;
+
+  /** Its last end, but only if that is within a step. */
   private final long cutMicros;
 
-  private final View newest;
   private final long roundMicros;
 
-  public ViewPlan(LiveView live, List<Field> fields, Settings settings) {
-    this(live, Micros.NEVER, fields, settings);
-  }
-
-  public static ViewPlan of(Schema.ReplacedView old, Schema schema, Settings settings) {
-    return new ViewPlan(
-        new LiveViews().decode(old.view()),
-        ViewOutline.lastEndMicros(schema, old),
-        schema.fields(),
-        settings);
-  }
-
-  private ViewPlan(LiveView live, long lastEndMicros, List<Field> fields, Settings settings) {
+  ViewPlan(Schema.SavedView saved, LiveView live, Schema schema, Settings settings) {
     this.settings = settings;
-    newest = live.newest();
+    this.live = live;
     merged = new MergedView(live);
     view = merged.view();
-    outline = newest.shape().outline(newest.name(), live.id(), live.sinceMicros(), fields);
-    this.lastEndMicros = lastEndMicros;
+    outline = ViewOutline.of(schema, saved);
+    ended = schema.ended(saved.id()).orElse(null);
+    lastEndMicros = ended == null ? Micros.NEVER : ended.lastEndMicros();
+    handingOver = schema.handingOverTo(saved).orElse(null);
+    cleared = ended == null ? null : schema.clearedBy(ended).orElse(null);
+    neededUntilMicros =
+        ended == null
+            ? Micros.NEVER
+            : Heir.of(schema, ended).map(Heir::endMicros).orElse(lastEndMicros);
     cutMicros = outline.endFrom(lastEndMicros) == lastEndMicros ? Micros.NEVER : lastEndMicros;
     long round = Math.max(settings.windowMicros(), settings.windowOf(Micros.SECOND));
     while (outline.stepMicros() % round != 0 || outline.offsetMicros() % round != 0) {
@@ -66,19 +73,40 @@ public final class ViewPlan {
     roundMicros = round;
   }
 
-  public ViewOutline outline() {
-    return outline;
+  boolean hasWindows() {
+    return ended == null || ended.hasWindows();
   }
 
-  /** As it was last defined. */
-  public View definition() {
-    return newest;
+  /** Whether later alerts follow from the keys that are raised in its last window. */
+  boolean leavesKeys() {
+    return ended != null && neededUntilMicros > lastEndMicros;
   }
 
-  /** Whether the view has been replaced, and the query is not for the alerts that it still has. */
+  boolean takesOverAt(long endMicros) {
+    return handingOver != null && endMicros == outline.firstEndMicros();
+  }
+
+  /** The first end of one of its windows at or after that time, or never. */
+  long nextEndMicros(long timeMicros) {
+    long from = Math.max(timeMicros, outline.fromMicros() + 1);
+    return from > lastEndMicros ? Micros.NEVER : Math.min(outline.endFrom(from), lastEndMicros);
+  }
+
+  /** Whether the view has ended before the window or the alerts that the query is for. */
   boolean isOverFor(Query.OfView query) {
-    return lastEndMicros != Micros.NEVER
-        && !(query instanceof Query.Alerts alerts && alerts.from().endMicros() <= lastEndMicros);
+    if (ended == null) {
+      return false;
+    } else if (query instanceof Query.Alerts alerts) {
+      long from = alerts.from().endMicros();
+      return nextEndMicros(from) == Micros.NEVER
+          && (cleared == null || from > ended.closingMicros());
+    }
+    return !hasWindows() || ((Query.KeyOfView) query).endMicros() > lastEndMicros;
+  }
+
+  /** No event from this time on is needed. */
+  long stopMicros() {
+    return ended == null ? Micros.NEVER : roundEnd(lastEndMicros - 1);
   }
 
   int aggregates() {
@@ -93,7 +121,7 @@ public final class ViewPlan {
     return merged.additions();
   }
 
-  /** Partials do if this is. A replaced view gets no more revisions. */
+  /** Partials do if this is. An ended view gets no more revisions. */
   long variant() {
     return cutMicros == Micros.NEVER ? merged.changes() : cutMicros;
   }
@@ -120,17 +148,10 @@ public final class ViewPlan {
     return timeMicros < endOf(step) ? step : step + 1;
   }
 
-  /** A reader's place in an {@link AlertLog}, which has each window at its step's edge. */
-  AlertPosition toLog(AlertPosition place) {
-    long step = stepOf(place.endMicros() - 1);
-    return new AlertPosition(
-        startOf(step + 1), place.endMicros() == endOf(step) ? place.after() : null);
-  }
-
-  /** Gives a window that was cut short its true end. */
+  /** An {@link AlertLog} has each window at its step's edge. This gives a cut one its true end. */
   Answer.ViewResults fromLog(Answer.ViewResults page) {
     AlertPosition next = page.next();
-    if (next.earliest(outline).endMicros() <= cutMicros) {
+    if (next.endMicros() <= cutMicros) {
       return page;
     }
     return new Answer.ViewResults(

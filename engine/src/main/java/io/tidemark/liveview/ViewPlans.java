@@ -4,33 +4,36 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Schema;
 import io.tidemark.host.Host;
-import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Micros;
+import io.tidemark.views.LiveView;
 import io.tidemark.views.LiveViews;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which views a node computes: the cluster's present ones, and each that was replaced for as long
- * as its last alerts are being read. Used on the node's loop.
+ * Which views a node computes: the cluster's present ones, and each that has ended for as long as
+ * its last alerts are still to come or are being read. Used on the node's loop.
  */
 final class ViewPlans {
-  /** A replaced view is given up after this long without a reader. The next one starts it again. */
-  private static final long UNREAD_MICROS = 30 * Micros.SECOND;
+  /** An ended view is given up after this long without a reader. The next one starts it again. */
+  static final long UNREAD_MICROS = 30 * Micros.SECOND;
 
   private final Host host;
   private final LiveViews decoder = new LiveViews();
   private final Map<Long, ViewPlan> computed = new LinkedHashMap<>();
-  private final Map<Long, Long> replacedReadAtMicros = new HashMap<>();
+  private final Map<Long, Long> endedReadAtMicros = new HashMap<>();
 
-  /** Of replaced views that are not computed here, but that peers want partials for. */
+  /** Of ended views, also those that are not computed here, but that peers want partials for. */
   private final Map<Long, ViewPlan> decoded = new HashMap<>();
 
-  private int schemaVersion;
+  private Schema schema = Schema.EMPTY;
 
   ViewPlans(Host host) {
     this.host = host;
@@ -38,26 +41,26 @@ final class ViewPlans {
 
   /** Returns whether the host's schema has changed. */
   boolean followSchema() {
-    Schema schema = host.layout().schema();
-    if (schema.version() == schemaVersion) {
+    if (host.layout().schema().version() == schema.version()) {
       return false;
     }
-    schemaVersion = schema.version();
-    Map<Long, ViewPlan> before = new LinkedHashMap<>(computed);
+    schema = host.layout().schema();
+    List<Long> before = List.copyOf(computed.keySet());
     computed.clear();
     decoded.clear();
-    Map<Long, Long> readBefore = Map.copyOf(replacedReadAtMicros);
-    replacedReadAtMicros.clear();
-    decoder
-        .of(schema)
-        .forEach(
-            view ->
-                computed.put(
-                    view.id(), new ViewPlan(view, schema.fields(), host.layout().settings())));
-    before.keySet().stream().map(this::find).filter(Objects::nonNull).forEach(this::noteReader);
-    // A statement is no reader of the views that earlier ones have replaced.
-    replacedReadAtMicros.replaceAll(readBefore::getOrDefault);
+    List<LiveView> present = decoder.of(schema);
+    for (int i = 0; i < present.size(); i++) {
+      computed.put(present.get(i).id(), plan(schema.views().get(i), present.get(i)));
+    }
+    before.stream()
+        .flatMap(id -> Stream.ofNullable(find(id)))
+        .filter(ViewPlan::hasWindows)
+        .forEach(plan -> computed.putIfAbsent(plan.outline.id(), plan));
     return true;
+  }
+
+  private ViewPlan plan(Schema.SavedView saved, LiveView live) {
+    return new ViewPlan(saved, live, schema, host.layout().settings());
   }
 
   /** By their ids. */
@@ -65,57 +68,53 @@ final class ViewPlans {
     return computed;
   }
 
-  /** Those that are computed, and the replaced ones that may have a window with so late an end. */
-  Stream<ViewPlan> withWindowsFrom(long endMicros) {
-    Schema schema = host.layout().schema();
-    Stream<ViewPlan> replaced =
-        schema.replaced().stream()
-            .filter(
-                old -> ViewOutline.of(schema, old.view()).endFrom(old.untilMicros()) >= endMicros)
-            .map(old -> requireNonNull(find(old.view().id())));
-    return Stream.concat(computed.values().stream(), replaced);
+  /** The present and ended ones that alerts with so late an end may need. */
+  Stream<ViewPlan> neededFrom(long endMicros) {
+    List<ViewPlan> needed = new ArrayList<>(computed.values());
+    Set<String> pastNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (int i = schema.ended().size() - 1; i >= 0; i--) {
+      Schema.EndedView old = schema.ended().get(i);
+      if (old.hasWindows() && !pastNames.contains(old.view().name())) {
+        ViewPlan plan = requireNonNull(find(old.view().id()));
+        needed.add(plan);
+        if (plan.neededUntilMicros < endMicros) {
+          pastNames.add(old.view().name());
+        }
+      }
+    }
+    return needed.stream().filter(plan -> plan.neededUntilMicros >= endMicros);
   }
 
-  /** Null if the view is unknown, or has been dropped. */
+  /** Null if the view is unknown, or has been forgotten. */
   @Nullable ViewPlan find(long id) {
-    Schema schema = host.layout().schema();
     ViewPlan plan = computed.get(id);
     return plan != null
         ? plan
         : schema
-            .replaced(id)
+            .ended(id)
             .map(
                 old ->
                     decoded.computeIfAbsent(
-                        id, unused -> ViewPlan.of(old, schema, host.layout().settings())))
+                        id, unused -> plan(old.view(), decoder.decode(old.view()))))
             .orElse(null);
   }
 
-  /** The same for a reader that is still waiting, which keeps a replaced view computed. */
-  @Nullable ViewPlan forReader(long id) {
-    ViewPlan plan = find(id);
-    if (plan != null) {
-      noteReader(plan);
-    }
-    return plan;
-  }
-
-  /** Returns whether the view was not computed until now. */
+  /** Keeps an ended view computed. Returns whether it was not until now. */
   boolean noteReader(ViewPlan plan) {
-    if (plan.lastEndMicros != Micros.NEVER) {
-      replacedReadAtMicros.put(plan.outline.id(), host.loop().nowMicros());
+    if (plan.ended != null) {
+      endedReadAtMicros.put(plan.outline.id(), host.loop().nowMicros());
     }
-    return computed.putIfAbsent(plan.outline.id(), plan) == null;
+    return plan.hasWindows() && computed.putIfAbsent(plan.outline.id(), plan) == null;
   }
 
-  void forgetUnread() {
+  void forgetUnread(long frontierMicros) {
     long unreadBefore = host.loop().nowMicros() - UNREAD_MICROS;
-    replacedReadAtMicros.values().removeIf(readAt -> readAt < unreadBefore);
+    endedReadAtMicros.values().removeIf(readAt -> readAt < unreadBefore);
     computed
         .values()
         .removeIf(
             plan ->
-                plan.lastEndMicros != Micros.NEVER
-                    && !replacedReadAtMicros.containsKey(plan.outline.id()));
+                plan.neededUntilMicros < frontierMicros - UNREAD_MICROS
+                    && !endedReadAtMicros.containsKey(plan.outline.id()));
   }
 }

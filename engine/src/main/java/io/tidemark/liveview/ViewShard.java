@@ -32,9 +32,9 @@ final class ViewShard {
   /** If not null, it has only this key, and no alerts. */
   final @Nullable ViewKey onlyKey;
 
-  /** Rises with {@link #lastEndMicros}, and to the top when the shard is closed. */
+  /** Rises with {@link #reachedMicros}, and to the top when the shard is closed. */
   final ThresholdWaiters lastEnd =
-      new ThresholdWaiters(() -> isClosed() ? Long.MAX_VALUE : lastEndMicros());
+      new ThresholdWaiters(() -> isClosed() ? Long.MAX_VALUE : reachedMicros());
 
   private final ViewContext context;
   private final PartialFeed feed;
@@ -62,6 +62,7 @@ final class ViewShard {
   private boolean isStepping;
   private boolean isMerging;
   private boolean isClosed;
+  private boolean hasListedRaised;
 
   ViewShard(
       ViewContext context,
@@ -121,6 +122,16 @@ final class ViewShard {
     return lastEndMicros;
   }
 
+  /** The same, and 1 µs more once it has {@link #raised}. */
+  long reachedMicros() {
+    return lastEndMicros + (hasListedRaised ? 1 : 0);
+  }
+
+  /** The keys that are raised in an ended view's last window. */
+  AlertLog raised() {
+    return stepper.raised;
+  }
+
   /** Its store has every event with a lower {@code earliest}. */
   long storedBeforeMicros() {
     return storedBeforeMicros;
@@ -129,6 +140,11 @@ final class ViewShard {
   /** Whether it has all steps of the window with that end, or will have. */
   boolean covers(long endMicros) {
     return stepper.store.keeps(plan.stepOf(endMicros) - plan.stepsInWindow());
+  }
+
+  /** Whether it has all that the alerts of the window with that end need, or will have. */
+  boolean keepsAlerts(long endMicros) {
+    return alerts().keeps(endMicros) && (!plan.takesOverAt(endMicros) || covers(endMicros));
   }
 
   boolean isCurrent() {
@@ -148,7 +164,8 @@ final class ViewShard {
    * Whether it waits for events that no owner gives, and that the present has long stopped needing.
    */
   boolean isStranded() {
-    long neededFrom = plan.neededFromMicros(context.frontierMicros() - plan.outline.stepMicros());
+    long presentMicros = Math.min(context.frontierMicros(), plan.stopMicros());
+    long neededFrom = plan.neededFromMicros(presentMicros - plan.outline.stepMicros());
     return !feed.trouble().isEmpty() && neededFrom - storedBeforeMicros > STRANDED_MICROS;
   }
 
@@ -198,7 +215,8 @@ final class ViewShard {
       return;
     }
     // Beyond the frontier, a change of HAVING may still be unknown here.
-    long limit = Math.min(context.frontierMicros(), wantedBeforeMicros);
+    long wantedBefore = Math.min(wantedBeforeMicros, plan.stopMicros());
+    long limit = Math.min(context.frontierMicros(), wantedBefore);
     long complete = Math.max(takenBeforeMicros, Math.min(feed.completeBeforeMicros(), limit));
     charge();
     boolean isCrowded = !backlog.hasRoomFor(lastReplyBytes);
@@ -219,15 +237,25 @@ final class ViewShard {
       if (failure != null || isDue) {
         ViewPlan present = plan;
         long taken = takenBeforeMicros;
-        step(() -> stepper.advance(present, taken), taken);
+        step(() -> stepper.advance(present, taken), taken, false);
         upkeep.ringBy(
             context.host.loop().nowMicros() + Math.min(plan.roundMicros(), Micros.SECOND) / 3);
+      } else if (owesRaised()) {
+        ViewPlan present = plan;
+        step(() -> stepper.listRaised(present), storedBeforeMicros, true);
       }
     }
     charge();
     if (backlog.hasRoomFor(lastReplyBytes) && copy.ask()) {
-      feed.ask(wantedBeforeMicros);
+      feed.ask(wantedBefore);
     }
+  }
+
+  private boolean owesRaised() {
+    return plan.leavesKeys()
+        && !hasListedRaised
+        && lastEndMicros == plan.lastEndMicros
+        && alerts().keeps(lastEndMicros);
   }
 
   private void charge() {
@@ -235,7 +263,7 @@ final class ViewShard {
     holding.set(feed.heldBytes() + takenBytes + listingBytes());
   }
 
-  private void step(Worker.Job<Long> job, long completeBeforeMicros) {
+  private void step(Worker.Job<Long> job, long completeBeforeMicros, boolean listsRaised) {
     isStepping = true;
     context.jobs.run(
         isCurrent() ? ViewJobs.Line.CURRENT : ViewJobs.Line.BEHIND,
@@ -245,6 +273,7 @@ final class ViewShard {
           failure = isDamaged() ? failure : null;
           storedBeforeMicros = completeBeforeMicros;
           takenBytes = 0;
+          hasListedRaised |= listsRaised;
           lastEndMicros = plan.startOf(openStep);
           lastEnd.release();
           stepped();
@@ -266,7 +295,7 @@ final class ViewShard {
   /** Comes a while after a round, when that round's alerts have left. */
   private void doUpkeep() {
     if (!isStepping && failure == null && isCurrent()) {
-      step(stepper::prepare, storedBeforeMicros);
+      step(stepper::prepare, storedBeforeMicros, false);
     }
     merge();
   }

@@ -47,8 +47,9 @@ final class ViewShards {
     /** Alerts pause soon, since a reader that has got them from another owner does not say so. */
     void pace(long now) {
       boolean pauses = now - askedAtMicros > Timing.SILENCE_MICROS || shard.alerts().isFarAhead();
-      shard.limitTo(
-          shard.onlyKey != null ? endMicros : pauses ? shard.storedBeforeMicros() : Micros.NEVER);
+      // A hand-over reads keys in the first window, so that must stay in the store.
+      boolean stays = shard.onlyKey != null || shard.plan().takesOverAt(endMicros);
+      shard.limitTo(stays ? endMicros : pauses ? shard.storedBeforeMicros() : Micros.NEVER);
     }
   }
 
@@ -132,9 +133,11 @@ final class ViewShards {
     for (ViewPlan plan : plans.values()) {
       int[] partitions = plan.outline.partitions(context.host.layout().partitions());
       long firstEnd =
-          context.frontierMicros()
-              - plan.outline.stepMicros()
-              - Math.min(context.recentMicros(), LEAD_MICROS);
+          Math.min(
+              plan.lastEndMicros,
+              context.frontierMicros()
+                  - plan.outline.stepMicros()
+                  - Math.min(context.recentMicros(), LEAD_MICROS));
       for (int partition : caughtUp) {
         if (Arrays.binarySearch(partitions, partition) >= 0) {
           live.computeIfAbsent(
@@ -221,7 +224,7 @@ final class ViewShards {
     return shard.plan().outline.id() == plan.outline.id()
         && shard.partition == partition
         && Objects.equals(shard.onlyKey, key)
-        && (key == null ? shard.alerts().keeps(endMicros) : shard.covers(endMicros))
+        && (key == null ? shard.keepsAlerts(endMicros) : shard.covers(endMicros))
         && (shard.feed().removed() == null
             ? plan.neededFromMicros(endMicros) <= Math.max(one.endMicros, shard.lastEndMicros())
             : plan.neededFromMicros(endMicros + (key == null ? 0 : plan.outline.stepMicros()))

@@ -4,6 +4,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Field;
 import io.tidemark.event.Kind;
+import io.tidemark.result.Heir;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewResult;
@@ -30,8 +31,10 @@ public final class AlertReplay {
    * A view, and the ends of the windows whose alerts are wanted.
    *
    * @param lastEndMicros its last window ends there, even within a step
+   * @param heir another target, or this one, whose wanted alerts follow from its raised keys
    */
-  public record Target(LiveView view, long fromMicros, long untilMicros, long lastEndMicros) {
+  public record Target(
+      LiveView view, long fromMicros, long untilMicros, long lastEndMicros, @Nullable Heir heir) {
     /** Whether it wants the window of the step with that end. */
     boolean has(long edgeMicros) {
       long endMicros = Math.min(edgeMicros, lastEndMicros);
@@ -43,7 +46,8 @@ public final class AlertReplay {
     /** An alert depends on the window before its own too. */
     public long neededFromMicros() {
       var hop = view.newest().hop();
-      return Math.max(view.sinceMicros(), hop.startOf(fromMicros) - hop.stepMicros());
+      return Math.max(
+          view.sinceMicros(), hop.startOf(Math.min(fromMicros, lastEndMicros)) - hop.stepMicros());
     }
   }
 
@@ -71,6 +75,11 @@ public final class AlertReplay {
     this.isWantedKey = isWantedKey;
     this.resources = resources;
     views = targets.stream().map(target -> new MergedView(target.view())).toList();
+    for (int index = 0; index < targets.size(); index++) {
+      if (targets.get(index).heir() != null) {
+        views.get(index).stopAt(targets.get(index).lastEndMicros());
+      }
+    }
     catalog = new ViewCatalog(fields, views.stream().map(MergedView::view).toList());
     steps = new Shuffle(resources);
   }
@@ -120,13 +129,15 @@ public final class AlertReplay {
 
   /** Comes after all events. The alerts are ordered by their end, their target and their key. */
   public void run(Replay.Progress progress, Listener listener) throws IOException {
+    var handovers = new Handovers(targets, resources, listener);
     ExternalSorter.Source sorted;
     try (Workers workers = new Workers(resources.threads(), progress)) {
       KeySweep.Wanted wanted =
           new KeySweep.Wanted() {
             @Override
             public boolean test(int view, long endMicros, boolean isRow, boolean isAlert) {
-              return isAlert && targets.get(view).has(endMicros);
+              return (isAlert && targets.get(view).has(endMicros))
+                  || handovers.needs(view, endMicros);
             }
 
             @Override
@@ -144,14 +155,17 @@ public final class AlertReplay {
       MergedView view = views.get(row.view());
       var hop = view.view().hop();
       long edgeMicros = hop.startOf(row.endMicros()) + hop.sizeMicros();
-      listener.alert(
+      handovers.take(
           row.view(),
+          row.isAlert() && targets.get(row.view()).has(edgeMicros),
           new ViewResult(
               ViewKey.of(row.key()),
               row.endMicros(),
               Status.FINAL,
               row.totals().grade(view.ruleAt(edgeMicros)),
-              view.view().values(row.totals())));
+              view.view().values(row.totals()),
+              targets.get(row.view()).view().originAt(edgeMicros)));
     }
+    handovers.finish();
   }
 }

@@ -28,6 +28,11 @@ public final class CompiledView {
     return out.string(name).string(sql).bytes(plan);
   }
 
+  /** About what it takes when saved. */
+  int sizeBytes() {
+    return name.length() + WireWriter.utf8(sql).length + plan.length;
+  }
+
   public String name() {
     return name;
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change to a running cluster. Operators ask for {@link Join}, {@link Leave}, {@link Configure}
@@ -91,8 +92,7 @@ public sealed interface MemberChange {
    * @param clockMicros the time by the proposer's clock, or 0. Its views begin after that
    * @param dropped the views whose state goes, also those that it makes anew
    * @param views one that is still there after the drops keeps its state, and takes the new HAVING
-   * @param beginsWithinWindow its views begin at the next second, and not only at the next window's
-   *     edge
+   * @param recounted those of the views made anew that count from where the dropped one did
    */
   record Define(
       int schemaVersion,
@@ -101,10 +101,30 @@ public sealed interface MemberChange {
       List<Field> added,
       List<String> dropped,
       List<CompiledView> views,
-      boolean beginsWithinWindow)
+      List<String> recounted,
+      Rules rules)
       implements MemberChange {
-    /** Saved among the dropped names. No view has it, so clients that don't know it pass it by. */
-    private static final String WITHIN_WINDOW = "";
+    /** A saved change keeps the meaning that it had in the release that saved it. */
+    public enum Rules {
+      /** As {@link #CUT_SHORT}, but its views begin only at the next window's edge. */
+      CUT_SHORT_AT_EDGE(null),
+
+      /** A replaced view may end within a step, and leaves its keys raised. A drop forgets it. */
+      CUT_SHORT(""),
+
+      /** Versions meet at a window's edge, and raised keys are handed over or cleared. */
+      VERSIONS("#");
+
+      /** Saved before the dropped names. No view has such a name. */
+      private final @Nullable String mark;
+
+      Rules(@Nullable String mark) {
+        this.mark = mark;
+      }
+    }
+
+    /** Saved before the name of a recounted view, among the dropped names. */
+    private static final String RECOUNTED = "=";
 
     public Define(
         int schemaVersion,
@@ -113,7 +133,7 @@ public sealed interface MemberChange {
         List<Field> added,
         List<String> dropped,
         List<CompiledView> views) {
-      this(schemaVersion, request, clockMicros, added, dropped, views, false);
+      this(schemaVersion, request, clockMicros, added, dropped, views, List.of(), Rules.VERSIONS);
     }
 
     private static Define readBody(WireReader in) {
@@ -122,22 +142,34 @@ public sealed interface MemberChange {
       long clockMicros = in.int64();
       List<Field> added = in.list(Field::read);
       List<String> names = in.list(WireReader::string);
-      boolean isMarked = names.indexOf(WITHIN_WINDOW) == 0;
-      List<String> dropped = List.copyOf(names.subList(isMarked ? 1 : 0, names.size()));
+      Rules rules =
+          names.indexOf(Rules.VERSIONS.mark) == 0
+              ? Rules.VERSIONS
+              : names.indexOf(Rules.CUT_SHORT.mark) == 0
+                  ? Rules.CUT_SHORT
+                  : Rules.CUT_SHORT_AT_EDGE;
+      List<String> rest = names.subList(rules.mark == null ? 0 : 1, names.size());
       return new Define(
           schemaVersion,
           request,
           clockMicros,
           added,
-          dropped,
+          rest.stream().filter(name -> !name.startsWith(RECOUNTED)).toList(),
           in.list(CompiledView::read),
-          isMarked);
+          rest.stream()
+              .filter(name -> name.startsWith(RECOUNTED))
+              .map(name -> name.substring(RECOUNTED.length()))
+              .toList(),
+          rules);
     }
 
     private List<String> savedNames() {
-      return beginsWithinWindow
-          ? Stream.concat(Stream.of(WITHIN_WINDOW), dropped.stream()).toList()
-          : dropped;
+      return Stream.of(
+              Stream.ofNullable(rules.mark),
+              dropped.stream(),
+              recounted.stream().map(name -> RECOUNTED + name))
+          .flatMap(names -> names)
+          .toList();
     }
 
     public Define withoutViews() {
@@ -146,7 +178,7 @@ public sealed interface MemberChange {
 
     public Define forRequest(long request) {
       return new Define(
-          schemaVersion, request, clockMicros, added, dropped, views, beginsWithinWindow);
+          schemaVersion, request, clockMicros, added, dropped, views, recounted, rules);
     }
   }
 

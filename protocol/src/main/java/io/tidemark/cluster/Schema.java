@@ -4,9 +4,7 @@ import io.tidemark.event.AddedField;
 import io.tidemark.event.AddedFields;
 import io.tidemark.event.Event;
 import io.tidemark.event.Field;
-import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param version how many {@link MemberChange.Define}s have been accepted
  * @param lastViewId the highest {@link SavedView#id} so far
  * @param savedBytes the size of all those changes, which every node keeps
- * @param replaced the earlier views of the present ones' names, oldest first
+ * @param ended the views that have been replaced or dropped, in that order
+ * @param forgotten those whose name was dropped under {@link MemberChange.Define.Rules#CUT_SHORT}.
+ *     Only the audit still has their alerts
  */
 public record Schema(
     int version,
@@ -33,7 +34,8 @@ public record Schema(
     List<SavedView> views,
     long lastViewId,
     long savedBytes,
-    List<ReplacedView> replaced) {
+    List<EndedView> ended,
+    List<EndedView> forgotten) {
   public static final Schema EMPTY = new Schema(0, List.of(), List.of(), 0, 0);
 
   /** The objection to a change that was compiled against another schema. */
@@ -42,21 +44,26 @@ public record Schema(
   /** Of one script's changes, which ride on every feed. */
   public static final int MAX_CHANGE_BYTES = 256 << 10;
 
-  /** Nodes greet each other with all changes. Views can still be dropped at this limit. */
-  public static final int MAX_SAVED_BYTES = 8 << 20;
+  /** Of the present views' newest statements. */
+  public static final int MAX_PRESENT_BYTES = 8 << 20;
 
   /**
-   * A view, for as long as its state is kept.
+   * Of all changes, which a node that is behind gets in one message. Views can still be dropped at
+   * this limit.
+   */
+  public static final int MAX_SAVED_BYTES = 96 << 20;
+
+  /**
+   * The versions of a name that share one state.
    *
-   * @param id never that of another view, or of this one before it was dropped or changed in more
-   *     than HAVING. It is at least its proposal's time, so not even a lost view's is used again
+   * @param id higher than that of any earlier one. It is at least its proposal's time, so not even
+   *     a lost view's is used again
+   * @param sinceMicros it counts the events from then on
+   * @param fromMicros it has the windows that end after this. Until then it is built beside the
+   *     view that it replaces
    * @param revisions oldest first. They differ only in HAVING
    */
-  public record SavedView(long id, List<Revision> revisions) {
-    public long sinceMicros() {
-      return revisions.get(0).fromMicros();
-    }
-
+  public record SavedView(long id, long sinceMicros, long fromMicros, List<Revision> revisions) {
     public Revision newest() {
       return revisions.get(revisions.size() - 1);
     }
@@ -64,31 +71,81 @@ public record Schema(
     public String name() {
       return newest().view().name();
     }
-  }
 
-  /** It grades the windows that end after {@code fromMicros}, which is later than its proposal. */
-  public record Revision(long fromMicros, CompiledView view) {}
+    public boolean isNamed(String name) {
+      return name().equalsIgnoreCase(name);
+    }
+  }
 
   /**
-   * A view that still gives its last alerts, and the one that has taken its name.
+   * It grades its view's windows that end after {@code fromMicros}, which is later than its
+   * proposal.
    *
-   * @param untilMicros the first edge of the cluster's windows at which the successor has begun
+   * @param version counts the statements that have defined the name, from 1
    */
-  public record ReplacedView(SavedView view, SavedView successor, long untilMicros) {}
+  public record Revision(int version, long fromMicros, CompiledView view) {}
 
-  /** One in which no view has been replaced. */
+  /** What becomes of the keys that are raised when a view ends. */
+  public enum Ending {
+    /** The next view has the same key, and its first alerts are changes from their grades. */
+    HANDS_OVER,
+
+    /** Each gets a closing alert. */
+    CLEARS,
+
+    /** Only under {@link MemberChange.Define.Rules#CUT_SHORT}. */
+    LEAVES_RAISED
+  }
+
+  /**
+   * A view that has no window that ends after {@code untilMicros}. Until that time has come, a
+   * further statement may bring it forward.
+   *
+   * @param lastEndMicros the end of its last window, if it has any
+   */
+  public record EndedView(SavedView view, long untilMicros, long lastEndMicros, Ending ending) {
+    public boolean hasWindows() {
+      return lastEndMicros > view.fromMicros();
+    }
+
+    /** The end of its closing alerts: behind its last window, and before any later view's first. */
+    public long closingMicros() {
+      return untilMicros + 1;
+    }
+  }
+
+  /** One in which no view has ended. */
   public Schema(
       int version, List<Field> fields, List<SavedView> views, long lastViewId, long savedBytes) {
-    this(version, fields, views, lastViewId, savedBytes, List.of());
+    this(version, fields, views, lastViewId, savedBytes, List.of(), List.of());
   }
 
-  public Optional<ReplacedView> replaced(long id) {
-    return replaced.stream().filter(one -> one.view().id() == id).findFirst();
+  public Optional<EndedView> ended(long id) {
+    return ended.stream().filter(one -> one.view().id() == id).findFirst();
   }
 
-  /** The earlier views of that name, oldest first. */
-  public List<ReplacedView> replaced(String name) {
-    return replaced.stream().filter(one -> one.view().name().equalsIgnoreCase(name)).toList();
+  /** The ended views and then the present ones, so those of one name are oldest first. */
+  public Stream<SavedView> readable() {
+    return Stream.concat(ended.stream().map(EndedView::view), views.stream());
+  }
+
+  /** The view whose raised keys that one takes over. One without windows only passes them on. */
+  public Optional<EndedView> handingOverTo(SavedView view) {
+    EndedView found = null;
+    for (EndedView one : ended) {
+      if (one.view().id() < view.id() && one.view().isNamed(view.name())) {
+        found = one.ending() != Ending.HANDS_OVER ? null : one.hasWindows() ? one : found;
+      }
+    }
+    return Optional.ofNullable(found);
+  }
+
+  /** The view whose raised keys get that one's closing alerts: itself, if it has any windows. */
+  public Optional<EndedView> clearedBy(EndedView one) {
+    if (one.ending() != Ending.CLEARS) {
+      return Optional.empty();
+    }
+    return one.hasWindows() ? Optional.of(one) : handingOverTo(one.view());
   }
 
   /** The field that was added under exactly that name. */
@@ -146,67 +203,47 @@ public record Schema(
       return Optional.of(
           "These statements take %d bytes when saved; the limit is %d. Run fewer at a time, or shorten them."
               .formatted(bytes, MAX_CHANGE_BYTES));
-    } else if (!change.views().isEmpty() && savedBytes + bytes > MAX_SAVED_BYTES) {
-      return Optional.of(
-          "A cluster saves at most %d bytes of views in its life, and this one has saved %d."
-              .formatted(MAX_SAVED_BYTES, savedBytes));
     }
-    return Optional.empty();
+    return change.views().isEmpty() ? Optional.empty() : lackOfRoom(change, bytes);
+  }
+
+  private Optional<String> lackOfRoom(MemberChange.Define change, int bytes) {
+    boolean hasVersions = change.rules() == MemberChange.Define.Rules.VERSIONS;
+    int mostSavedBytes = hasVersions ? MAX_SAVED_BYTES : MAX_PRESENT_BYTES;
+    if (savedBytes + bytes > mostSavedBytes) {
+      return Optional.of(
+          "A cluster saves at most %d bytes of statements in its life, and this one has saved %d."
+              .formatted(mostSavedBytes, savedBytes));
+    }
+    Map<String, CompiledView> present = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    views.forEach(view -> present.put(view.name(), view.newest().view()));
+    change.dropped().forEach(present::remove);
+    change.views().forEach(view -> present.put(view.name(), view));
+    long presentBytes = present.values().stream().mapToLong(CompiledView::sizeBytes).sum();
+    return presentBytes <= MAX_PRESENT_BYTES
+        ? Optional.empty()
+        : Optional.of(
+            "The views would take %d bytes when saved; the limit is %d. Drop or shorten some."
+                .formatted(presentBytes, MAX_PRESENT_BYTES));
   }
 
   Schema after(MemberChange.Define change, long proposedMicros, Settings settings) {
-    // A hold keeps a proposal's time behind the clock, though by no more than a horizon.
-    long madeMicros =
-        Math.max(
-            proposedMicros,
-            Math.min(change.clockMicros(), proposedMicros + settings.horizonMicros()));
-    long edgeMicros = settings.windowOf(madeMicros) + settings.windowMicros();
-    long secondMicros = madeMicros - Math.floorMod(madeMicros, Micros.SECOND) + Micros.SECOND;
-    long beginMicros =
-        change.beginsWithinWindow() ? Math.min(secondMicros, edgeMicros) : edgeMicros;
-    List<SavedView> next = new ArrayList<>(views);
-    next.removeIf(view -> change.dropped().stream().anyMatch(view.name()::equalsIgnoreCase));
-    long lastId = lastViewId;
-    for (CompiledView view : change.views()) {
-      SavedView old =
-          next.stream()
-              .filter(one -> one.name().equalsIgnoreCase(view.name()))
-              .findFirst()
-              .orElse(null);
-      if (old == null) {
-        lastId = Math.max(lastId + 1, proposedMicros);
-        next.add(new SavedView(lastId, List.of(new Revision(beginMicros, view))));
-      } else {
-        var revision = new Revision(Math.max(beginMicros, old.newest().fromMicros()), view);
-        next.set(
-            next.indexOf(old), new SavedView(old.id(), joined(old.revisions(), List.of(revision))));
-      }
-    }
-    List<ReplacedView> ended = new ArrayList<>(replaced);
-    for (SavedView view : views) {
-      if (change.dropped().stream().anyMatch(view.name()::equalsIgnoreCase)) {
-        next.stream()
-            .filter(one -> one.name().equalsIgnoreCase(view.name()))
-            .findFirst()
-            .ifPresentOrElse(
-                successor -> ended.add(new ReplacedView(view, successor, edgeMicros)),
-                () -> ended.removeIf(one -> one.view().name().equalsIgnoreCase(view.name())));
-      }
-    }
+    var next = new ViewSuccession(this, change, proposedMicros, settings);
     return new Schema(
         version + 1,
-        joined(fields, change.added()),
-        List.copyOf(next),
-        lastId,
+        next.fields,
+        List.copyOf(next.views),
+        next.lastId,
         savedBytes + sizeOf(change),
-        List.copyOf(ended));
+        List.copyOf(next.ended),
+        List.copyOf(next.forgotten));
   }
 
   private static int sizeOf(MemberChange change) {
     return change.writeTo(new WireWriter()).size();
   }
 
-  private static <T> List<T> joined(List<T> first, List<T> second) {
+  static <T> List<T> joined(List<T> first, List<T> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

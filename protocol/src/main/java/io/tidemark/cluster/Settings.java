@@ -316,4 +316,10 @@ public record Settings(
       throw new IllegalArgumentException("Bad setting: " + rule + ".");
     }
   }
+
+  /** When a statement from that time begins: at the next second, or a sooner edge of a window. */
+  public long statementBeginMicros(long timeMicros) {
+    long secondMicros = timeMicros - Math.floorMod(timeMicros, Micros.SECOND) + Micros.SECOND;
+    return Math.min(secondMicros, windowOf(timeMicros) + windowMicros());
+  }
 }

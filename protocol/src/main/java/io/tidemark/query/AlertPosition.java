@@ -1,7 +1,6 @@
 package io.tidemark.query;
 
 import io.tidemark.cluster.Schema;
-import io.tidemark.cluster.Settings;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
@@ -11,15 +10,19 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A place among the alerts of the views that have had one name. Those are ordered by their window's
- * end, then by view, and then by key. A place 1 µs after an end is behind that window of its own
- * view, and before that of any later one.
+ * A place among the alerts of all versions of one view. Those are ordered by their window's end and
+ * then by key. Readers keep it as the text of {@link #format}, and need not look inside.
+ *
+ * <p>Each end belongs to one version, except where a view {@linkplain Schema.Ending#LEAVES_RAISED
+ * was replaced by an earlier release}. Its last window may then end with the next one's first, and
+ * comes before it. That is why a place names its view.
  *
  * @param after the last key of that window that lies before this place, or null if none does
  * @param view the {@link ViewOutline#id} of the view that it lies in, or 0 for a plain time.
@@ -60,53 +63,64 @@ public record AlertPosition(long endMicros, @Nullable ViewKey after, long view)
     return new AlertPosition(endMicros, after, viewId);
   }
 
-  /** The first view of that name, replaced or not, that has windows after this place. */
+  /** The first view of that name, ended or not, that has alerts after this place. */
   public Optional<ViewOutline> nextView(Schema schema, String name) {
-    // A key that names no view is one of the view that had the name then.
+    List<Schema.SavedView> all = schema.readable().filter(one -> one.isNamed(name)).toList();
+    for (int i = 0; i < all.size(); i++) {
+      if (i + 1 == all.size() || !isPast(all.get(i), all.get(i + 1), schema)) {
+        ViewOutline one = ViewOutline.of(schema, all.get(i));
+        if (one.nextEndMicros(in(one, schema).endMicros, schema) != Micros.NEVER) {
+          return Optional.of(one);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean isPast(Schema.SavedView one, Schema.SavedView next, Schema schema) {
+    // A key that names no view, as release 0.2.0 gave them, is of the view that had the name then.
     boolean isBareKey = view == 0 && after != null;
-    return schema.replaced(name).stream()
-        .filter(
-            old -> isBareKey ? endMicros <= old.successor().sinceMicros() : view <= old.view().id())
-        .map(old -> ViewOutline.of(schema, old.view()))
-        .filter(old -> old.nextEndMicros(within(old).endMicros, schema) != Micros.NEVER)
-        .findFirst()
-        .or(() -> ViewOutline.find(schema, name));
+    return isBareKey
+        ? isCutShort(schema, one.id()) && next.sinceMicros() < endMicros
+        : next.id() <= view;
+  }
+
+  /** As far as that schema tells, no alert after this place has an earlier end. */
+  public long nextEndMicros(Schema schema, String name) {
+    return nextView(schema, name)
+        .map(next -> next.nextEndMicros(in(next, schema).endMicros, schema))
+        .orElse(Micros.NEVER);
   }
 
   /**
-   * Whether the name has been dropped and made again since this place. The alerts that came between
-   * are then gone.
+   * Whether alerts after this place are gone, with a {@linkplain Schema#forgotten forgotten} view.
    */
-  public boolean isInDroppedView(Schema schema, String name) {
-    return (view != 0 || after != null)
-        && schema.replaced(name).stream()
+  public boolean isInForgottenView(Schema schema, String name) {
+    long readableAfterMicros =
+        schema
+            .readable()
+            .filter(one -> one.isNamed(name))
+            .mapToLong(Schema.SavedView::sinceMicros)
             .findFirst()
-            .map(old -> ViewOutline.of(schema, old.view()))
-            .or(() -> ViewOutline.find(schema, name))
-            .filter(oldest -> view < oldest.id() && endMicros <= oldest.sinceMicros())
-            .isPresent();
+            .orElse(Micros.NEVER);
+    return endMicros <= readableAfterMicros
+        && schema.forgotten().stream()
+            .map(Schema.EndedView::view)
+            .filter(gone -> gone.isNamed(name))
+            .anyMatch(gone -> view == 0 ? gone.sinceMicros() < endMicros : gone.id() == view);
   }
 
   /** Where a reader from here goes on in that view. */
-  public AlertPosition within(ViewOutline next) {
-    return view != 0 && view < next.id() ? before(endMicros - 1) : in(0);
+  AlertPosition in(ViewOutline next, Schema schema) {
+    boolean mayShareWindow = view < next.id() && isCutShort(schema, view);
+    return (mayShareWindow ? before(endMicros - 1) : this).in(next.id());
   }
 
-  /**
-   * Where a reader stands who starts from here in that view. A plain time moves on to an edge of
-   * the cluster's windows, where it is behind no window.
-   */
-  AlertPosition startIn(ViewOutline first, Settings settings) {
-    long edgeMicros = settings.windowOf(Math.max(0, endMicros) - 1) + settings.windowMicros();
-    return view != 0 || after != null ? this : before(edgeMicros).in(first.id());
-  }
-
-  /**
-   * The same place for that view, but just after the previous end. So it skips nothing if a view
-   * with shorter steps takes the name, and cuts that window short.
-   */
-  public AlertPosition earliest(ViewOutline outline) {
-    return after != null ? this : before(outline.endFrom(endMicros) - outline.stepMicros() + 1);
+  private static boolean isCutShort(Schema schema, long viewId) {
+    return schema
+        .ended(viewId)
+        .filter(old -> old.ending() == Schema.Ending.LEAVES_RAISED)
+        .isPresent();
   }
 
   public String format() {

@@ -1,5 +1,6 @@
 package io.tidemark.query;
 
+import io.tidemark.cluster.Schema;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -18,49 +20,74 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A view's alerts in their order, merged from a chain of long polls for each partition. It holds at
- * most one answer of each, and asks for more only as its reader takes them. Use it on the loop of
- * its reads.
+ * The alerts of a view's name in their order, through all of its versions. Its law: a subscription
+ * from any position that another has given delivers exactly what that one would have gone on with.
+ *
+ * <p>It merges a chain of long polls for each partition. It holds at most one answer of each, and
+ * asks for more only as its reader takes them. Only the owners say where a version ends, so a
+ * reader whose schema is behind just waits there. Use it on the loop of its reads.
  */
 public final class AlertSubscription implements Cancellable {
+  /** The end of a subscription that has given all alerts of a name that no view has now. */
+  public static final Answer.Invalid DROPPED = new Answer.Invalid("The view has been dropped.");
+
+  /** An owner's answer for a view that has no window or alert as late as was asked for. */
+  public static final Answer.Invalid OVER =
+      new Answer.Invalid("The view had been replaced or dropped by then.");
+
   /**
    * What comes next.
    *
+   * @param view the one that has these alerts
    * @param incomplete spans of window ends, among those of this batch, whose alerts may be missing
    *     or wrong after an accepted loss
-   * @param position a new subscription from here misses and repeats nothing
-   * @param end null, unless the subscription is over, as when the view has been dropped
+   * @param position behind this batch
+   * @param end null, unless the subscription is over
    */
   public record Batch(
+      ViewOutline view,
       List<ViewResult> alerts,
       List<IncompleteSpan> incomplete,
       AlertPosition position,
-      @Nullable Answer end) {}
+      @Nullable Answer end) {
+    /** The position behind one of its alerts. */
+    public AlertPosition behind(ViewResult alert) {
+      return AlertPosition.behind(alert).in(view.id());
+    }
+  }
 
+  private static final long AWAIT_SCHEMA_MICROS = 100 * Micros.MILLI;
   private static final long ALL_PAGES_BYTES = 16 << 20;
   private static final long LEAST_PAGE_BYTES = 16 << 10;
 
   private final HedgedReads reads;
-  private final ViewOutline view;
-  private final List<Poller> pollers;
+  private ViewOutline view;
+  private List<Poller> pollers;
   private AlertPosition position;
-  private AlertPosition place;
+  private Cancellable pause = Cancellable.NOTHING;
   private @Nullable Consumer<Batch> reader;
 
-  /** A view may be late on a sound node, so reads of totals should not share {@code reads}. */
-  public AlertSubscription(HedgedReads reads, ViewOutline view, AlertPosition from) {
+  /**
+   * A view may be late on a sound node, so reads of totals should not share {@code reads}.
+   *
+   * @param known any view that has had the name
+   */
+  public AlertSubscription(HedgedReads reads, ViewOutline known, AlertPosition from) {
     this.reads = reads;
-    this.view = view;
-    AlertPosition wanted = from.within(view);
-    AlertPosition start =
-        wanted.endMicros() > view.sinceMicros()
-            ? wanted
-            : AlertPosition.before(view.sinceMicros() + 1);
-    position = start;
-    place = from.startIn(view, reads.layout().settings());
+    Schema schema = reads.layout().schema();
+    position = from;
+    String name = known.name();
+    follow(
+        from.nextView(schema, name).or(() -> ViewOutline.newest(schema, name)).orElse(known),
+        schema);
+  }
+
+  private void follow(ViewOutline next, Schema schema) {
+    view = next;
+    position = position.in(next, schema);
     pollers =
         IntStream.of(view.partitions(reads.layout().partitions()))
-            .mapToObj(partition -> new Poller(partition, start))
+            .mapToObj(partition -> new Poller(partition, position.in(0)))
             .toList();
   }
 
@@ -77,6 +104,7 @@ public final class AlertSubscription implements Cancellable {
         .sum();
   }
 
+  /** The one that it has come to. */
   public ViewOutline view() {
     return view;
   }
@@ -86,9 +114,11 @@ public final class AlertSubscription implements Cancellable {
     return position;
   }
 
-  /** The same among all views of its name. This is what a reader keeps. */
-  public AlertPosition place() {
-    return place;
+  /**
+   * As far as is known here, no further alert has an earlier end. Never if the name was dropped.
+   */
+  public long nextEndMicros() {
+    return position.nextEndMicros(reads.layout().schema(), view.name());
   }
 
   /** Calls back once, in a later turn, when the position has moved. There may be no alerts. */
@@ -105,7 +135,7 @@ public final class AlertSubscription implements Cancellable {
     AlertPosition reached =
         pollers.stream().map(poller -> poller.next).min(Comparator.naturalOrder()).orElseThrow();
     Batch batch = reached.compareTo(position) > 0 ? takeUpTo(reached) : null;
-    // One partition may have come to a replaced view's end while others still have alerts.
+    // One partition may have come to a view's end while others still have alerts.
     Answer end =
         pollers.stream()
             .filter(poller -> poller.next.equals(reached))
@@ -114,11 +144,38 @@ public final class AlertSubscription implements Cancellable {
             .orElse(null);
     if (end == null) {
       pollers.forEach(Poller::askIfDrained);
+    } else if (batch == null) {
+      Answer last = OVER.equals(end) ? goOnWithNextView() : end;
+      batch = last == null ? null : new Batch(view, List.of(), List.of(), position, last);
     }
-    if (batch != null || end != null) {
+    if (batch != null) {
       reader = null;
-      done.accept(batch != null ? batch : new Batch(List.of(), List.of(), position, end));
+      done.accept(batch);
     }
+  }
+
+  /** Returns why it can't, or null. */
+  private @Nullable Answer goOnWithNextView() {
+    Schema schema = reads.layout().schema();
+    boolean isKnown = schema.readable().anyMatch(one -> one.id() == view.id());
+    boolean isSchemaBehind = isKnown && schema.ended(view.id()).isEmpty();
+    // An accepted loss may have taken the view back, and left an earlier one.
+    Optional<ViewOutline> next =
+        !isKnown
+            ? position.in(0).nextView(schema, view.name())
+            : schema
+                .readable()
+                .filter(one -> one.isNamed(view.name()))
+                .filter(one -> isSchemaBehind ? one.id() == view.id() : one.id() > view.id())
+                .findFirst()
+                .map(one -> ViewOutline.of(schema, one));
+    if (next.isEmpty()) {
+      return DROPPED;
+    }
+    stopAsking();
+    follow(next.get(), schema);
+    pause = reads.loop().schedule(isSchemaBehind ? AWAIT_SCHEMA_MICROS : 0, this::deliver);
+    return null;
   }
 
   private Batch takeUpTo(AlertPosition reached) {
@@ -131,23 +188,30 @@ public final class AlertSubscription implements Cancellable {
         alerts.add(poller.alerts.remove());
       }
       if (poller.incompleteFromMicros <= lastEnd) {
-        long firstEnd = view.endFrom(Math.max(poller.incompleteFromMicros, position.endMicros()));
-        incomplete.add(
-            new IncompleteSpan(Math.min(firstEnd, lastEnd), view.endFrom(lastEnd + 1), true));
+        long from = Math.max(poller.incompleteFromMicros, position.endMicros());
+        long firstEnd = Math.max(view.firstEndMicros(), view.endFrom(from));
+        // The next edge may lie among a later version's windows.
+        boolean hasEnded = reads.layout().schema().ended(view.id()).isPresent();
+        long until = hasEnded ? lastEnd + 1 : view.endFrom(lastEnd + 1);
+        incomplete.add(new IncompleteSpan(Math.min(firstEnd, lastEnd), until, true));
         if (poller.next.equals(reached)) {
           poller.incompleteFromMicros = Micros.NEVER;
         }
       }
     }
     alerts.sort(Comparator.comparingLong(ViewResult::endMicros).thenComparing(ViewResult::key));
-    position = reached;
-    place = reached.in(view.id());
-    return new Batch(alerts, List.copyOf(incomplete), reached, null);
+    position = reached.in(view.id());
+    return new Batch(view, alerts, List.copyOf(incomplete), position, null);
   }
 
   @Override
   public void cancel() {
     reader = null;
+    stopAsking();
+  }
+
+  private void stopAsking() {
+    pause.cancel();
     pollers.stream()
         .flatMap(poller -> Stream.ofNullable(poller.asking))
         .forEach(Cancellable::cancel);
@@ -185,10 +249,7 @@ public final class AlertSubscription implements Cancellable {
       if (answer instanceof Answer.ViewResults page) {
         alerts.addAll(page.results());
         incompleteFromMicros = page.isFinal() ? Micros.NEVER : next.endMicros();
-        // The next window may yet be cut short, so it asks for all after the last one.
-        long endMicros = page.next().endMicros();
-        boolean isAtNextStep = endMicros > next.endMicros() && endMicros == view.endFrom(endMicros);
-        next = isAtNextStep ? page.next().earliest(view) : page.next();
+        next = page.next();
       } else {
         end = answer;
       }

@@ -108,7 +108,7 @@ public final class AnswerCodec {
           .optional(events.next());
     } else if (answer instanceof Answer.ViewResults page) {
       out.int8(VIEW_RESULTS).varint(page.status().ordinal());
-      page.next().writeTo(out.list(page.results(), (to, result) -> result.writeTo(to)));
+      page.next().writeTo(writeViewResults(out, page.results()));
     } else if (answer instanceof Answer.Unavailable unavailable) {
       out.int8(UNAVAILABLE).string(unavailable.detail());
     } else if (answer instanceof Answer.Removed removed) {
@@ -167,7 +167,7 @@ public final class AnswerCodec {
       case VIEW_RESULTS -> {
         Status status = readStatus(in);
         yield new Answer.ViewResults(
-            status, in.list(one -> ViewResult.read(one, status)), AlertPosition.read(in), 0);
+            status, readViewResults(in, status), AlertPosition.read(in), 0);
       }
       case UNAVAILABLE -> new Answer.Unavailable(in.string());
       case REMOVED -> new Answer.Removed(in.int64());
@@ -308,5 +308,23 @@ public final class AnswerCodec {
       throw new MalformedException("An answer's event is missing.");
     }
     return cursor.toEvent();
+  }
+
+  private static WireWriter writeViewResults(WireWriter out, List<ViewResult> results) {
+    List<ViewResult.Origin> origins = results.stream().map(ViewResult::origin).distinct().toList();
+    return out.list(origins, (to, origin) -> origin.writeTo(to))
+        .list(results, (to, one) -> one.writeTo(to.varint(origins.indexOf(one.origin()))));
+  }
+
+  private static List<ViewResult> readViewResults(WireReader in, Status status) {
+    List<ViewResult.Origin> origins = in.list(ViewResult.Origin::read);
+    return in.list(
+        one -> {
+          ViewResult result = ViewResult.read(one, status, origins.get(one.below(origins.size())));
+          if (result.values().size() != result.origin().valueNames().size()) {
+            throw new MalformedException("A view's result has more or fewer values than names.");
+          }
+          return result;
+        });
   }
 }

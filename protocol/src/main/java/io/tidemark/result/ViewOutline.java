@@ -2,9 +2,10 @@ package io.tidemark.result;
 
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Schema;
+import io.tidemark.cluster.ValueType;
+import io.tidemark.cluster.ViewShape;
 import io.tidemark.event.Field;
 import io.tidemark.time.Micros;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
  * All that a reader must know of a view on a cluster: how to spell its results, and whom to ask.
  *
  * @param id tells it from an earlier or later view of the same name
+ * @param fromMicros it has the windows that end after this
  * @param offsetMicros windows end this long after each multiple of the step. It is below the step
  * @param keyColumns the grouping columns, in order
  */
@@ -21,6 +23,7 @@ public record ViewOutline(
     String name,
     long id,
     long sinceMicros,
+    long fromMicros,
     long stepMicros,
     long sizeMicros,
     long offsetMicros,
@@ -31,8 +34,18 @@ public record ViewOutline(
   private static final int MOST_PAIRS = 1 << 16;
 
   public static ViewOutline of(Schema schema, Schema.SavedView view) {
-    return ViewShape.read(view.newest().view().plan())
-        .outline(view.name(), view.id(), view.sinceMicros(), schema.fields());
+    ViewShape shape = ViewShape.read(view.newest().view().plan());
+    return new ViewOutline(
+        view.name(),
+        view.id(),
+        view.sinceMicros(),
+        view.fromMicros(),
+        shape.stepMicros(),
+        shape.sizeMicros(),
+        shape.offsetMicros(),
+        shape.keyFields(schema.fields()),
+        shape.valueNames(),
+        shape.valueTypes());
   }
 
   /** Of the view that has this name, in any case. */
@@ -43,34 +56,41 @@ public record ViewOutline(
         .map(view -> of(schema, view));
   }
 
-  /**
-   * The end of a replaced view's last window. That is the one in which its successor begins, so
-   * that no event goes ungraded. If a new view's alerts would have to wait for such a window, all
-   * that are open end where it begins. So no view has a window that ends before one of an earlier
-   * view.
-   */
-  public static long lastEndMicros(Schema schema, Schema.ReplacedView replaced) {
-    long end = of(schema, replaced.view()).endFrom(replaced.untilMicros());
-    long latestEnd = Micros.BEGINNING;
-    for (Schema.ReplacedView one : schema.replaced(replaced.view().name())) {
-      latestEnd = Math.max(latestEnd, of(schema, one.view()).endFrom(one.untilMicros()));
-      if (of(schema, one.successor()).firstEndMicros() < latestEnd) {
-        latestEnd = one.untilMicros();
-        end = one.view().id() < replaced.view().id() ? end : Math.min(end, latestEnd);
-      }
-    }
-    return end;
+  /** Of the last view that has had this name, even if it has been dropped. */
+  public static Optional<ViewOutline> newest(Schema schema, String name) {
+    return schema
+        .readable()
+        .filter(view -> view.isNamed(name))
+        .reduce((earlier, later) -> later)
+        .map(view -> of(schema, view));
   }
 
-  /** The first end of one of its windows at or after that time, or never. */
-  public long nextEndMicros(long timeMicros, Schema schema) {
-    long from = Math.max(timeMicros, sinceMicros + 1);
-    Schema.ReplacedView replaced = schema.replaced(id).orElse(null);
-    if (replaced != null && from > endFrom(replaced.untilMicros())) {
-      return Micros.NEVER;
+  /** Of the view of that name that has the window with that end, or else of the present one. */
+  public static Optional<ViewOutline> find(Schema schema, String name, long endMicros) {
+    Optional<ViewOutline> present = find(schema, name);
+    if (present.isEmpty() || endMicros > present.get().fromMicros) {
+      return present;
     }
-    long lastEnd = replaced == null ? Micros.NEVER : lastEndMicros(schema, replaced);
-    return from > lastEnd ? Micros.NEVER : Math.min(endFrom(from), lastEnd);
+    return schema.ended().stream()
+        .filter(old -> old.view().isNamed(name))
+        .filter(old -> old.view().fromMicros() < endMicros && endMicros <= old.lastEndMicros())
+        .reduce((earlier, later) -> later)
+        .map(old -> of(schema, old.view()))
+        .or(() -> present);
+  }
+
+  /** The first end at or after that time of one of its windows or its closing alerts, or never. */
+  public long nextEndMicros(long timeMicros, Schema schema) {
+    long from = Math.max(timeMicros, fromMicros + 1);
+    Schema.EndedView ended = schema.ended(id).orElse(null);
+    if (ended == null) {
+      return endFrom(from);
+    } else if (from <= ended.lastEndMicros()) {
+      return Math.min(endFrom(from), ended.lastEndMicros());
+    }
+    return timeMicros <= ended.closingMicros() && schema.clearedBy(ended).isPresent()
+        ? ended.closingMicros()
+        : Micros.NEVER;
   }
 
   /** The start of the window with that end. One that was cut short starts where it would have. */
@@ -78,9 +98,14 @@ public record ViewOutline(
     return endFrom(endMicros) - sizeMicros;
   }
 
+  /** The start of a result's window. That of a closing alert is empty. */
+  public long startMicros(ViewResult result) {
+    return result.isClosing() ? result.endMicros() : startMicros(result.endMicros());
+  }
+
   /** The end of the first window that has results. */
   public long firstEndMicros() {
-    return endFrom(sinceMicros + 1);
+    return endFrom(fromMicros + 1);
   }
 
   /** The first edge of a step at or after that time. */
@@ -88,18 +113,14 @@ public record ViewOutline(
     return timeMicros + Math.floorMod(offsetMicros - timeMicros, stepMicros);
   }
 
-  /** A result's aggregates, each under its name, in the order of SELECT. */
+  /** As {@link ViewResult#named}. */
   public Map<String, Bounds> named(ViewResult result) {
-    Map<String, Bounds> named = new LinkedHashMap<>();
-    for (int place = 0; place < valueNames.size(); place++) {
-      named.put(valueNames.get(place), result.values().get(place));
-    }
-    return named;
+    return result.named();
   }
 
   /** Whether a result's window starts before the view did, and so lacks the events until then. */
   public boolean isPartial(ViewResult result) {
-    return startMicros(result.endMicros()) < sinceMicros;
+    return startMicros(result) < sinceMicros;
   }
 
   /** Whether it groups by {@code key}, so that each of its keys has all events in one partition. */

@@ -61,7 +61,7 @@ public enum Format {
 
   /** Nodes talk only if they share it. Builds that do can replace each other node by node. */
   PEER_MESSAGES(Scope.PEERS, 11, 11),
-  /** Versions 3 and 4 only have further queries. */
+  /** Versions 3 and 4 have further queries. Views need version 4. */
   CLIENT_PROTOCOL(Scope.CLIENTS, 2, 4),
 
   /** The answers under {@code /v1/history}. It rises with each stored format that they contain. */

@@ -8,14 +8,12 @@ import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
-import io.tidemark.liveview.ViewPlan;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Bounds;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.testkit.world.World;
-import io.tidemark.views.LiveViews;
 import io.tidemark.views.sql.SqlChange;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -65,8 +63,7 @@ class FutureViewWindowsTest {
 
   private Bounds idsAt(long endMicros) {
     Schema schema = world.layout().schema();
-    ViewOutline view =
-        new ViewPlan(new LiveViews().of(schema).get(0), schema.fields(), settings).outline();
+    ViewOutline view = ViewOutline.of(schema, schema.views().get(0));
     ViewKey key = ViewKey.of(List.of("k"));
     Query query =
         new Query.KeyOfView(

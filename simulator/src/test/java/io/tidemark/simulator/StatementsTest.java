@@ -11,8 +11,8 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Kind;
 import io.tidemark.host.MessageTopic;
-import io.tidemark.liveview.ViewOwner;
 import io.tidemark.query.AlertPosition;
+import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.recovery.loss.DiskLoss;
@@ -127,7 +127,7 @@ class StatementsTest {
       three.await("an answer", () -> answers.size() > before);
     }
     assertThat(((Answer.Found) answers.get(0)).event().fields()).isEmpty();
-    assertThat(answers.get(1)).isEqualTo(ViewOwner.DROPPED);
+    assertThat(answers.get(1)).isEqualTo(AlertSubscription.OVER);
   }
 
   @Test

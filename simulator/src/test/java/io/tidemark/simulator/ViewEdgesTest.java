@@ -9,7 +9,6 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.host.Counter;
-import io.tidemark.liveview.ViewOwner;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
@@ -18,6 +17,7 @@ import io.tidemark.query.Query;
 import io.tidemark.result.AlertGrade;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
+import io.tidemark.testkit.OldStatements;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Stamp;
 import io.tidemark.views.sql.SqlChange;
@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,11 +57,10 @@ class ViewEdgesTest {
       world.runFor(300 * MILLI);
     }
     world.runFor(20 * SECOND);
-    Reader next = new Reader(view());
     world.runFor(20 * SECOND);
 
-    assertThat(old.end).isEqualTo(ViewOwner.DROPPED);
-    assertThat(Stream.concat(old.alerted.stream(), next.alerted.stream())).containsAll(shops);
+    assertThat(old.subscription.view()).isEqualTo(view());
+    assertThat(old.alerted).containsAll(shops);
   }
 
   @Test
@@ -80,7 +78,7 @@ class ViewEdgesTest {
     world.runFor(10 * SECOND);
 
     assertThat(late.alerted).containsExactly("shop");
-    assertThat(late.end).isEqualTo(ViewOwner.DROPPED);
+    assertThat(late.subscription.view()).isEqualTo(view());
     world.runFor(40 * SECOND);
     assertThat(cluster.node(0).viewLoad().diskBytes()).isZero();
   }
@@ -123,7 +121,7 @@ class ViewEdgesTest {
     Reader late = new Reader(old, from);
     world.runFor(4 * SECOND);
 
-    assertThat(late.end).isEqualTo(ViewOwner.DROPPED);
+    assertThat(late.subscription.view()).isEqualTo(view());
     assertThat(late.alerted).containsExactly("shop");
   }
 
@@ -148,7 +146,7 @@ class ViewEdgesTest {
     define("spent", 1, 100);
     world.runFor(3 * SECOND);
 
-    assertThat(old.end).isEqualTo(ViewOwner.DROPPED);
+    assertThat(old.subscription.view()).isEqualTo(view());
   }
 
   @Test
@@ -159,24 +157,22 @@ class ViewEdgesTest {
     define("spent", 1, 100);
     world.runFor(3 * SECOND);
 
-    assertThat(old.end).isEqualTo(ViewOwner.DROPPED);
+    assertThat(old.subscription.view()).isEqualTo(view());
   }
 
   @Test
-  void aPaymentInALongOpenStepIsGradedThoughAShorterStepReplacesIt() {
+  void aPaymentInALongOpenStepIsStillGradedWhereAnOldStatementHasCutItShort() {
     start(Map.of());
     Reader old = new Reader(define("total", 60, 100));
     world.runFor(2 * SECOND);
     pay(Event.authorization("a", "shop", 900));
     world.runFor(2 * SECOND);
-    Reader next = new Reader(define("spent", 1, 100));
+    cluster.agree(OldStatements.of(change("spent", 1, 100)));
     world.runFor(3 * SECOND);
 
-    assertThat(old.end).isEqualTo(ViewOwner.DROPPED);
+    assertThat(old.subscription.view()).isEqualTo(view());
     assertThat(old.alerted).containsExactly("shop");
-    assertThat(old.subscription.position())
-        .isEqualTo(AlertPosition.before(view().sinceMicros() + 1));
-    assertThat(next.alerted).isEmpty();
+    assertThat(old.lastEndMicros).isEqualTo(view().sinceMicros());
   }
 
   @Test
@@ -187,7 +183,7 @@ class ViewEdgesTest {
     pay(Event.authorization("a", "shop", 900));
     world.runFor(5 * SECOND);
     long before = eventsRead();
-    define("spent", 1, 100);
+    cluster.agree(OldStatements.of(change("spent", 1, 100)));
     world.runFor(3 * SECOND);
 
     assertThat(old.alerted).containsExactly("shop");
@@ -237,7 +233,7 @@ class ViewEdgesTest {
     for (int read = 0; read < 12; read++) {
       var answer = (Answer.ViewResults) ask(0, view, edge + 30 * SECOND);
       if (answer.completeBeforeMicros() > stamp.earliest() || read == 11) {
-        assertThat(answer.results().get(0).values().get(0).value()).isEqualTo(900);
+        assertThat(answer.results().get(0).values().get(0).value()).isEqualByComparingTo("900");
       }
     }
   }
@@ -279,11 +275,11 @@ class ViewEdgesTest {
     return view();
   }
 
-  private MemberChange change(String name, int stepSeconds, long limit) {
+  private MemberChange.Define change(String name, int stepSeconds, long limit) {
     return compile(SQL.formatted(name, stepSeconds, limit));
   }
 
-  private MemberChange compile(String sql) {
+  private MemberChange.Define compile(String sql) {
     return SqlChange.compile(
             sql, world.layout().schema(), world.layout().settings(), world.nowMicros())
         .orElseThrow();
@@ -319,7 +315,7 @@ class ViewEdgesTest {
   private final class Reader {
     final List<Object> alerted = new ArrayList<>();
     final AlertSubscription subscription;
-    Answer end;
+    long lastEndMicros;
 
     Reader(ViewOutline view) {
       this(view, 0);
@@ -336,8 +332,8 @@ class ViewEdgesTest {
       batch.alerts().stream()
           .filter(alert -> alert.grade() != AlertGrade.NONE)
           .forEach(alert -> alerted.add(alert.key().values().get(0)));
-      end = batch.end();
-      if (end == null) {
+      batch.alerts().forEach(alert -> lastEndMicros = alert.endMicros());
+      if (batch.end() == null) {
         subscription.next(this::take);
       }
     }

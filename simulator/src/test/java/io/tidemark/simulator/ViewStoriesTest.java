@@ -10,7 +10,6 @@ import io.tidemark.cluster.Schema;
 import io.tidemark.event.Event;
 import io.tidemark.host.Counter;
 import io.tidemark.host.MessageTopic;
-import io.tidemark.liveview.ViewPlan;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -27,8 +26,6 @@ import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.views.AlertScreen;
-import io.tidemark.views.LiveView;
-import io.tidemark.views.LiveViews;
 import io.tidemark.views.sql.SqlChange;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -180,7 +177,8 @@ class ViewStoriesTest {
     end(subscribers, 20);
 
     run("DROP VIEW damaged");
-    world.runFor(10 * SECOND);
+    // It is kept for half a minute, for the readers of its closing alerts.
+    world.runFor(40 * SECOND);
     long messages = world.network().traffic(0).messages(MessageTopic.VIEWS);
     send(3, 40, 20);
     assertThat(world.network().traffic(0).messages(MessageTopic.VIEWS)).isEqualTo(messages);
@@ -442,6 +440,25 @@ class ViewStoriesTest {
     end(List.of(follow(view, 0)), 10);
   }
 
+  @Test
+  void manyRaisedKeysAreHandedOverAndClearedInPagesAlsoAfterARestartOfAll() {
+    ViewOutline view = create("many", 60, ID, KEY, 0);
+    List<AlertSubscriber> subscribers = new ArrayList<>(List.of(follow(view, 0)));
+    send(2, 2_000, 20);
+    ModelView.Sum ofSome =
+        new ModelView.Sum(
+            null, false, new ModelView.Filter("device = 'd1'", e -> "d1".equals(e.device())));
+    propose(
+        model("many", 60, ID, KEY, 0).with(List.of(List.of(new ModelView.Limit(ofSome, true, 0)))));
+    send(3, 2_000, 2);
+    run("DROP VIEW many");
+    IntStream.range(0, nodes.size()).forEach(this::restart);
+    story.awaitWhole();
+    subscribers.get(0).moveTo(nodes.reads(2, false));
+    subscribers.add(follow(view, 1));
+    end(subscribers, 20_000);
+  }
+
   /** Each rule has an aggregate of its own, but a negative one has only a selected one. */
   private static ModelView tuned(int rule) {
     var filter = new ModelView.Filter("amount < " + (100 + rule), e -> e.amount() < 100 + rule);
@@ -486,10 +503,7 @@ class ViewStoriesTest {
     ModelView view = model(name, seconds, group, counted, limit);
     nodes.views().proposed(view);
     run(view.sql());
-    Schema schema = world.layout().schema();
-    List<LiveView> all = new LiveViews().of(schema);
-    ViewOutline outline =
-        new ViewPlan(all.get(all.size() - 1), schema.fields(), world.layout().settings()).outline();
+    ViewOutline outline = ViewOutline.find(world.layout().schema(), name).orElseThrow();
     nodes.views().opened(outline, view.sql());
     return outline;
   }

@@ -3,8 +3,8 @@ package io.tidemark.views;
 import static io.tidemark.views.expr.Expression.call;
 
 import io.tidemark.cluster.CompiledView;
-import io.tidemark.result.ValueType;
-import io.tidemark.result.ViewShape;
+import io.tidemark.cluster.ValueType;
+import io.tidemark.cluster.ViewShape;
 import io.tidemark.views.expr.Expression;
 import io.tidemark.views.expr.Expression.Literal;
 import io.tidemark.views.expr.ExpressionCodec;

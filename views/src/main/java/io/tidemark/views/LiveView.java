@@ -1,5 +1,9 @@
 package io.tidemark.views;
 
+import io.tidemark.result.AlertGrade;
+import io.tidemark.result.Status;
+import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewResult;
 import java.util.List;
 
 /**
@@ -11,7 +15,7 @@ import java.util.List;
  */
 public record LiveView(long id, long sinceMicros, List<Revision> revisions) {
   /** It grades the windows that end after {@code fromMicros}. */
-  public record Revision(long fromMicros, View view) {}
+  public record Revision(int version, long fromMicros, View view) {}
 
   public View newest() {
     return revisions.get(revisions.size() - 1).view();
@@ -21,12 +25,38 @@ public record LiveView(long id, long sinceMicros, List<Revision> revisions) {
     return newest().name();
   }
 
-  /** The definition that grades the window with that end. */
-  public View at(long windowEndMicros) {
+  /** It has the windows that end after this. */
+  public long fromMicros() {
+    return revisions.get(0).fromMicros();
+  }
+
+  /** The one that grades the window with that end. */
+  public Revision at(long windowEndMicros) {
     int index = revisions.size() - 1;
     while (index > 0 && revisions.get(index).fromMicros() >= windowEndMicros) {
       index--;
     }
-    return revisions.get(index).view();
+    return revisions.get(index);
+  }
+
+  /** That of the results of the window with that end. */
+  public ViewResult.Origin originAt(long windowEndMicros) {
+    return new ViewResult.Origin(at(windowEndMicros).version(), newest().valueNames(), false);
+  }
+
+  /** The alert that clears a key when the view ends. It has the values of an empty window. */
+  public ViewResult closingAlert(ViewKey key, long endMicros) {
+    View view = newest();
+    return new ViewResult(
+        key,
+        endMicros,
+        Status.FINAL,
+        AlertGrade.NONE,
+        view.values(new ViewTotals(view)),
+        closingOrigin());
+  }
+
+  public ViewResult.Origin closingOrigin() {
+    return new ViewResult.Origin(at(Long.MAX_VALUE).version(), newest().valueNames(), true);
   }
 }

@@ -27,7 +27,9 @@ public final class LiveViews {
         .forEach(revisions::add);
     for (Schema.Revision next :
         saved.revisions().subList(revisions.size(), saved.revisions().size())) {
-      revisions.add(new LiveView.Revision(next.fromMicros(), ViewCodec.decode(next.view())));
+      long fromMicros = Math.max(saved.fromMicros(), next.fromMicros());
+      revisions.add(
+          new LiveView.Revision(next.version(), fromMicros, ViewCodec.decode(next.view())));
     }
     return new LiveView(saved.id(), saved.sinceMicros(), List.copyOf(revisions));
   }

@@ -99,9 +99,14 @@ public final class MergedView {
     return older.changes() < changes() ? changeMicros.get(older.changes()) : Micros.NEVER;
   }
 
-  /** What grades the window with that end. No window that ends by {@code since} has a grade. */
+  /** What grades the window with that end. None before its first has a grade. */
   public AlertRule ruleAt(long endMicros) {
     return requireNonNull(rules.lowerEntry(endMicros)).getValue();
+  }
+
+  /** Makes {@link #nextRuleEnd} stop at that end too. */
+  public void stopAt(long endMicros) {
+    rules.put(endMicros - 1, ruleAt(endMicros));
   }
 
   /** The next window's end at which another rule applies, or {@code Long.MAX_VALUE}. */

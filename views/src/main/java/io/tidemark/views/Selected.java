@@ -1,7 +1,7 @@
 package io.tidemark.views;
 
+import io.tidemark.cluster.ValueType;
 import io.tidemark.result.Bounds;
-import io.tidemark.result.ValueType;
 import io.tidemark.views.expr.Exact;
 import io.tidemark.views.expr.Interval;
 import java.math.BigDecimal;

@@ -2,8 +2,8 @@ package io.tidemark.views;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.cluster.ViewShape;
 import io.tidemark.result.Bounds;
-import io.tidemark.result.ViewShape;
 import io.tidemark.views.expr.Expression;
 import io.tidemark.views.expr.Operator;
 import java.util.ArrayList;

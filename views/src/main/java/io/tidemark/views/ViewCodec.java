@@ -1,7 +1,7 @@
 package io.tidemark.views;
 
 import io.tidemark.cluster.CompiledView;
-import io.tidemark.result.ViewShape;
+import io.tidemark.cluster.ViewShape;
 import io.tidemark.views.expr.Expression;
 import io.tidemark.views.expr.ExpressionCodec;
 import io.tidemark.views.expr.Operator;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import io.tidemark.result.AlertGrade;
 import io.tidemark.result.Bounds;
 import io.tidemark.result.Status;
+import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -27,29 +28,34 @@ public final class ViewJson {
     valueNames = view.valueNames().stream().map(SerializedString::new).toList();
   }
 
-  /** Writes a final. */
+  /** Writes a final of a view that has only ever had this version. */
   public void write(JsonGenerator out, List<Object> key, long endMicros, ViewTotals totals)
       throws IOException {
     out.writeStartObject();
-    writeMembers(
-        out, key, endMicros, Status.FINAL, totals.grade(view.having()), view.values(totals));
+    writeWindow(out, view.name(), 1, key, view.hop().startOf(endMicros), endMicros);
+    writeOutcome(out, Status.FINAL, totals.grade(view.having()), valueNames, view.values(totals));
     out.writeEndObject();
   }
 
   /** {@code completeBeforeMicros} is written only if the result is provisional. */
-  public void write(
-      JsonGenerator out, ViewResult result, long sinceMicros, long completeBeforeMicros)
+  public static void write(
+      JsonGenerator out, ViewOutline view, ViewResult result, long completeBeforeMicros)
       throws IOException {
     out.writeStartObject();
-    writeMembers(
+    writeWindow(
         out,
+        view.name(),
+        result.version(),
         result.key().values(),
-        result.endMicros(),
-        result.status(),
-        result.grade(),
-        result.values());
-    if (view.hop().startOf(result.endMicros()) < sinceMicros) {
+        view.startMicros(result),
+        result.endMicros());
+    List<SerializedString> names = view.valueNames().stream().map(SerializedString::new).toList();
+    writeOutcome(out, result.status(), result.grade(), names, result.values());
+    if (view.isPartial(result)) {
       out.writeBooleanField("partial", true);
+    }
+    if (result.isClosing()) {
+      out.writeBooleanField("closing", true);
     }
     if (result.status() == Status.PROVISIONAL) {
       out.writeNumberField("complete_before", completeBeforeMicros);
@@ -57,22 +63,32 @@ public final class ViewJson {
     out.writeEndObject();
   }
 
-  private void writeMembers(
+  private static void writeWindow(
       JsonGenerator out,
+      String name,
+      int version,
       List<Object> key,
-      long endMicros,
-      Status status,
-      AlertGrade grade,
-      List<Bounds> values)
+      long startMicros,
+      long endMicros)
       throws IOException {
-    out.writeStringField("view", view.name());
+    out.writeStringField("view", name);
+    out.writeNumberField("version", version);
     out.writeArrayFieldStart("key");
     for (Object value : key) {
       out.writeObject(value);
     }
     out.writeEndArray();
-    out.writeNumberField("window_start", view.hop().startOf(endMicros));
+    out.writeNumberField("window_start", startMicros);
     out.writeNumberField("window_end", endMicros);
+  }
+
+  private static void writeOutcome(
+      JsonGenerator out,
+      Status status,
+      AlertGrade grade,
+      List<SerializedString> valueNames,
+      List<Bounds> values)
+      throws IOException {
     out.writeStringField("status", status.text());
     out.writeStringField("grade", grade.code());
     out.writeObjectFieldStart("values");

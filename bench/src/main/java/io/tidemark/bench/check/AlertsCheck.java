@@ -49,6 +49,7 @@ final class AlertsCheck {
     long bytes = Math.min(MOST_SAMPLE_BYTES, Runtime.getRuntime().maxMemory() / 8) / views.size();
     return new ViewSample(
         definition,
+        view.version(),
         view.sinceMicros(),
         received(view),
         plan.workload().rate().highest() * plan.workload().lengthMicros() / Micros.SECOND,

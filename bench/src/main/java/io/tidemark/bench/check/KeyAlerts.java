@@ -52,11 +52,13 @@ final class KeyAlerts implements Measures {
   }
 
   private final View view;
+  private final ViewResult.Origin origin;
   private final long stepMicros;
   private final long sizeMicros;
   private final Map<Measure, List<Tally>> tallies = new EnumMap<>(Measure.class);
 
-  private KeyAlerts(View view) {
+  private KeyAlerts(View view, int version) {
+    origin = new ViewResult.Origin(version, view.valueNames(), false);
     this.view = view;
     stepMicros = view.hop().stepMicros();
     sizeMicros = view.hop().sizeMicros();
@@ -66,8 +68,9 @@ final class KeyAlerts implements Measures {
   }
 
   /** In order. No midpoint is before {@code sinceMicros}. */
-  static List<ViewResult> of(View view, long sinceMicros, ViewKey key, List<Row> rows) {
-    return new KeyAlerts(view).alerts(sinceMicros, key, rows);
+  static List<ViewResult> of(
+      View view, int version, long sinceMicros, ViewKey key, List<Row> rows) {
+    return new KeyAlerts(view, version).alerts(sinceMicros, key, rows);
   }
 
   private List<ViewResult> alerts(long sinceMicros, ViewKey key, List<Row> rows) {
@@ -83,7 +86,7 @@ final class KeyAlerts implements Measures {
       }
       AlertGrade grade = grade();
       if (grade != before) {
-        alerts.add(new ViewResult(key, end, Status.FINAL, grade, view.values(this)));
+        alerts.add(new ViewResult(key, end, Status.FINAL, grade, view.values(this), origin));
       }
       before = grade;
     }

@@ -28,6 +28,7 @@ final class ViewSample {
   private static final int ALERTED_KEYS = 200;
 
   private final View view;
+  private final int version;
   private final long sinceMicros;
   private final long mostRows;
   private final double share;
@@ -37,8 +38,15 @@ final class ViewSample {
   private long rows;
 
   /** Of the run's {@code events} it keeps {@code mostRows}, by giving up its busiest keys. */
-  ViewSample(View view, long sinceMicros, Stream<ViewResult> alerts, double events, long mostRows) {
+  ViewSample(
+      View view,
+      int version,
+      long sinceMicros,
+      Stream<ViewResult> alerts,
+      double events,
+      long mostRows) {
     this.view = view;
+    this.version = version;
     this.sinceMicros = sinceMicros;
     this.mostRows = mostRows;
     share = mostRows / events / 2;
@@ -107,7 +115,8 @@ final class ViewSample {
     return byKey.entrySet().parallelStream()
         .flatMap(
             key ->
-                KeyAlerts.of(view, sinceMicros, ViewKey.of(key.getKey()), key.getValue()).stream())
+                KeyAlerts.of(view, version, sinceMicros, ViewKey.of(key.getKey()), key.getValue())
+                    .stream())
         .toList();
   }
 }

@@ -61,10 +61,15 @@ public final class WorkloadStatements {
     List<AlertRecorder> recorders = new ArrayList<>();
     for (Schema.SavedView saved : schema.views()) {
       ViewOutline view = ViewOutline.of(schema, saved);
-      long knownFrom = knownFromMicros(view, saved.newest().fromMicros(), seen.plan());
+      // The first alerts may be changes from an earlier version's grades.
+      long ownFrom = view.firstEndMicros() + (schema.handingOverTo(saved).isPresent() ? 1 : 0);
+      long knownFrom =
+          Math.max(ownFrom, knownFromMicros(view, saved.newest().fromMicros(), seen.plan()));
       byte[] plan = saved.newest().view().plan().array();
       seen.alerts()
-          .add(new ReceivedAlerts.Followed(view.name(), view.sinceMicros(), knownFrom, plan));
+          .add(
+              new ReceivedAlerts.Followed(
+                  view.name(), saved.newest().version(), view.sinceMicros(), knownFrom, plan));
       recorders.add(AlertRecorder.start(reader.view(view), seen));
     }
     return recorders;

@@ -29,7 +29,8 @@ public final class ReceivedAlerts {
    *
    * @param knownFromMicros the alerts of earlier ends may depend on events of another run
    */
-  public record Followed(String name, long sinceMicros, long knownFromMicros, byte[] plan) {
+  public record Followed(
+      String name, int version, long sinceMicros, long knownFromMicros, byte[] plan) {
     public View definition() {
       return ViewCodec.decode(new CompiledView(name, "", plan));
     }
@@ -48,12 +49,16 @@ public final class ReceivedAlerts {
   public record Window(String view, long endMicros, FinalArrivals.Arrival arrival, byte[] encoded) {
     /** As one subscriber had it at {@code timeMicros}. */
     public static Window of(String view, long endMicros, long timeMicros, List<ViewResult> alerts) {
-      byte[] encoded = new WireWriter().list(alerts, (out, alert) -> alert.writeTo(out)).toBytes();
+      byte[] encoded =
+          new WireWriter()
+              .list(alerts, (out, alert) -> alert.writeTo(alert.origin().writeTo(out)))
+              .toBytes();
       return new Window(view, endMicros, new FinalArrivals.Arrival(1, timeMicros, 0, 0), encoded);
     }
 
     public List<ViewResult> alerts() {
-      return new WireReader(encoded).list(in -> ViewResult.read(in, Status.FINAL));
+      return new WireReader(encoded)
+          .list(in -> ViewResult.read(in, Status.FINAL, ViewResult.Origin.read(in)));
     }
   }
 

@@ -50,7 +50,7 @@ class AlertsCheckTest {
       new FakeCluster(WorkloadFixtures.traffic("'rate': [[0, 600]]", Map.of()));
   private final List<ViewResult> alerts = byBruteForce();
   private final ReceivedAlerts.Followed followed =
-      new ReceivedAlerts.Followed("spend", SINCE, SINCE, ViewCodec.encode(VIEW).plan().array());
+      new ReceivedAlerts.Followed("spend", 1, SINCE, SINCE, ViewCodec.encode(VIEW).plan().array());
 
   @Test
   void rightAlertsPass() {
@@ -92,7 +92,7 @@ class AlertsCheckTest {
 
   @Test
   void aFullSampleGivesUpItsBusiestKeyAsAWhole() {
-    ViewSample sample = new ViewSample(VIEW, 0, Stream.empty(), 1, 4);
+    ViewSample sample = new ViewSample(VIEW, 1, 0, Stream.empty(), 1, 4);
     for (String key : "busy busy quiet busy busy busy".split(" ", -1)) {
       sample.offer(
           new CountedEvent(0, false, 0, 0, 1, 2, 1), new Object[] {"a", key, "", 2 * LIMIT, null});
@@ -109,7 +109,9 @@ class AlertsCheckTest {
     Bounds sum = old.values().get(0);
     Bounds other = new Bounds(sum.value(), sum.low(), sum.high().add(BigDecimal.ONE));
     alerts.set(
-        0, new ViewResult(old.key(), old.endMicros(), old.status(), old.grade(), List.of(other)));
+        0,
+        new ViewResult(
+            old.key(), old.endMicros(), old.status(), old.grade(), List.of(other), old.origin()));
   }
 
   private void deliver(int subscribers) {
@@ -170,6 +172,11 @@ class AlertsCheckTest {
     int over = (int) LongStream.of(low, value, high).filter(sum -> sum > LIMIT).count();
     Bounds sum = Bounds.of(value, low, high);
     return new ViewResult(
-        ViewKey.of(List.of(key)), end, Status.FINAL, AlertGrade.values()[over], List.of(sum));
+        ViewKey.of(List.of(key)),
+        end,
+        Status.FINAL,
+        AlertGrade.values()[over],
+        List.of(sum),
+        new ViewResult.Origin(1, VIEW.valueNames(), false));
   }
 }

@@ -2,13 +2,12 @@ package io.tidemark.cli.audit;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidemark.cli.audit.Checkpoint.Statements;
 import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Schema;
 import io.tidemark.event.Field;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
+import io.tidemark.result.Heir;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
 import io.tidemark.time.Micros;
@@ -17,70 +16,84 @@ import io.tidemark.views.LiveViews;
 import io.tidemark.views.ViewJson;
 import java.io.IOException;
 import java.io.StringWriter;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view that a cluster has, or once had.
  *
- * @param lastEndMicros where a replacement has ended its last window, or never
- * @param droppedMicros when a DROP of its name cut its streams short, or never
+ * @param lastEndMicros where its last window ends, or never
+ * @param closingMicros the end of its closing alerts, or never
+ * @param droppedMicros when a DROP by a release before 0.4.0 cut its streams short, or never
+ * @param heir where its raised keys go
  */
 record AuditedView(
-    LiveView live, ViewOutline outline, long lastEndMicros, long droppedMicros, ViewJson format) {
-  /**
-   * In the order of their making. A replaced view's last window may end with its successor's first.
-   */
+    LiveView live,
+    ViewOutline outline,
+    long lastEndMicros,
+    long closingMicros,
+    long droppedMicros,
+    @Nullable Heir heir) {
+  /** In the order of their making. */
   static List<AuditedView> allOf(Layout newest) {
-    Map<Long, LiveView> views = new TreeMap<>();
-    Map<Long, Long> lastEnds = new TreeMap<>();
-    Map<Long, Long> drops = new TreeMap<>();
-    LiveViews decoder = new LiveViews();
-    Layout layout = new Layout(newest.founding());
-    for (Proposal script : Statements.before(Micros.NEVER, newest)) {
-      layout = layout.after(script);
-      Schema schema = layout.schema();
-      Set<Long> served = new HashSet<>();
-      for (LiveView view : decoder.of(schema)) {
-        views.put(view.id(), view);
-        served.add(view.id());
-      }
-      for (Schema.ReplacedView old : schema.replaced()) {
-        lastEnds.put(old.view().id(), ViewOutline.lastEndMicros(schema, old));
-        served.add(old.view().id());
-      }
-      views.keySet().stream()
-          .filter(id -> !served.contains(id))
-          .forEach(id -> drops.putIfAbsent(id, script.timeMicros() + 1));
+    Schema schema = newest.schema();
+    long never = Micros.NEVER;
+    Map<Long, AuditedView> all = new TreeMap<>();
+    for (Schema.SavedView view : schema.views()) {
+      all.put(view.id(), of(schema, view, never, never, never, null));
     }
+    for (Schema.EndedView old : schema.ended()) {
+      long closing = schema.clearedBy(old).isPresent() ? old.closingMicros() : never;
+      Heir heir = Heir.of(schema, old).orElse(null);
+      all.put(old.view().id(), of(schema, old.view(), old.lastEndMicros(), closing, never, heir));
+    }
+    for (Schema.EndedView old : schema.forgotten()) {
+      all.put(
+          old.view().id(),
+          of(schema, old.view(), old.lastEndMicros(), never, old.untilMicros() + 1, null));
+    }
+    return List.copyOf(all.values());
+  }
 
-    return views.values().stream()
-        .map(
-            view ->
-                new AuditedView(
-                    view,
-                    view.newest()
-                        .shape()
-                        .outline(
-                            view.name(), view.id(), view.sinceMicros(), newest.schema().fields()),
-                    lastEnds.getOrDefault(view.id(), Micros.NEVER),
-                    drops.getOrDefault(view.id(), Micros.NEVER),
-                    new ViewJson(view.newest())))
-        .toList();
+  private static AuditedView of(
+      Schema schema,
+      Schema.SavedView view,
+      long lastEnd,
+      long closing,
+      long dropped,
+      @Nullable Heir heir) {
+    return new AuditedView(
+        new LiveViews().decode(view),
+        ViewOutline.of(schema, view),
+        lastEnd,
+        closing,
+        dropped,
+        heir);
+  }
+
+  /** That of its alerts with that end. */
+  ViewResult.Origin originAt(long endMicros) {
+    return endMicros == closingMicros
+        ? live.closingOrigin()
+        : live.originAt(outline.endFrom(endMicros));
   }
 
   boolean isNamed(String name) {
     return outline.name().equalsIgnoreCase(name);
   }
 
-  /** Whether that line has the window, the key's size and the values of one of its alerts. */
+  /**
+   * Whether that line has the version, the window, the key's size and the values of one of its
+   * alerts.
+   */
   boolean mayHave(JsonNode alert, long endMicros) {
     long startMicros = outline.startMicros(endMicros);
     return Math.min(outline.endFrom(endMicros), lastEndMicros) == endMicros
+        && alert.path("version").asInt(originAt(endMicros).version())
+            == originAt(endMicros).version()
         && alert.path("key").size() == outline.keyColumns().size()
         && IntStream.range(0, outline.keyColumns().size())
             .filter(place -> outline.keyColumns().get(place).type() != Field.Type.STRING)
@@ -91,11 +104,13 @@ record AuditedView(
         && alert.path("partial").asBoolean() == (startMicros < outline.sinceMicros());
   }
 
-  /** The ends of its windows. */
+  /** The ends of its windows, and of its closing alerts. */
   Ranges life() {
     long firstEnd = Math.min(outline.firstEndMicros(), lastEndMicros);
-    return Ranges.of(Math.max(firstEnd, outline.sinceMicros() + 1), Micros.NEVER)
-        .within(Micros.BEGINNING, Math.min(lastEndMicros + 1, droppedMicros));
+    Ranges windows =
+        Ranges.of(Math.max(firstEnd, outline.fromMicros() + 1), Micros.NEVER)
+            .within(Micros.BEGINNING, Math.min(lastEndMicros + 1, droppedMicros));
+    return closingMicros == Micros.NEVER ? windows : windows.with(closingMicros, closingMicros + 1);
   }
 
   /** The ends of the windows whose alerts depend on those times, give or take a margin. */
@@ -110,7 +125,7 @@ record AuditedView(
   String toJson(ViewResult alert) throws IOException {
     StringWriter text = new StringWriter();
     try (JsonGenerator out = AuditCommand.JSON.createGenerator(text)) {
-      format.write(out, alert, outline.sinceMicros(), 0);
+      ViewJson.write(out, outline, alert, 0);
     }
     return text.toString();
   }

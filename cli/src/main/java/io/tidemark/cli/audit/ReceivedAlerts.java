@@ -47,7 +47,7 @@ final class ReceivedAlerts {
           .thenComparingInt(Alert::view)
           .thenComparing(alert -> alert.result().key());
 
-  /** A view's streams end when it is dropped, and so miss the alerts that are on their way. */
+  /** Before 0.4.0 a view's streams ended when it was dropped, without the alerts on their way. */
   private static final long ON_THEIR_WAY_MICROS = 3 * Micros.SECOND;
 
   private final Path file;
@@ -65,8 +65,9 @@ final class ReceivedAlerts {
   private final Map<Long, Alert> lastsBeforeDrop = new HashMap<>();
 
   /**
-   * Lines of the window that a view shares with its successor, where either may have given them.
-   * Each is the list of its readings, and stands under each of those until one is expected.
+   * Lines of the window that a view shares with its successor, where either may have given them,
+   * since releases before 0.4.0 wrote no version. Each is the list of its readings, and stands
+   * under each of those until one is expected.
    */
   private final Map<Alert, List<List<Alert>>> ambiguous = new LinkedHashMap<>();
 
@@ -123,7 +124,7 @@ final class ReceivedAlerts {
     List<AuditedView> owners = fitting.isEmpty() ? alive.subList(0, 1) : fitting;
     List<Alert> readings = new ArrayList<>();
     for (AuditedView owner : owners) {
-      readings.add(new Alert(views.indexOf(owner), parse(json, endMicros, owner.outline())));
+      readings.add(new Alert(views.indexOf(owner), parse(json, endMicros, owner)));
     }
     AuditedView view = owners.get(0);
     Alert alert = readings.get(0);
@@ -137,7 +138,7 @@ final class ReceivedAlerts {
             one -> ambiguous.computeIfAbsent(one, unused -> new ArrayList<>()).add(readings));
         return;
       }
-      if (json.required("window_start").asLong() != view.outline().startMicros(endMicros)
+      if (json.required("window_start").asLong() != view.outline().startMicros(alert.result())
           || json.path("partial").asBoolean() != view.outline().isPartial(alert.result())) {
         report("it has " + json + ", but that window makes it ", alert);
       }
@@ -145,13 +146,15 @@ final class ReceivedAlerts {
       for (Object value : key) {
         row = value instanceof Long whole ? row.number(whole) : row.text((String) value);
       }
-      alert.result().writeTo(row.tail().varint(alert.result().status().ordinal()));
+      ViewResult result = alert.result();
+      result.writeTo(result.origin().writeTo(row.tail().varint(result.status().ordinal())));
       sorter.add(row);
     }
   }
 
   /** Numbers may be strings, as keys are in Kafka's records. */
-  private static ViewResult parse(JsonNode json, long endMicros, ViewOutline view) {
+  private static ViewResult parse(JsonNode json, long endMicros, AuditedView owner) {
+    ViewOutline view = owner.outline();
     List<Object> key = new ArrayList<>();
     for (Field column : view.keyColumns()) {
       String text = json.required("key").required(key.size()).asText();
@@ -171,7 +174,11 @@ final class ReceivedAlerts {
         endMicros,
         Status.valueOf(json.required("status").asText().toUpperCase(Locale.ROOT)),
         AlertGrade.valueOf(json.required("grade").asText().toUpperCase(Locale.ROOT)),
-        values);
+        values,
+        new ViewResult.Origin(
+            json.path("version").asInt(owner.originAt(endMicros).version()),
+            view.valueNames(),
+            json.path("closing").asBoolean()));
   }
 
   private static @Nullable BigDecimal number(JsonNode json, String name) {
@@ -298,6 +305,9 @@ final class ReceivedAlerts {
         in.number();
       }
     }
-    return new Alert(view, ViewResult.read(in.tail(), in.tail().oneOf(Status.values())));
+    return new Alert(
+        view,
+        ViewResult.read(
+            in.tail(), in.tail().oneOf(Status.values()), ViewResult.Origin.read(in.tail())));
   }
 }

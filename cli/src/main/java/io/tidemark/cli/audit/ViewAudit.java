@@ -9,6 +9,7 @@ import io.tidemark.history.Ranges;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.replay.AlertReplay;
 import io.tidemark.replay.ReplayResources;
+import io.tidemark.result.Heir;
 import io.tidemark.result.Result;
 import io.tidemark.result.ViewResult;
 import io.tidemark.server.runtime.SetupException;
@@ -95,7 +96,7 @@ final class ViewAudit {
             .filter(
                 view ->
                     request.names().isEmpty() || request.names().stream().anyMatch(view::isNamed))
-            .filter(view -> !scope.endsOf(view).isEmpty())
+            .filter(view -> !scope.endsOf(view).isEmpty() || wantedHeirOf(view) != null)
             .toList();
     if (chosen.size() > AlertReplay.MAX_VIEWS) {
       throw new SetupException(
@@ -103,6 +104,14 @@ final class ViewAudit {
               .formatted(chosen.size(), AlertReplay.MAX_VIEWS));
     }
     return chosen;
+  }
+
+  /**
+   * The alerts of a view's heir need that view's last window, even from before the audit's time.
+   */
+  private @Nullable Heir wantedHeirOf(AuditedView view) {
+    Heir heir = view.heir();
+    return heir != null && scope.hasEnd(heir.endMicros()) ? heir : null;
   }
 
   AuditReport.Alerts run(
@@ -135,9 +144,12 @@ final class ViewAudit {
       throws IOException {
     List<AlertReplay.Target> targets = new ArrayList<>();
     for (AuditedView view : views) {
-      Range ends = scope.endsOf(view).list().get(0);
+      List<Range> ends = scope.endsOf(view).list();
+      long from = ends.isEmpty() ? view.lastEndMicros() + 1 : ends.get(0).from();
+      long until = ends.isEmpty() ? from : ends.get(ends.size() - 1).until();
       targets.add(
-          new AlertReplay.Target(view.live(), ends.from(), ends.until(), view.lastEndMicros()));
+          new AlertReplay.Target(
+              view.live(), from, until, view.lastEndMicros(), wantedHeirOf(view)));
     }
     long shareBytes = ParallelJobs.BUDGET_BYTES;
     var resources =
@@ -176,10 +188,16 @@ final class ViewAudit {
                 Micros.BEGINNING,
                 scripts.size() > known ? scripts.get(known).timeMicros() : Micros.NEVER);
     Ranges wanted = scope.endsOf(view);
-    Ranges open =
-        wanted.within(
-            view.endsNeeding(
-                Ranges.of(Micros.BEGINNING, Micros.NEVER).without(sure), marginMicros));
+    Ranges unsure = Ranges.of(Micros.BEGINNING, Micros.NEVER).without(sure);
+    Ranges open = wanted.within(view.endsNeeding(unsure, marginMicros));
+    for (AuditedView earlier : views) {
+      Heir heir = wantedHeirOf(earlier);
+      if (heir != null
+          && heir.view() == view.outline().id()
+          && earlier.endsNeeding(unsure, marginMicros).contains(earlier.lastEndMicros())) {
+        open = open.with(heir.endMicros(), heir.endMicros() + 1);
+      }
+    }
     for (Range ends : open.list()) {
       findings.note(
           "The alerts of %s from %d %s were left out: the logs may lack events or statements of that time."

@@ -49,13 +49,26 @@ public final class SqlCommand implements Runnable {
         options
             .out()
             .printf(
-                "view   %s, since %s%n",
+                "view   %s, version %d, since %s%n",
                 view.get("name").asText(),
-                Instant.EPOCH.plus(view.get("since").asLong(), ChronoUnit.MICROS));
+                view.get("version").asInt(),
+                instant(view.get("since").asLong()));
+        if (schema.path("restarted").valueStream().anyMatch(view.get("name")::equals)) {
+          options
+              .out()
+              .printf(
+                  "       Its counts start again. Its first window ends at %s, and windows are partial until %s.%n",
+                  instant(view.get("first_window_end").asLong()),
+                  instant(view.get("since").asLong() + view.get("size").asLong()));
+        }
       }
       options.out().println("The statements are in force.");
     }
     options.out().flush();
+  }
+
+  private static Instant instant(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
   }
 
   private byte[] read() {

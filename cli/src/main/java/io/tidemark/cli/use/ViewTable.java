@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 
 /** Prints a view's results as they come: as a table's rows, or as the JSON that they came in. */
 final class ViewTable {
-  private static final String ROW = "%-24s  %-24s %-9s %-20s %s%n";
+  private static final String ROW = "%-24s  %-7s  %-24s %-9s %-20s %s%n";
 
   private final PrintWriter out;
   private final boolean json;
@@ -25,15 +25,18 @@ final class ViewTable {
     }
     JsonNode result = NodeHttp.JSON.readTree(line);
     if (!hasHeading) {
-      out.printf(ROW, "WINDOW END", "KEY", "GRADE", "STATUS", "VALUES");
+      out.printf(ROW, "WINDOW END", "VERSION", "KEY", "GRADE", "STATUS", "VALUES");
       hasHeading = true;
     }
     out.printf(
         ROW,
         TextFormats.instant(result.get("window_end").asLong()),
+        result.get("version").asText(),
         TextFormats.list(result.get("key")),
         result.get("grade").asText(),
-        result.get("status").asText() + (result.path("partial").asBoolean() ? ", partial" : ""),
+        result.get("status").asText()
+            + (result.path("partial").asBoolean() ? ", partial" : "")
+            + (result.path("closing").asBoolean() ? ", closing" : ""),
         result
             .get("values")
             .propertyStream()

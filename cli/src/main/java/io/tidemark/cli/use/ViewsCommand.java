@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
 public final class ViewsCommand {
   @Command(name = "list", description = "Lists the views. With --json, each has its SQL.")
   static final class ListAll implements Callable<Integer> {
-    private static final String ROW = "%-24s %-24s %6s %6s  %-20s %s%n";
+    private static final String ROW = "%-24s %-7s  %-24s %6s %6s  %-20s %s%n";
 
     @Mixin private ClusterOptions options;
 
@@ -42,7 +42,7 @@ public final class ViewsCommand {
       } else if (options.json) {
         views.forEach(options.out()::println);
       } else {
-        options.out().printf(ROW, "VIEW", "SINCE", "STEP", "SIZE", "KEY", "VALUES");
+        options.out().printf(ROW, "VIEW", "VERSION", "SINCE", "STEP", "SIZE", "KEY", "VALUES");
         views.forEach(this::printRow);
       }
       return ExitCodes.OK;
@@ -54,6 +54,7 @@ public final class ViewsCommand {
           .printf(
               ROW,
               view.get("name").asText(),
+              view.get("version").asText(),
               TextFormats.instant(view.get("since").asLong()),
               Micros.format(view.get("step").asLong()),
               Micros.format(view.get("size").asLong()),
@@ -112,7 +113,7 @@ public final class ViewsCommand {
   @Command(
       name = "alerts",
       description =
-          "Follows a view's alerts: each change of a key's grade. If its node fails, it goes on at another, and misses and repeats none.",
+          "Follows a view's alerts: each change of a key's grade, through all of its versions. If its node fails, it goes on at another, and misses and repeats none.",
       footer = {
         "%nIt goes on through the windows that an accepted loss has left incomplete, and names them on stderr.",
         "%nExits with 0 at --to or after --count alerts; " + ExitCodes.USUAL

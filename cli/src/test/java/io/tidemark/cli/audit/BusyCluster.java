@@ -40,8 +40,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -136,26 +137,31 @@ final class BusyCluster {
 
   /** Returns once the cluster has accepted the statements. */
   void run(String sql) {
+    run(sql, UnaryOperator.identity());
+  }
+
+  void run(String sql, UnaryOperator<MemberChange.Define> saving) {
     Layout before = world.layout();
     propose(
         0,
-        SqlChange.compile(sql, before.schema(), before.settings(), world.nowMicros())
-            .orElseThrow());
+        saving.apply(
+            SqlChange.compile(sql, before.schema(), before.settings(), world.nowMicros())
+                .orElseThrow()));
     await(() -> world.layout().schema().version() > before.schema().version());
   }
 
-  /** Follows a view from its beginning, through the first node. */
-  void follow(ViewOutline view, Consumer<ViewResult> listener) {
+  /** Follows a view's name from its beginning, through the first node. */
+  void follow(ViewOutline view, BiConsumer<ViewOutline, ViewResult> listener) {
     Host host = world.machine(0).host();
     var reads = HedgedReads.at(0, host::layout, nodes.get(0).querySender(), host.loop());
     host.loop()
         .execute(() -> pull(new AlertSubscription(reads, view, AlertPosition.before(0)), listener));
   }
 
-  private static void pull(AlertSubscription alerts, Consumer<ViewResult> listener) {
+  private static void pull(AlertSubscription alerts, BiConsumer<ViewOutline, ViewResult> listener) {
     alerts.next(
         batch -> {
-          batch.alerts().forEach(listener);
+          batch.alerts().forEach(alert -> listener.accept(batch.view(), alert));
           if (batch.end() == null) {
             pull(alerts, listener);
           }

@@ -29,7 +29,9 @@ public final class CheckpointSample {
             1,
             List.of(new Field("card", Field.Type.STRING)),
             List.of("old"),
-            List.of(new CompiledView("v", "CREATE", new byte[] {1})));
+            List.of(new CompiledView("v", "CREATE", new byte[] {1})),
+            List.of(),
+            MemberChange.Define.Rules.CUT_SHORT_AT_EDGE);
     return Checkpoint.of(
             "a b",
             Settings.DEFAULTS,

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
+import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
 import io.tidemark.server.runtime.SetupException;
+import io.tidemark.testkit.OldStatements;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
@@ -17,12 +19,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -49,7 +51,10 @@ class ViewAuditTest {
   @TempDir Path folder;
   @TempDir Path files;
   private final Random random = new Random(45);
-  private final Map<AuditedView, List<ViewResult>> received = new LinkedHashMap<>();
+
+  /** By the view's id. Earlier subscribers don't add to a new map. */
+  private Map<Long, List<ViewResult>> received = new TreeMap<>();
+
   private BusyCluster cluster;
 
   /** One view gets another HAVING, and the other starts afresh under its name. */
@@ -72,11 +77,10 @@ class ViewAuditTest {
         "ALTER TABLE events ADD card STRING; ALTER TABLE events ADD till BIGINT;"
             + SPEND.formatted("total > 900")
             + CARDS.formatted(4));
-    follow(0);
-    follow(1);
+    follow("spend");
+    follow("cards");
     pay(12);
     cluster.run(SPEND.formatted("total > 300 OR COUNT(DISTINCT key) > 2") + CARDS.formatted(6));
-    follow(2);
     pay(16);
   }
 
@@ -116,6 +120,7 @@ class ViewAuditTest {
             "incomplete", List.of(one.replace("final", "incomplete")),
             "that window makes it", List.of(one.replace("start\":1", "start\":2")),
             "the logs do not give", List.of(one, one.replace("[\"c", "[\"x")),
+            "\"version\":7", List.of(one.replaceFirst("\"version\":\\d+", "\"version\":7")),
             "no such view", List.of(one, one.replace("spend", "other")));
     for (var forgery : forgeries.entrySet()) {
       List<String> lines = new ArrayList<>(got);
@@ -167,15 +172,19 @@ class ViewAuditTest {
         CREATE OR REPLACE VIEW alike AS SELECT COUNT(*) AS %s
         FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '10' SECONDS, INTERVAL '10' MINUTES))
         WHERE amount > %d GROUP BY card, window_start, window_end HAVING COUNT(*) > 0""";
-    received.clear();
+    received = new TreeMap<>();
     cluster.world.runFor(11 * SECOND - cluster.world.nowMicros() % (10 * SECOND));
     for (int turn = 0; turn < 3; turn++) {
-      cluster.run(sql.formatted(turn < 2 ? "n" : "m", turn));
-      follow(3 + turn);
+      cluster.run(sql.formatted(turn < 2 ? "n" : "m", turn), OldStatements::of);
+      if (turn == 0) {
+        follow("alike");
+      }
       pay(turn == 0 ? 2 : 10);
     }
     cluster.world.runFor(30 * SECOND);
-    List<String> got = receivedLines();
+    // Release 0.3.0 wrote no version.
+    List<String> got =
+        receivedLines().stream().map(line -> line.replaceFirst("\"version\":\\d+,", "")).toList();
     AuditSource source = folders();
     var span = new WindowSpan(START, cluster.world.nowMicros() - 10 * SECOND);
     assertThat(audit(source, span, AuditPart.WHOLE, got).findings()).isEmpty();
@@ -192,21 +201,59 @@ class ViewAuditTest {
   }
 
   @Test
+  void theLogsGiveHandOversAndClosingAlertsAlsoForATimeThatBeginsWithThem() throws IOException {
+    String longer = CARDS.formatted(60).replace("n > 3", "n > 1");
+    cluster.run(longer);
+    pay(5);
+    // The second of these has no window, and passes the keys on.
+    cluster.run(
+        longer.replace("'2' SECONDS", "'30' SECONDS")
+            + SPEND.formatted("total > 0").replace("BY card", "BY key"));
+    cluster.run(longer.replace("n > 1", "n > 0").replace("GROUP", "WHERE amount > 0 GROUP"));
+    pay(5);
+    cluster.run("DROP VIEW cards");
+    pay(3);
+    cluster.world.runFor(30 * SECOND);
+    List<String> got = receivedLines();
+    AuditSource source = folders();
+
+    assertThat(got)
+        .anyMatch(line -> line.contains("cards") && line.contains("closing"))
+        .anyMatch(line -> line.contains("spend") && line.contains("closing"));
+    assertThat(exported(source, WindowSpan.ALL, 2)).containsExactlyInAnyOrderElementsOf(got);
+    for (AuditedView view : AuditedView.allOf(cluster.world.layout())) {
+      if (view.heir() != null) {
+        var span = new WindowSpan(view.heir().endMicros(), view.heir().endMicros() + 2 * SECOND);
+        assertThat(exported(source, span, 1))
+            .containsExactlyInAnyOrderElementsOf(
+                got.stream().filter(line -> span.contains(endOf(line))).toList());
+      }
+    }
+    List<String> lines = new ArrayList<>(got);
+    lines.remove(got.stream().filter(line -> line.contains("closing")).findFirst().orElseThrow());
+    assertThat(audit(source, WindowSpan.ALL, AuditPart.WHOLE, lines).findings())
+        .singleElement()
+        .satisfies(found -> assertThat(found.detail()).contains("it lacks"));
+  }
+
+  @Test
   void theLogsGiveTheWindowsThatWereCutShort() throws IOException {
     String sql =
         """
         CREATE OR REPLACE VIEW cut AS SELECT COUNT(DISTINCT id) AS n, SUM(amount) AS total
         FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '%d' SECONDS))
         GROUP BY card, window_start, window_end HAVING n > 0""";
-    received.clear();
+    received = new TreeMap<>();
     for (int seconds : List.of(3_600, 60, 1)) {
-      cluster.run(sql.formatted(seconds));
-      follow(3 + received.size());
+      cluster.run(sql.formatted(seconds), OldStatements::of);
+      if (seconds == 3_600) {
+        follow("cut");
+      }
       pay(4);
     }
     cluster.world.runFor(20 * SECOND);
 
-    assertThat(received.values()).allMatch(alerts -> alerts.size() > 10);
+    assertThat(received.values()).hasSize(3).allMatch(alerts -> alerts.size() > 10);
     var span = new WindowSpan(START, cluster.world.nowMicros() - 10 * SECOND);
     AuditReport report = audit(folders(), span, AuditPart.WHOLE, receivedLines());
     assertThat(report.findings()).isEmpty();
@@ -218,8 +265,8 @@ class ViewAuditTest {
     cluster.world.machine(0).crash();
     cluster.world.runFor(5 * SECOND);
     AcceptedLossAuditTest.lose(cluster, Set.of(1, 2));
-    received.clear();
-    follow(0);
+    received = new TreeMap<>();
+    follow("spend");
     cluster.world.runFor(15 * SECOND);
     long later = cluster.world.nowMicros();
     pay(5);
@@ -232,10 +279,11 @@ class ViewAuditTest {
     assertThat(Files.readAllLines(files.resolve("export"))).anyMatch(line -> endOf(line) > later);
   }
 
-  private void follow(int number) {
-    AuditedView view = AuditedView.allOf(cluster.world.layout()).get(number);
-    received.put(view, new ArrayList<>());
-    cluster.follow(view.outline(), received.get(view)::add);
+  private void follow(String name) {
+    Map<Long, List<ViewResult>> into = received;
+    cluster.follow(
+        ViewOutline.find(cluster.world.layout().schema(), name).orElseThrow(),
+        (view, alert) -> into.computeIfAbsent(view.id(), id -> new ArrayList<>()).add(alert));
   }
 
   /** Some ids come again with other contents, and many stamps straddle an edge. */
@@ -261,9 +309,9 @@ class ViewAuditTest {
 
   private List<String> receivedLines() throws IOException {
     List<String> lines = new ArrayList<>();
-    for (var view : received.entrySet()) {
-      for (ViewResult alert : view.getValue()) {
-        lines.add(view.getKey().toJson(alert));
+    for (AuditedView view : AuditedView.allOf(cluster.world.layout())) {
+      for (ViewResult alert : received.getOrDefault(view.outline().id(), List.of())) {
+        lines.add(view.toJson(alert));
       }
     }
     return lines;

@@ -30,6 +30,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -81,6 +82,32 @@ class SqlTest {
     JsonNode answer = post(0, "/v1/sql", SCRIPT.replace("MINUTE", "HOUR"));
     assertThat(answer.at("/views/0/since").asLong()).isBetween(before, now());
     assertThat(post(0, "/v1/sql", "ALTER TABLE events ADD till STRING").path("fields")).hasSize(3);
+  }
+
+  @Test
+  void theCommandSaysWhenCountsStartAgain() throws Exception {
+    nodes = LocalCluster.start(new LocalSpec(dir).nodes(1).detached(true)).awaitReady().addresses();
+    String view =
+        """
+        CREATE OR REPLACE VIEW spend AS SELECT key, SUM(amount) AS total
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' MINUTE))
+        WHERE %s GROUP BY key, window_start, window_end HAVING %s""";
+    List<String> said = new ArrayList<>();
+    for (String script :
+        List.of(
+            view.formatted("amount > 0", "total > 1"),
+            view.formatted("amount > 0", "total > 2"),
+            view.formatted("amount > 0", "COUNT(*) > 2"),
+            view.formatted("amount > 1", "COUNT(*) > 2"),
+            "ALTER TABLE events ADD till STRING")) {
+      said.add(
+          tidemark("sql", "--dir", dir, Files.writeString(files.resolve("a.sql"), script)).out());
+    }
+
+    assertThat(said)
+        .map(text -> text.contains("counts start again"))
+        .containsExactly(false, false, false, true, false);
+    assertThat(said.get(3)).contains("spend, version 4, since");
   }
 
   @Test

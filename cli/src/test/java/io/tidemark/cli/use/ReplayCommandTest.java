@@ -44,7 +44,7 @@ class ReplayCommandTest {
     assertThat(Files.readAllLines(rows)).hasSize(23 + 6);
     assertThat(Files.readAllLines(alerts).get(0).replace('"', '\''))
         .isEqualTo(
-            "{'view':'card_testing','key':['books'],'window_start':1797239946000000,"
+            "{'view':'card_testing','version':1,'key':['books'],'window_start':1797239946000000,"
                 + "'window_end':1797240006000000,'status':'final','grade':'possible',"
                 + "'values':{'cards':{'value':4,'low':4,'high':5}}}");
   }

@@ -14,6 +14,7 @@ import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
 import io.tidemark.result.Bounds;
 import io.tidemark.result.Status;
+import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
 import io.tidemark.server.http.HttpTestClient;
 import io.tidemark.server.http.OnCluster;
@@ -139,49 +140,43 @@ class ViewReadersTest {
   }
 
   @Test
-  void aPositionLeadsThroughAReplacedViewAndAllOfItsSuccessor() throws IOException {
-    long last =
-        SavedEventsFixture.replaceViewWithinAStep(SharedClusters.node(0), "passed", shared -> {});
+  void aPositionAndTheCommandLeadThroughAReplacedViewAndItsSuccessor() throws IOException {
+    var change =
+        SavedEventsFixture.replaceViewWithinAStep(SharedClusters.node(0), "passed", at -> {});
+    long last = change.endMicros();
     List<String> alerts = new ArrayList<>();
     AlertPosition stored = AlertPosition.before(0);
     try (TidemarkClient client = connect()) {
-      for (long from : List.of(last - Micros.SECOND + 1, last)) {
-        assertThat(client.view("passed", AlertPosition.before(from)).outline().valueNames())
-            .containsExactly("former");
-      }
-      OneAlert over = new OneAlert(client.view("passed", stored), AlertPosition.before(last + 1));
-      assertThatThrownBy(over.alert::join).hasMessageContaining("dropped");
-      assertThat(
-              SharedClusters.node(0)
-                  .get(
-                      "/v1/views/passed/alerts?to=" + (last + 2),
-                      "Last-Event-ID",
-                      over.stream.join().position().format())
-                  .body())
-          .doesNotContain("latter");
       while (alerts.size() < 4) {
         ViewReader view = client.view("passed", stored);
         OneAlert one = new OneAlert(view, stored);
-        one.alert
-            .thenAccept(
-                alert ->
-                    alerts.add(view.outline().valueNames().get(0) + alert.key().values().get(0)))
-            .exceptionally(
-                end -> {
-                  assertThat(end).hasMessageContaining("dropped");
-                  return null;
-                })
-            .join();
+        ViewResult alert = one.alert.join();
+        assertThat(view.result(alert.key().values(), alert.endMicros(), WAIT).join())
+            .isEqualTo(alert);
+        assertThat(one.view.valueNames()).containsExactlyElementsOf(alert.named().keySet());
+        alerts.add(
+            one.view.valueNames().get(0)
+                + alert.key().values().get(0)
+                + " "
+                + alert.grade().code());
         stored = AlertPosition.parse(one.stream.join().position().format());
       }
     }
 
-    assertThat(alerts).containsExactly("former2", "former3", "latter1", "latter2");
-    for (long from : List.of(last, 0L)) {
-      Run byTime = run("alerts", "passed", "--from=" + from, "--to=" + (last + 1), "--json");
+    assertThat(alerts)
+        .containsExactly("former2 certain", "former3 certain", "latter1 certain", "latter3 none");
+    for (long from : List.of(last, 0L, last + 1)) {
+      Run byTime =
+          run(
+              "alerts",
+              "passed",
+              "--from=" + from,
+              "--to=" + (last + change.stepMicros() + 1),
+              "--json");
       assertThat(byTime.out().lines())
           .map(line -> line.contains("former") ? "former" : "latter")
-          .containsExactly("former", "former", "latter", "latter");
+          .isEqualTo(
+              List.of("former", "former", "latter", "latter").subList(from > last ? 2 : 0, 4));
     }
     assertThat(run("alerts", "passed", "--from=" + (last + 1), "--to=" + (last + 2)))
         .matches(after -> after.exit() == 0 && after.out().isEmpty());
@@ -189,7 +184,7 @@ class ViewReadersTest {
   }
 
   @Test
-  void aDayThatIsCutShortIsGivenToThoseWhoStartByItsEndAndToNoOthers() throws IOException {
+  void aReaderAndItsStreamGoOnWhenADayGivesWayToASecond() throws IOException {
     String sql =
         """
         CREATE OR REPLACE VIEW cut AS SELECT id, COUNT(*) AS n
@@ -200,22 +195,17 @@ class ViewReadersTest {
     try (TidemarkClient client = connect()) {
       sql(sql.formatted("DAY"));
       ViewReader daily = client.view("cut");
+      OneAlert open = new OneAlert(daily, AlertPosition.before(0));
       pay("a-before");
       sql(sql.formatted("SECOND"));
-      long cut = client.view("cut").outline().sinceMicros();
-      pay("a-after");
+      long after = pay("a-after");
       long late = pay("a-late");
 
-      assertThat(run("alerts", "cut", "--from=" + cut, "--to=" + (cut + 1), "--json").out())
-          .hasLineCount(1)
-          .contains("a-before", "\"window_start\":" + cut / day * day, "\"window_end\":" + cut);
+      assertThat(open.alert.join()).isEqualTo(daily.result(List.of("a-after"), after, WAIT).join());
+      assertThat(daily.result(List.of("a-after"), WAIT).join().version()).isEqualTo(2);
       assertThat(run("alerts", "cut", "--from=0", "--to=" + (late + 1), "--json").out())
-          .hasLineCount(3);
-      assertThat(firstKey(client, AlertPosition.before(cut))).isEqualTo("a-before");
-      assertThat(firstKey(client, AlertPosition.before(cut + 1))).isEqualTo("a-after");
-      OneAlert over = new OneAlert(daily, AlertPosition.before(late - Micros.SECOND + 1));
-      assertThatThrownBy(over.alert::join).hasMessageContaining("dropped");
-      assertThat(firstKey(client, over.stream.join().position())).isEqualTo("a-late");
+          .hasLineCount(2);
+      assertThat(firstKey(client, AlertPosition.before(after + 1))).isEqualTo("a-late");
     }
     sql("DROP VIEW cut");
   }
@@ -264,35 +254,18 @@ class ViewReadersTest {
   }
 
   @Test
-  void anIdFromBeforeADropIsRefusedAlthoughTheNameIsInUseAgain() throws IOException {
+  void anIdOrAPositionFromBeforeADropGoesOnInTheViewThatHasTheNameAgain() throws IOException {
     try (TidemarkClient client = connect()) {
       AlertPosition stored = positionBeforeMakingAgain(client, "again");
-      long since = client.view("again").outline().sinceMicros();
-      String span = "/v1/views/again/alerts?to=" + (since + 2);
-      HttpTestClient node = SharedClusters.node(0);
+      ViewOutline again = client.view("again").outline();
+      String span = "/v1/views/again/alerts?to=" + (again.firstEndMicros() + 1);
 
-      assertThat(node.get(span, "Last-Event-ID", stored.format()))
-          .matches(reply -> reply.status() == 404 && reply.body().contains("dropped"));
-      assertThat(node.get(span + "&from=0").body()).contains("event: end");
-      // A node that has missed the drop gives such an id to a reader who starts after it.
-      String later = AlertPosition.before(since + 1).in(stored.view()).format();
-      assertThat(node.get(span, "Last-Event-ID", later).body()).contains("event: end");
+      assertThat(SharedClusters.node(0).get(span, "Last-Event-ID", stored.format()).body())
+          .contains("event: end");
+      OneAlert resumed = new OneAlert(client.view("again", stored), stored);
+      SharedClusters.await(() -> again.equals(resumed.view));
     }
     sql("DROP VIEW again");
-  }
-
-  @Test
-  void soIsAPosition() throws IOException {
-    try (TidemarkClient client = connect()) {
-      AlertPosition stored = positionBeforeMakingAgain(client, "anew");
-
-      assertThatThrownBy(() -> client.view("anew", stored))
-          .isExactlyInstanceOf(TidemarkException.class)
-          .hasMessageContaining("dropped");
-      assertThat(client.view("anew", AlertPosition.before(0)).outline())
-          .isEqualTo(client.view("anew").outline());
-    }
-    sql("DROP VIEW anew");
   }
 
   private static AlertPosition positionBeforeMakingAgain(TidemarkClient client, String name) {
@@ -311,8 +284,15 @@ class ViewReadersTest {
     final CompletableFuture<ViewResult> alert =
         new CompletableFuture<ViewResult>().orTimeout(60, TimeUnit.SECONDS);
 
+    volatile ViewOutline view;
+
     OneAlert(ViewReader view, AlertPosition from) {
       stream.complete(view.subscribe(from, this));
+    }
+
+    @Override
+    public void onView(ViewOutline next) {
+      view = next;
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.server.runtime.HostPort;
@@ -62,7 +63,7 @@ public record PeerHello(
     boolean current,
     long lastLoss) {
   static final int MAX_BYTES = 8 << 10;
-  static final int MAX_HISTORY_BYTES = 16 << 20;
+  static final int MAX_HISTORY_BYTES = Schema.MAX_SAVED_BYTES + (16 << 20);
 
   /** From a process that only asks for the layout, and then hangs up. */
   static final int NO_LAYOUT = -1;

@@ -15,7 +15,6 @@ import io.tidemark.server.security.Credentials;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,10 +24,10 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class OldViewReadersTest {
   @Test
-  void oneThatWouldSkipAViewsFirstAlertsIsToldToUpgrade(@TempDir Path dir) throws Exception {
-    var spec = new LocalSpec(dir).nodes(1).secure(true).settings(Map.of("window", "5s"));
+  void oneThatKnowsNoVersionsIsToldToUpgrade(@TempDir Path dir) throws Exception {
+    var spec = new LocalSpec(dir).nodes(1).secure(true);
     try (LocalCluster cluster = LocalCluster.start(spec).awaitReady()) {
-      assertThat(alerts(cluster, 2))
+      assertThat(alerts(cluster, 3))
           .isInstanceOf(Answer.Invalid.class)
           .asString()
           .contains("upgrade");

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /**
  * Events with their own stamps, so that their results are known beforehand. They are saved once,
@@ -125,15 +125,15 @@ public final class SavedEventsFixture {
     return start;
   }
 
+  /** The end of a replaced view's last window, and the step of both views. */
+  public record Switch(long endMicros, long stepMicros) {}
+
   /**
-   * Makes a view with the value {@code former}, and replaces it by one with {@code latter}. In the
-   * window that they share, the first alerts for the amounts 2 and 3, and the second for 1 and 2.
-   *
-   * @param between is given that window's end before the replacement
-   * @return that end
+   * Replaces a view within a step, and then saves the amounts 1 to 3 in that step. The view with
+   * the column {@code former} takes 2 and 3, and that with {@code latter} 1 and 2.
    */
-  public static long replaceViewWithinAStep(
-      HttpTestClient node, String name, LongConsumer between) {
+  public static Switch replaceViewWithinAStep(
+      HttpTestClient node, String name, Consumer<Switch> between) {
     String sql =
         """
         CREATE OR REPLACE VIEW %s AS SELECT amount, COUNT(*) AS %s
@@ -144,7 +144,7 @@ public final class SavedEventsFixture {
       runSql(node, "DROP VIEW IF EXISTS " + name);
       runSql(node, sql.formatted(name, "former", seconds, name, 1));
       long end = (SharedClusters.now() / step + 2) * step;
-      between.accept(end);
+      between.accept(new Switch(end, step));
       SharedClusters.await(() -> SharedClusters.now() > end - step);
       runSql(node, sql.formatted(name, "latter", seconds, name, 3));
       long start = holdFreshWindow(node, name);
@@ -158,7 +158,7 @@ public final class SavedEventsFixture {
       node.call("DELETE", "/v1/holds/" + name, "");
       // On a busy machine the step may have been too short for all that.
       if (start < end) {
-        return end;
+        return new Switch(end, step);
       }
     }
   }

@@ -73,7 +73,7 @@ class ViewCallsTest {
         .isEqualTo(
             HttpTestClient.parse(
                 """
-                {"view": "spree", "key": ["a/b", -5], "window_start": %d, "window_end": %d, "status": "final", "grade": "likely",
+                {"view": "spree", "version": 1, "key": ["a/b", -5], "window_start": %d, "window_end": %d, "status": "final", "grade": "likely",
                  "values": {"n": {"value": 2, "low": 1, "high": 2}, "shops": {"value": 2, "low": 1, "high": 2}}}
                 """
                     .formatted(end - 2 * Micros.SECOND, end)));
@@ -107,12 +107,12 @@ class ViewCallsTest {
   }
 
   @Test
-  void aReaderThatWasAwayWhileItsViewWasReplacedGetsTheRestOfItAndThenTheNewOne() {
+  void aReaderThatWasAwayGetsTheRestOfEachVersionAndAfterADropTheClosingAlerts() {
     String sql =
         """
-        CREATE OR REPLACE VIEW handover AS SELECT key, COUNT(*) AS %s
+        CREATE OR REPLACE VIEW handover AS SELECT id, COUNT(*) AS %s
         FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
-        WHERE key = 'handover' GROUP BY key, window_start, window_end HAVING COUNT(*) > 0""";
+        WHERE key = 'handover' GROUP BY id, window_start, window_end HAVING COUNT(*) > 0""";
     String stream = "/v1/views/handover/alerts";
     String away = null;
     for (String name : List.of("former", "latter")) {
@@ -125,55 +125,77 @@ class ViewCallsTest {
       SavedEventsFixture.add(events, "handover", name, start, 100, 104);
       SavedEventsFixture.save(node, events);
       node.call("DELETE", "/v1/holds/handover", "");
+      SharedClusters.await(() -> SharedClusters.now() > start + Micros.SECOND);
     }
-    String upToNow = stream + "?to=" + (SharedClusters.now() + 2 * Micros.SECOND);
-
-    List<HttpTestClient.SentEvent> alerts = node.firstEvents(9, upToNow, "Last-Event-ID", away);
-
-    assertThat(alerts)
-        .map(alert -> alert.data().get("values").fieldNames().next())
-        .containsExactly("former", "latter");
-    assertThat(node.firstEvents(9, upToNow, "Last-Event-ID", alerts.get(0).id()))
-        .isEqualTo(alerts.subList(1, 2));
     SavedEventsFixture.runSql(node, "DROP VIEW handover");
+
+    List<HttpTestClient.SentEvent> events = node.firstEvents(9, stream, "Last-Event-ID", away);
+
+    List<HttpTestClient.SentEvent> alerts = events.subList(0, events.size() - 1);
+    assertThat(alerts)
+        .map(alert -> describe(described("streamAlerts", alert.data())))
+        .containsExactly(
+            "1 former certain", "2 former none", "2 latter certain", "2 latter none closing");
+    assertThat(events.get(4).data().path("code").asText()).isEqualTo("not-found");
+    JsonNode closing = alerts.get(3).data();
+    assertThat(closing.get("window_start")).isEqualTo(closing.get("window_end"));
+    for (int seen = 0; seen < alerts.size(); seen++) {
+      assertThat(other.firstEvents(9, stream, "Last-Event-ID", alerts.get(seen).id()))
+          .map(HttpTestClient.SentEvent::data)
+          .isEqualTo(events.stream().skip(seen + 1).map(HttpTestClient.SentEvent::data).toList());
+    }
+    String last = node.ids(stream + "?from=0").reduce((a, b) -> b).orElseThrow();
+    assertThat(node.get(stream, "Last-Event-ID", last).problem()).isEqualTo("404 not-found");
+    assertThat(node.get(stream).problem()).isEqualTo("404 not-found");
   }
 
   @Test
-  void anIdTellsAViewFromItsSuccessorInTheWindowThatTheyShare() {
-    String stream = "/v1/views/shared/alerts";
-    long end = SavedEventsFixture.replaceViewWithinAStep(node, "shared", shared -> {});
-    String span = stream + "?to=" + (end + 1);
+  void theWindowInWhichAViewIsReplacedHasOneFinalAndAnOpenStreamGoesOnThroughIt() {
+    String view = "/v1/views/shared";
+    List<Stream<HttpTestClient.SentEvent>> open = new ArrayList<>();
+    SavedEventsFixture.Switch change =
+        SavedEventsFixture.replaceViewWithinAStep(
+            node, "shared", at -> open.add(node.events(view + "/alerts?from=" + at.endMicros())));
+    long end = change.endMicros();
+    String span = view + "/alerts?from=" + end + "&to=" + (end + change.stepMicros() + 1);
 
-    List<String> got = new ArrayList<>();
-    String id = "0-";
-    for (int turn = 0; turn < 4; turn++) {
-      HttpTestClient.SentEvent alert = other.firstEvents(1, span, "Last-Event-ID", id).get(0);
-      got.add(alert.data().get("values").fieldNames().next() + alert.data().at("/key/0").asText());
-      id = alert.id();
+    List<HttpTestClient.SentEvent> alerts = open.get(open.size() - 1).limit(4).toList();
+    open.forEach(Stream::close);
+
+    assertThat(alerts)
+        .map(
+            alert ->
+                alert.data().get("values").fieldNames().next()
+                    + describe(alert.data()).replaceFirst("\\d+", ""))
+        .containsExactly(
+            "former 2 certain", "former 3 certain", "latter 1 certain", "latter 3 none");
+    for (int seen = 0; seen < alerts.size(); seen++) {
+      JsonNode alert = alerts.get(seen).data();
+      String read =
+          "%s/keys/%s?wait=60s&window_end=%s"
+              .formatted(view, alert.at("/key/0"), alert.get("window_end"));
+      assertThat(other.get(read).json()).isEqualTo(alert);
+      assertThat(other.firstEvents(9, span, "Last-Event-ID", alerts.get(seen).id()))
+          .isEqualTo(alerts.subList(seen + 1, 4));
     }
-    assertThat(got).containsExactly("former2", "former3", "latter1", "latter2");
-
-    String endOfSpan =
-        node.ids(stream + "?to=" + end, "Last-Event-ID", "0-").reduce((a, b) -> b).orElseThrow();
-    assertThat(node.firstEvents(9, span, "Last-Event-ID", endOfSpan)).hasSize(4);
+    for (long to : List.of(end, end + 1, end + change.stepMicros())) {
+      String endOfSpan =
+          node.ids(view + "/alerts?from=" + (end - 1) + "&to=" + to)
+              .reduce((a, b) -> b)
+              .orElseThrow();
+      assertThat(node.firstEvents(9, span, "Last-Event-ID", endOfSpan))
+          .isEqualTo(alerts.subList(to == end ? 0 : 2, 4));
+    }
     SavedEventsFixture.runSql(node, "DROP VIEW shared");
   }
 
-  @Test
-  void aSpanDoesNotEndWithoutTheAlertsOfAViewThatTookTheNameMeanwhile() {
-    String stream = "/v1/views/spanned/alerts";
-    List<Stream<String>> open = new ArrayList<>();
-    long end =
-        SavedEventsFixture.replaceViewWithinAStep(
-            node,
-            "spanned",
-            shared -> open.add(node.ids(stream + "?from=0&to=" + (shared + Micros.SECOND))));
-    String last = open.get(open.size() - 1).reduce((a, b) -> b).orElseThrow();
-
-    assertThat(other.firstEvents(9, stream + "?to=" + (end + Micros.SECOND), "Last-Event-ID", last))
-        .map(alert -> alert.data().get("values").fieldNames().next())
-        .containsExactly("latter", "latter");
-    SavedEventsFixture.runSql(node, "DROP VIEW spanned");
+  private static String describe(JsonNode alert) {
+    return "%s %s %s%s"
+        .formatted(
+            alert.get("version"),
+            alert.at("/key/0").asText(),
+            alert.get("grade").asText(),
+            alert.has("closing") ? " closing" : "");
   }
 
   private long since() {

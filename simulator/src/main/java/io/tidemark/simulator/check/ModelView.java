@@ -144,6 +144,16 @@ public record ModelView(
             .max(Comparator.naturalOrder())
             .orElse(AlertGrade.NONE);
     List<Bounds> values = aggregates.stream().map(inWindow).map(ModelAggregate::bounds).toList();
-    return new ViewResult(ViewKey.of(key), end, Status.FINAL, grade, values);
+    return new ViewResult(
+        ViewKey.of(key),
+        end,
+        Status.FINAL,
+        grade,
+        values,
+        new ViewResult.Origin(1, valueNames(), false));
+  }
+
+  List<String> valueNames() {
+    return IntStream.range(0, aggregates.size()).mapToObj(i -> "a" + i).toList();
   }
 }

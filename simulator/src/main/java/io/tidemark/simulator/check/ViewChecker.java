@@ -6,18 +6,17 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Schema;
 import io.tidemark.event.Event;
-import io.tidemark.event.Names;
 import io.tidemark.history.Ranges;
-import io.tidemark.liveview.ViewOwner;
 import io.tidemark.query.AlertPosition;
+import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
-import io.tidemark.result.AlertGrade;
 import io.tidemark.result.Bounds;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
+import io.tidemark.simulator.check.ViewTruth.LastWindow;
 import io.tidemark.testkit.oracle.Oracle;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
@@ -41,64 +40,6 @@ import org.jspecify.annotations.Nullable;
  * Holds every answer about a view, and all that subscribers of alerts got, to {@link ModelView}.
  */
 public final class ViewChecker {
-  /** One view's revisions, and its events by key in the contract's order. */
-  private record Truth(
-      NavigableMap<Long, ModelView> revisions,
-      Map<List<Object>, List<Event>> events,
-      NavigableMap<Long, List<ViewResult>> alerts) {
-    ModelView first() {
-      return revisions.firstEntry().getValue();
-    }
-
-    ViewResult result(List<Object> key, long end) {
-      return requireNonNull(revisions.lowerEntry(first().startOf(end) + first().sizeMicros()))
-          .getValue()
-          .result(key, events.getOrDefault(key, List.of()), end);
-    }
-
-    /** Those of a last window that ends there, within a step. */
-    List<ViewResult> alertsOfCut(long end) {
-      long previous = first().endFrom(end + 1) - first().stepMicros();
-      return events.keySet().stream()
-          .filter(
-              key ->
-                  result(key, end).grade()
-                      != (previous > revisions.firstKey()
-                          ? result(key, previous).grade()
-                          : AlertGrade.NONE))
-          .map(key -> result(key, end))
-          .toList();
-    }
-
-    /**
-     * Tries each key in every window that one of its events touches, and in the one after those.
-     */
-    void findAlerts() {
-      long step = first().stepMicros();
-      long since = revisions.firstKey();
-      events.forEach(
-          (key, own) -> {
-            Set<Long> ends = new TreeSet<>();
-            for (Event event : own) {
-              long end = first().endFrom(Math.max(since, event.savedStamp().earliest()) + 1);
-              for (;
-                  end <= event.savedStamp().latest() + first().sizeMicros() + step;
-                  end += step) {
-                ends.add(end);
-              }
-            }
-            AlertGrade before = AlertGrade.NONE;
-            for (long end : ends) {
-              ViewResult now = result(key, end);
-              if (now.grade() != before) {
-                alerts.computeIfAbsent(end, unused -> new ArrayList<>()).add(now);
-              }
-              before = now.grade();
-            }
-          });
-    }
-  }
-
   private record Share(long view, int partition) {}
 
   private final World world;
@@ -106,7 +47,7 @@ public final class ViewChecker {
   private final LossChecker losses;
   private final ChangeChecker changes;
   private final Map<String, ModelView> bySql = new HashMap<>();
-  private final Map<Long, Truth> truths = new HashMap<>();
+  private final Map<Long, ViewTruth> truths = new HashMap<>();
   private final Map<Long, ViewOutline> outlines = new HashMap<>();
 
   /** The ends whose alerts some owner has called incomplete. */
@@ -140,6 +81,24 @@ public final class ViewChecker {
     return requireNonNull(bySql.get(sql), sql);
   }
 
+  private ViewOutline outlineOf(long id) {
+    return outlines.computeIfAbsent(
+        id,
+        unused ->
+            Stream.concat(
+                    Stream.of(world.layout()),
+                    changes.lost().stream().map(ChangeChecker.Lost::layout))
+                .map(Layout::schema)
+                .flatMap(
+                    schema ->
+                        schema
+                            .readable()
+                            .filter(one -> one.id() == id)
+                            .map(one -> ViewOutline.of(schema, one)))
+                .findFirst()
+                .orElseThrow());
+  }
+
   public long resultsChecked() {
     return resultsChecked;
   }
@@ -149,7 +108,7 @@ public final class ViewChecker {
     String what = "%s from node %d at %d us".formatted(query, owner, now - World.EPOCH_MICROS);
     if (answer instanceof Answer.Invalid) {
       Promise.RIGHT_ANSWERS.require(
-          !isOwed(query) && answer.equals(ViewOwner.DROPPED), "%s: %s", what, answer);
+          !isOwed(query) && answer.equals(AlertSubscription.OVER), "%s: %s", what, answer);
     } else if (answer instanceof Answer.Removed) {
       judgeRemoval(query, askedAtMicros, answer, what);
     } else if (answer instanceof Answer.ViewResults found) {
@@ -157,8 +116,7 @@ public final class ViewChecker {
         checks.add(() -> judge(query, found, now, what));
       }
       if (found.status() == Status.INCOMPLETE && query instanceof Query.Alerts alerts) {
-        long until =
-            requireNonNull(outlines.get(query.view())).endFrom(lastEndOf(query, found) + 1);
+        long until = outlineOf(query.view()).endFrom(lastEndOf(query, found) + 1);
         incompleteEnds.merge(
             new Share(query.view(), query.partition()),
             Ranges.of(alerts.from().endMicros(), until),
@@ -179,7 +137,7 @@ public final class ViewChecker {
 
   /** The end of the last window that an answer covers. */
   private long lastEndOf(Query.OfView query, Answer.ViewResults answer) {
-    return lastEndBefore(answer.next(), requireNonNull(outlines.get(query.view())));
+    return lastEndBefore(answer.next(), outlineOf(query.view()));
   }
 
   private static long lastEndBefore(AlertPosition place, ViewOutline view) {
@@ -187,15 +145,17 @@ public final class ViewChecker {
     return place.after() != null ? end : end - (view.endFrom(end) == end ? view.stepMicros() : 1);
   }
 
-  /** Whether its view exists, or has been replaced and has those alerts among its last. */
+  /** Whether its view exists, or has ended and has that window or those alerts. */
   private boolean isOwed(Query.OfView query) {
     Schema schema = world.layout().schema();
-    return schema.views().stream().anyMatch(view -> view.id() == query.view())
-        || (query instanceof Query.Alerts alerts
-            && schema
-                .replaced(query.view())
-                .filter(old -> alerts.from().endMicros() <= ViewOutline.lastEndMicros(schema, old))
-                .isPresent());
+    Schema.EndedView ended = schema.ended(query.view()).orElse(null);
+    if (ended == null) {
+      return schema.views().stream().anyMatch(view -> view.id() == query.view());
+    } else if (query instanceof Query.Alerts alerts) {
+      return outlineOf(query.view()).nextEndMicros(alerts.from().endMicros(), schema)
+          != Micros.NEVER;
+    }
+    return ended.hasWindows() && ((Query.KeyOfView) query).endMicros() <= ended.lastEndMicros();
   }
 
   /**
@@ -204,11 +164,19 @@ public final class ViewChecker {
    */
   private void judgeUnsure(
       long id, ViewResult got, long completeBeforeMicros, long heardAtMicros, String what) {
-    Truth truth = requireNonNull(truths.get(id));
+    ViewTruth truth = requireNonNull(truths.get(id));
     ModelView view = truth.first();
     List<Object> key = got.key().values();
     long end = got.endMicros();
-    List<Event> all = truth.events().getOrDefault(key, List.of());
+    if (truth.cleared.containsKey(end)) {
+      require(
+          Promise.RIGHT_ANSWERS,
+          List.of(got),
+          List.of(truth.closingAlert(key, end).with(got.status())),
+          what);
+      return;
+    }
+    List<Event> all = truth.eventsOf(key);
     boolean isNearLoss = losses.mayTouch(end - view.sizeMicros(), end);
     List<Event> owed =
         got.status() == Status.INCOMPLETE
@@ -242,8 +210,43 @@ public final class ViewChecker {
 
   /** All that a subscriber got between two places, and the ends that it was told are incomplete. */
   public void followed(
-      long view, AlertPosition from, AlertPosition to, Ranges incomplete, List<ViewResult> got) {
-    checks.add(() -> judgeSubscriber(view, from, to, incomplete, got));
+      ViewOutline view,
+      AlertPosition from,
+      AlertPosition to,
+      Ranges incomplete,
+      List<ViewResult> got) {
+    outlines.put(view.id(), view);
+    checks.add(() -> judgeSubscriber(view.id(), from, to, incomplete, got));
+  }
+
+  /**
+   * A subscriber has left one view at a place, and gone on in another. It began at {@code begin}.
+   */
+  public void wentOn(
+      ViewOutline left, AlertPosition reached, ViewOutline next, AlertPosition begin) {
+    checks.add(
+        () -> {
+          Schema schema = world.layout().schema();
+          for (Schema.EndedView old :
+              changes.lost().isEmpty() ? schema.ended() : List.<Schema.EndedView>of()) {
+            long id = old.view().id();
+            long from = (id == left.id() ? reached : begin).endMicros();
+            Promise.GAPLESS_SUBSCRIPTIONS.require(
+                !old.view().isNamed(left.name())
+                    || id < left.id()
+                    || id >= next.id()
+                    || outlineOf(id).nextEndMicros(from, schema) == Micros.NEVER,
+                "a subscriber went from %s to %s, and skipped the rest of %s",
+                reached,
+                next,
+                old);
+          }
+          Promise.GAPLESS_SUBSCRIPTIONS.require(
+              next.id() > left.id() || !changes.lost().isEmpty(),
+              "a subscriber went back from %s to %s",
+              left,
+              next);
+        });
   }
 
   /**
@@ -255,7 +258,7 @@ public final class ViewChecker {
       long id, AlertPosition from, AlertPosition to, Ranges announced, List<ViewResult> got) {
     Promise promise = Promise.GAPLESS_SUBSCRIPTIONS;
     String what = "a subscriber";
-    ViewOutline view = requireNonNull(outlines.get(id));
+    ViewOutline view = outlineOf(id);
     int partitions = world.layout().partitions();
     Ranges unfounded =
         IntStream.of(view.partitions(partitions))
@@ -305,7 +308,7 @@ public final class ViewChecker {
     }
     long end =
         query instanceof Query.Alerts alerts
-            ? requireNonNull(outlines.get(query.view())).endFrom(alerts.from().endMicros())
+            ? outlineOf(query.view()).endFrom(alerts.from().endMicros())
             : ((Query.KeyOfView) query).endMicros();
     long keep = replication.keepThatPassed(end);
     long now = world.nowMicros();
@@ -322,7 +325,7 @@ public final class ViewChecker {
     if (checks.isEmpty()) {
       return;
     }
-    Map<Long, NavigableMap<Long, ModelView>> saved = new HashMap<>();
+    Map<Long, NavigableMap<Long, ViewTruth.Version>> saved = new HashMap<>();
     long fromMicros = Long.MIN_VALUE;
     for (ChangeChecker.Lost lost : changes.lost()) {
       addRevisions(lost.layout(), fromMicros, saved);
@@ -331,7 +334,10 @@ public final class ViewChecker {
     addRevisions(world.layout(), fromMicros, saved);
     List<Event> counted = countedBy(oracle);
     countedAmongAll = new HashSet<>(countedBy(withRevived));
-    saved.forEach((id, view) -> truths.put(id, truthOf(view, counted)));
+    saved.forEach(
+        (id, view) -> truths.put(id, new ViewTruth(view, outlineOf(id).sinceMicros(), counted)));
+    changes.lost().forEach(lost -> passKeysOn(lost.layout().schema()));
+    passKeysOn(world.layout().schema());
     checks.forEach(Runnable::run);
   }
 
@@ -345,72 +351,80 @@ public final class ViewChecker {
 
   /** A list of changes decides from that time on. A list that was lost decided until then. */
   private void addRevisions(
-      Layout last, long fromMicros, Map<Long, NavigableMap<Long, ModelView>> byView) {
-    Map<Long, Schema.SavedView> saved = new HashMap<>();
+      Layout last, long fromMicros, Map<Long, NavigableMap<Long, ViewTruth.Version>> byView) {
     Layout layout = new Layout(last.founding());
     for (Proposal accepted : last.history()) {
       layout = layout.after(accepted);
-      layout.schema().views().forEach(view -> saved.put(view.id(), view));
-      for (Schema.ReplacedView old : layout.schema().replaced()) {
+      for (Schema.EndedView old : layout.schema().ended()) {
         lastEnds
             .computeIfAbsent(old.view().id(), unused -> new HashSet<>())
-            .add(ViewOutline.lastEndMicros(layout.schema(), old));
+            .add(old.lastEndMicros());
       }
     }
-    for (Schema.SavedView view : saved.values()) {
+    for (Schema.SavedView view : last.schema().readable().toList()) {
       long leastMicros =
-          byView.containsKey(view.id()) ? Math.max(fromMicros, view.sinceMicros()) : Long.MIN_VALUE;
-      NavigableMap<Long, ModelView> revisions =
+          byView.containsKey(view.id())
+              ? Math.max(fromMicros, view.fromMicros())
+              : view.fromMicros();
+      NavigableMap<Long, ViewTruth.Version> versions =
           byView.computeIfAbsent(view.id(), unused -> new TreeMap<>());
-      revisions.tailMap(leastMicros).clear();
+      versions.tailMap(leastMicros).clear();
       for (Schema.Revision one : view.revisions()) {
-        revisions.put(
-            Math.max(leastMicros, one.fromMicros()), requireNonNull(bySql.get(one.view().sql())));
+        versions.put(
+            Math.max(leastMicros, one.fromMicros()),
+            new ViewTruth.Version(one.version(), requireNonNull(bySql.get(one.view().sql()))));
       }
     }
   }
 
-  private Truth truthOf(NavigableMap<Long, ModelView> revisions, List<Event> counted) {
-    Truth truth = new Truth(revisions, new TreeMap<>(ViewChecker::compareKeys), new TreeMap<>());
-    for (Event event : counted) {
-      if (event.savedStamp().midpoint() >= revisions.firstKey()) {
-        truth
-            .first()
-            .keyOf(event)
-            .ifPresent(
-                key -> truth.events().computeIfAbsent(key, unused -> new ArrayList<>()).add(event));
+  /** Of the schema it uses only where each view ends, and whether an old statement ended it. */
+  private void passKeysOn(Schema schema) {
+    Map<String, LastWindow> raised = new HashMap<>();
+    for (Schema.SavedView view : schema.readable().toList()) {
+      ViewTruth truth = requireNonNull(truths.get(view.id()));
+      Schema.EndedView ended = schema.ended(view.id()).orElse(null);
+      LastWindow last = raised.remove(view.name());
+      if (last != null) {
+        truth.takeOver(last);
+      }
+      if (ended != null && truth.firstEnd() <= ended.untilMicros()) {
+        last = new LastWindow(truth, ended.lastEndMicros());
+      }
+      if (ended != null && last != null && ended.ending() == Schema.Ending.HANDS_OVER) {
+        raised.put(view.name(), last);
+      } else if (ended != null && last != null && ended.ending() == Schema.Ending.CLEARS) {
+        truth.cleared.put(ended.untilMicros() + 1, last);
       }
     }
-    truth.findAlerts();
-    return truth;
   }
 
-  private static int compareKeys(List<Object> one, List<Object> other) {
-    int order = 0;
-    for (int i = 0; i < one.size() && order == 0; i++) {
-      order =
-          one.get(i) instanceof Long number
-              ? number.compareTo((Long) other.get(i))
-              : Names.ORDER.compare((String) one.get(i), (String) other.get(i));
-    }
-    return order;
+  /** Whether owners may differ in the grades of that window. */
+  private boolean isUnsure(@Nullable LastWindow last) {
+    return last != null
+        && (losses.mayTouch(last.view().first().startOf(last.endMicros()), last.endMicros())
+            || losses.mayLackStatementAt(last.endMicros()));
   }
 
   private void judge(
       Query.OfView query, Answer.ViewResults answer, long heardAtMicros, String what) {
-    ViewOutline view = requireNonNull(outlines.get(query.view()));
+    ViewOutline view = outlineOf(query.view());
     long last = lastEndOf(query, answer);
     long first =
         query instanceof Query.Alerts alerts
-            ? Math.min(last, view.endFrom(alerts.from().endMicros()))
+            ? Math.min(
+                last, Math.max(view.firstEndMicros(), view.endFrom(alerts.from().endMicros())))
             : last;
+    LastWindow cleared = requireNonNull(truths.get(view.id())).cleared.get(last);
     Promise.NOT_EARLY.require(
-        !answer.isFinal() || replication.closedAt(last) <= heardAtMicros,
+        !answer.isFinal()
+            || replication.closedAt(cleared == null ? last : last - 1) <= heardAtMicros,
         "%s was final too soon",
         what);
     for (long end = first; end <= last && !answer.isFinal(); end += view.stepMicros()) {
       Promise.INCOMPLETE_ONLY_WHERE_LOST.require(
-          losses.mayTouch(view.startMicros(end), end) || losses.mayLackStatementAt(end),
+          cleared != null
+              ? isUnsure(cleared) || losses.mayLackStatementAt(end - 1)
+              : losses.mayTouch(view.startMicros(end), end) || losses.mayLackStatementAt(end),
           "%s is incomplete at %d",
           what,
           end);
@@ -448,7 +462,7 @@ public final class ViewChecker {
       Ranges incomplete,
       List<ViewResult> got,
       String what) {
-    Truth truth = requireNonNull(truths.get(id));
+    ViewTruth truth = requireNonNull(truths.get(id));
     ModelView view = truth.first();
     AlertPosition previous = from;
     for (ViewResult alert : got) {
@@ -465,9 +479,11 @@ public final class ViewChecker {
     Map<Long, List<ViewResult>> byEnd =
         got.stream().collect(Collectors.groupingBy(ViewResult::endMicros));
     Set<Long> ends = new TreeSet<>(byEnd.keySet());
-    ends.addAll(truth.alerts().subMap(from.endMicros(), true, to.endMicros(), true).keySet());
-    long last = lastEndBefore(to, requireNonNull(outlines.get(id)));
-    if (view.endFrom(last) != last
+    ends.addAll(truth.alerts.subMap(from.endMicros(), true, to.endMicros(), true).keySet());
+    long last = lastEndBefore(to, outlineOf(id));
+    if (truth.cleared.containsKey(last) && from.endMicros() <= last) {
+      ends.add(last);
+    } else if (view.endFrom(last) != last
         && from.endMicros() <= last
         && world.layout().settings().windowOf(last) == last) {
       promise.require(
@@ -479,18 +495,30 @@ public final class ViewChecker {
     }
     for (long end : ends) {
       long start = view.startOf(end);
+      LastWindow cleared = truth.cleared.get(end);
       List<ViewResult> all =
-          end == last && view.endFrom(end) != end
-              ? truth.alertsOfCut(end)
-              : truth.alerts().getOrDefault(end, List.of());
+          cleared != null
+              ? truth.closingAlerts(end)
+              : end == last && view.endFrom(end) != end
+                  ? truth.alertsOfCut(end)
+                  : truth.alerts.getOrDefault(end, List.of());
       List<ViewResult> given = byEnd.getOrDefault(end, List.of());
       if (incomplete.contains(end)) {
         continue;
       }
       // Which keys have an alert also depends on the window before, and that may be incomplete.
+      boolean isAfterUnsure =
+          cleared != null
+              ? isUnsure(cleared)
+              : losses.mayTouch(start - view.stepMicros(), start)
+                  || (end == truth.firstEnd() && isUnsure(truth.inherited));
       Stream<ViewResult> expected =
-          losses.mayTouch(start - view.stepMicros(), start)
-              ? given.stream().map(alert -> truth.result(alert.key().values(), end))
+          isAfterUnsure
+              ? given.stream()
+                  .map(alert -> alert.key().values())
+                  .map(
+                      key ->
+                          cleared != null ? truth.closingAlert(key, end) : truth.result(key, end))
               : all.stream()
                   .filter(alert -> isWanted.test(alert.key()))
                   .filter(alert -> from.compareTo(AlertPosition.behind(alert)) < 0)

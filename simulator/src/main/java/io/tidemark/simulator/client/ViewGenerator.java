@@ -66,12 +66,16 @@ public final class ViewGenerator {
   }
 
   public ModelView view(String name) {
-    long window = world.layout().settings().windowMicros();
-    long step = window * draws.pick(1, 1, 1, 2, 3, 5);
-    List<ModelView.Column> groups =
+    return view(
+        name,
         draws.oneIn(3)
             ? List.of(KEY)
-            : draws.shuffled(columns()).subList(0, draws.pick(1, 1, 1, 2, 4));
+            : draws.shuffled(columns()).subList(0, draws.pick(1, 1, 1, 2, 4)));
+  }
+
+  public ModelView view(String name, List<ModelView.Column> groups) {
+    long window = world.layout().settings().windowMicros();
+    long step = window * draws.pick(1, 1, 1, 2, 3, 5);
     List<ModelView.Sum> aggregates =
         Stream.generate(this::aggregate).limit(draws.between(1, 3)).toList();
     ModelView view =

@@ -3,7 +3,6 @@ package io.tidemark.simulator.client;
 import io.tidemark.cluster.Schema;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
-import io.tidemark.liveview.ViewPlan;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
 import io.tidemark.query.HedgedReads;
@@ -14,11 +13,10 @@ import io.tidemark.result.ViewOutline;
 import io.tidemark.simulator.check.ModelView;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.simulator.fault.RandomDraws;
+import io.tidemark.testkit.OldStatements;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
-import io.tidemark.views.LiveView;
-import io.tidemark.views.LiveViews;
 import io.tidemark.views.sql.SqlChange;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +35,7 @@ public final class ViewUsers {
   private static final Logger LOG = LoggerFactory.getLogger(ViewUsers.class);
   private static final List<String> NAMES = List.of("v0", "v1", "v2");
 
-  private record Open(ModelView model, AlertSubscriber subscriber) {}
+  private record Open(ModelView model, ViewOutline view) {}
 
   private final SimulatedCluster nodes;
   private final World world;
@@ -47,8 +45,13 @@ public final class ViewUsers {
 
   private final Map<Long, Open> open = new TreeMap<>();
 
-  /** Those of views that were replaced go on to their last alerts. */
-  private final List<AlertSubscriber> ending = new ArrayList<>();
+  /** Those that have ended, whose windows can still be read. */
+  private final List<Open> ended = new ArrayList<>();
+
+  private final Map<String, AlertSubscriber> subscribers = new TreeMap<>();
+
+  /** Until the schema has come so far, views are replaced as release 0.3.0 did. */
+  private final int oldStatements;
 
   private Cancellable changing = Cancellable.NOTHING;
 
@@ -58,6 +61,7 @@ public final class ViewUsers {
     this.events = events;
     this.draws = draws;
     generator = new ViewGenerator(world, draws);
+    oldStatements = draws.pick(0, 0, 0, 16);
   }
 
   /**
@@ -76,7 +80,7 @@ public final class ViewUsers {
         .loop()
         .every(
             draws.between(2 * Micros.SECOND, 5 * Micros.SECOND),
-            () -> open.values().forEach(one -> one.subscriber().moveTo(anyReads())));
+            () -> subscribers.values().forEach(one -> one.moveTo(anyReads())));
   }
 
   public void stopChanging() {
@@ -85,9 +89,9 @@ public final class ViewUsers {
 
   /** The subscribers that have not had all alerts up to that time. */
   public List<String> behind(long timeMicros) {
-    return open.values().stream()
-        .filter(one -> one.subscriber().nextEndMicros() <= timeMicros)
-        .map(one -> "%s at %d".formatted(one.subscriber().view, one.subscriber().nextEndMicros()))
+    return subscribers.entrySet().stream()
+        .filter(one -> one.getValue().nextEndMicros() <= timeMicros)
+        .map(one -> "%s at %d".formatted(one.getKey(), one.getValue().nextEndMicros()))
         .toList();
   }
 
@@ -97,7 +101,7 @@ public final class ViewUsers {
   public Set<String> askAllOwners(long timeMicros) {
     Set<String> left = new TreeSet<>();
     for (Open one : open.values()) {
-      ViewOutline view = one.subscriber().view;
+      ViewOutline view = one.view();
       long end = view.endFrom(timeMicros - view.stepMicros());
       for (int partition : view.partitions(world.layout().partitions())) {
         Query query =
@@ -134,8 +138,7 @@ public final class ViewUsers {
   }
 
   public void close() {
-    open.values().forEach(one -> one.subscriber().close());
-    ending.forEach(AlertSubscriber::close);
+    subscribers.values().forEach(AlertSubscriber::close);
   }
 
   private void change() {
@@ -146,17 +149,26 @@ public final class ViewUsers {
             .map(Open::model)
             .filter(view -> view.name().equals(name))
             .findFirst();
-    if (present.isPresent() && !draws.oneIn(5)) {
+    if (present.isPresent() && !draws.oneIn(3)) {
       return;
     }
     ModelView view =
         present
             .filter(any -> !draws.oneIn(4))
-            .map(generator::withOtherHaving)
+            .map(
+                old ->
+                    draws.oneIn(2)
+                        ? generator.withOtherHaving(old)
+                        : generator.view(name, old.groups()))
             .orElseGet(() -> generator.view(name));
+    boolean isOld = schema.version() < oldStatements;
     nodes.views().proposed(view);
-    String sql = present.isPresent() && draws.oneIn(5) ? "DROP VIEW IF EXISTS " + name : view.sql();
+    String sql =
+        present.isPresent() && !isOld && draws.oneIn(5)
+            ? "DROP VIEW IF EXISTS " + name
+            : view.sql();
     SqlChange.compile(sql, schema, world.layout().settings(), 0)
+        .map(change -> isOld ? OldStatements.of(change) : change)
         .ifPresent(
             change ->
                 nodes.call(
@@ -173,8 +185,8 @@ public final class ViewUsers {
     if (open.isEmpty()) {
       return;
     }
-    Open one = draws.pick(List.copyOf(open.values()));
-    ViewOutline view = one.subscriber().view;
+    Open one = draws.pick(!ended.isEmpty() && draws.oneIn(8) ? ended : List.copyOf(open.values()));
+    ViewOutline view = one.view();
     Optional<List<Object>> values = one.model().keyOf(events.earlier());
     long end =
         Math.max(
@@ -197,26 +209,14 @@ public final class ViewUsers {
 
   private void follow(Schema schema) {
     Map<Long, Open> gone = new TreeMap<>(open);
-    for (LiveView live : new LiveViews().of(schema)) {
-      ViewOutline view = new ViewPlan(live, schema.fields(), world.layout().settings()).outline();
-      ModelView model = nodes.views().opened(view, live.newest().sql());
-      Open before = gone.remove(live.id());
-      open.put(
-          live.id(),
-          new Open(
-              model,
-              before != null
-                  ? before.subscriber()
-                  : new AlertSubscriber(nodes, view, 0, anyReads())));
+    for (Schema.SavedView saved : schema.views()) {
+      ViewOutline view = ViewOutline.of(schema, saved);
+      gone.remove(view.id());
+      open.put(view.id(), new Open(nodes.views().opened(view, saved.newest().view().sql()), view));
+      subscribers.computeIfAbsent(
+          view.name(), name -> new AlertSubscriber(nodes, view, 0, anyReads()));
     }
-    gone.forEach(
-        (id, one) -> {
-          if (schema.replaced(id).isPresent()) {
-            ending.add(one.subscriber());
-          } else {
-            one.subscriber().close();
-          }
-        });
+    ended.addAll(gone.values());
     open.keySet().removeAll(gone.keySet());
   }
 

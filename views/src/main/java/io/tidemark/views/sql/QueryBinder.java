@@ -3,11 +3,11 @@ package io.tidemark.views.sql;
 import static io.tidemark.views.expr.Expression.call;
 import static io.tidemark.views.sql.SqlNodes.isNamed;
 
+import io.tidemark.cluster.ValueType;
+import io.tidemark.cluster.ViewShape;
 import io.tidemark.event.Field;
 import io.tidemark.result.AlertGrade;
-import io.tidemark.result.ValueType;
 import io.tidemark.result.ViewKey;
-import io.tidemark.result.ViewShape;
 import io.tidemark.views.Aggregate;
 import io.tidemark.views.AlertRule;
 import io.tidemark.views.Formula;

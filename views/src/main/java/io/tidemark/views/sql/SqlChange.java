@@ -11,6 +11,7 @@ import io.tidemark.views.ViewCatalog;
 import io.tidemark.views.ViewCodec;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -41,14 +42,20 @@ public final class SqlChange {
             new ViewLimits(settings.windowMicros(), MAX_SIZE_MICROS),
             everDropped::add);
     List<Field> added = after.fields().subList(schema.fields().size(), after.fields().size());
-    List<String> dropped =
-        old.stream()
-            .filter(
-                view ->
-                    everDropped.contains(view.name())
-                        || after.views().stream().noneMatch(next -> keepsState(view, next)))
-            .map(View::name)
-            .toList();
+    List<String> dropped = new ArrayList<>();
+    List<String> recounted = new ArrayList<>();
+    for (View view : old) {
+      Optional<View> sameCounts =
+          after.views().stream()
+              .filter(next -> !everDropped.contains(view.name()) && keepsState(view, next))
+              .findFirst();
+      if (sameCounts.isEmpty()) {
+        dropped.add(view.name());
+      } else if (!view.aggregates().containsAll(sameCounts.get().aggregates())) {
+        dropped.add(view.name());
+        recounted.add(view.name());
+      }
+    }
     // An earlier release may have made something else of the same text.
     List<CompiledView> saved = old.stream().map(ViewCodec::encode).toList();
     List<CompiledView> views =
@@ -59,10 +66,16 @@ public final class SqlChange {
     if (added.isEmpty() && dropped.isEmpty() && views.isEmpty()) {
       return Optional.empty();
     }
-    boolean beginsWithinWindow = settings.windowMicros() > Micros.SECOND;
     var change =
         new MemberChange.Define(
-            schema.version(), 0, clockMicros, added, dropped, views, beginsWithinWindow);
+            schema.version(),
+            0,
+            clockMicros,
+            added,
+            dropped,
+            views,
+            recounted,
+            MemberChange.Define.Rules.VERSIONS);
     // Its proposer looks for it among the accepted ones, so it must equal what is read back.
     return Optional.of(
         (MemberChange.Define)

@@ -120,10 +120,17 @@ class SqlChangeTest {
   @Test
   void onlyANewHavingKeepsTheState() {
     run(CARD + view("amount > 0", "n > 1"), 0);
-    run(view("amount > 0", "SUM(amount) > 5"), 7 * SECOND);
+    run(view("amount > 0", "n > 5"), 5 * SECOND);
     assertThat(List.of(only().id(), only().sinceMicros())).containsExactly(1L, SECOND);
-    assertThat(only().at(8 * SECOND).sql()).endsWith("n > 1");
-    assertThat(only().at(9 * SECOND).sql()).endsWith("> 5");
+    assertThat(only().at(6 * SECOND).view().sql()).endsWith("n > 1");
+    assertThat(only().at(7 * SECOND).view().sql()).endsWith("> 5");
+
+    run(view("amount > 0", "SUM(amount) > 5"), 7 * SECOND);
+    assertThat(List.of(only().id(), only().sinceMicros(), only().fromMicros()))
+        .as("a new aggregate is counted beside the old ones, from the same time")
+        .containsExactly(7 * SECOND, SECOND, 8 * SECOND);
+    assertThat(only().newest().aggregates()).hasSize(2);
+    assertThat(only().originAt(9 * SECOND).version()).isEqualTo(3);
 
     run(view("amount > 1", "n > 1"), 9 * SECOND);
     assertThat(List.of(only().id(), only().sinceMicros())).containsExactly(9 * SECOND, 10 * SECOND);
@@ -165,6 +172,28 @@ class SqlChangeTest {
     String padded = "/*" + " ".repeat(Schema.MAX_CHANGE_BYTES) + "*/ amount > 0";
     assertThat(layout.objection(compile(CARD + view(padded, "n > 1"))).orElseThrow())
         .contains("the limit is 262144");
+  }
+
+  @Test
+  void onlyPresentViewsCountAgainstTheirLimit() {
+    String list = "/*" + " ".repeat(240 << 10) + "*/ amount > ";
+    run(CARD, 0);
+    for (int change = 0; change < 50; change++) {
+      run(view(list + change, "n > 1"), change * SECOND);
+    }
+    assertThat(layout.schema().savedBytes()).isGreaterThan(Schema.MAX_PRESENT_BYTES);
+    assertThat(
+            Layout.read(new WireReader(layout.writeTo(new WireWriter()).toBytes()))
+                .schema()
+                .ended())
+        .hasSize(49);
+
+    for (int other = 1; other < 34; other++) {
+      run(view(list + 0, "n > 1").replace("VIEW v", "VIEW v" + other), 60 * SECOND);
+    }
+    String oneMore = view(list + 0, "n > 1").replace("VIEW v", "VIEW more");
+    assertThat(layout.objection(compile(oneMore)).orElseThrow()).contains("Drop or shorten");
+    assertThat(layout.objection(compile("DROP VIEW v1;" + oneMore))).isEmpty();
   }
 
   private static String view(String where, String having) {

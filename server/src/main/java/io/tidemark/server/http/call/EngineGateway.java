@@ -12,10 +12,10 @@ import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
-import io.tidemark.liveview.ViewOwner;
 import io.tidemark.node.KeyOutcome;
 import io.tidemark.node.NodeService;
 import io.tidemark.node.NodeStatus;
+import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerRanking;
 import io.tidemark.query.HedgedReads;
@@ -331,8 +331,8 @@ public final class EngineGateway {
               + removed.oldestWindow()
               + ".");
 
-    } else if (answer.equals(ViewOwner.DROPPED)) {
-      return Problem.notFound(ViewOwner.DROPPED.detail());
+    } else if (answer.equals(AlertSubscription.DROPPED) || answer.equals(AlertSubscription.OVER)) {
+      return Problem.notFound(((Answer.Invalid) answer).detail());
     } else if (answer instanceof Answer.BeforeStart before) {
       return Problem.notFound(before.detail());
     }

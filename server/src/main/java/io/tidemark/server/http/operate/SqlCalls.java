@@ -7,6 +7,7 @@ import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberChange.Operation;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Schema;
 import io.tidemark.event.Field;
 import io.tidemark.event.Refusal;
@@ -91,7 +92,9 @@ public final class SqlCalls {
       throw Problem.malformed(null, "The body must be SQL, as text in UTF-8.");
     }
     String key = call.header("Idempotency-Key");
-    return save(new Script(call, text, key == null ? 0 : KeyHash.hash(key + "\n" + text) | 1))
+    var script = new Script(call, text, key == null ? 0 : KeyHash.hash(key + "\n" + text) | 1);
+    long firstViewId = firstViewIdOf(script);
+    return save(script)
         .thenCompose(
             hasViews ->
                 engine.call(
@@ -108,8 +111,37 @@ public final class SqlCalls {
               ObjectNode json = Json.object();
               json.set("fields", fieldsOf(schema));
               json.set("views", viewsOf(schema));
+              restartedIn(schema, firstViewId).forEach(json.putArray("restarted")::add);
               return HttpReply.json(json);
             });
+  }
+
+  /** No view that the script makes, or made when it was first sent, has a lower id. */
+  private long firstViewIdOf(Script script) {
+    Layout layout = engine.layout();
+    return earlierRun(script, layout)
+        .map(Proposal::timeMicros)
+        .orElse(layout.schema().lastViewId() + 1);
+  }
+
+  private static Optional<Proposal> earlierRun(Script script, Layout layout) {
+    return layout.history().stream()
+        .filter(
+            earlier ->
+                script.request() != 0
+                    && earlier.change() instanceof MemberChange.Define done
+                    && done.request() == script.request())
+        .findFirst();
+  }
+
+  /** The names of the views from that id on that have replaced another, and lack its counts. */
+  private static List<String> restartedIn(Schema schema, long firstViewId) {
+    return schema.views().stream()
+        .filter(view -> view.id() >= firstViewId)
+        .filter(view -> view.sinceMicros() == view.revisions().get(0).fromMicros())
+        .filter(view -> view.revisions().get(0).version() > 1)
+        .map(Schema.SavedView::name)
+        .toList();
   }
 
   /** If that is further off than callers wait, they are told when to ask again. */
@@ -135,12 +167,9 @@ public final class SqlCalls {
    */
   private CompletableFuture<Boolean> save(Script script) {
     Layout layout = engine.layout();
-    for (var earlier : layout.history()) {
-      if (script.request() != 0
-          && earlier.change() instanceof MemberChange.Define done
-          && done.request() == script.request()) {
-        return CompletableFuture.completedFuture(!done.views().isEmpty());
-      }
+    if (earlierRun(script, layout).map(Proposal::change).orElse(null)
+        instanceof MemberChange.Define done) {
+      return CompletableFuture.completedFuture(!done.views().isEmpty());
     }
     return engine
         .confirmNewest(layout.schema())
@@ -259,8 +288,10 @@ public final class SqlCalls {
       ObjectNode json =
           list.addObject()
               .put("name", view.name())
+              .put("version", view.newest().version())
               .put("sql", view.newest().view().sql())
               .put("since", view.sinceMicros())
+              .put("first_window_end", outline.firstEndMicros())
               .put("step", outline.stepMicros())
               .put("size", outline.sizeMicros())
               .put("offset", outline.offsetMicros());

@@ -5,10 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Schema;
-import io.tidemark.cluster.Settings;
 import io.tidemark.host.Timing;
-import io.tidemark.liveview.ViewOwner;
-import io.tidemark.liveview.ViewPlan;
 import io.tidemark.node.NodeService;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
@@ -28,40 +25,29 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * {@code GET /v1/views/{view}/alerts}: an {@link AlertSubscription} as server-sent events.
- *
- * <p>Each id names its view, since a replaced view may have a window that ends with its
- * successor's.
- */
+/** {@code GET /v1/views/{view}/alerts}: an {@link AlertSubscription} as server-sent events. */
 final class AlertEventStream implements HttpReply.Chunks {
   private static final int ALERTS_PER_CHUNK = 256;
 
   private final EngineGateway engine;
   private final HttpCall call;
-
-  /** The views that follow, for a reader that begins in one that has been replaced. */
-  private final Iterator<ViewPlan> later;
-
-  private ViewJson json;
-  private ViewOutline view;
+  private final String name;
 
   /** It ends before the first window that ends at this time or later. */
   private final long toMicros;
 
   /** These three belong to the node's loop. */
-  private AlertSubscription subscription;
+  private final AlertSubscription subscription;
 
   private @Nullable CompletableFuture<?> taker;
   private long dueSinceMicros;
 
+  private ViewOutline view;
   private Iterator<ViewResult> unsent = Collections.emptyIterator();
 
   /** Where the reader is once {@link #unsent} has been sent, and where the last id has put it. */
@@ -71,88 +57,46 @@ final class AlertEventStream implements HttpReply.Chunks {
   private boolean ended;
 
   private AlertEventStream(
-      EngineGateway engine,
-      HttpCall call,
-      List<ViewPlan> plans,
-      AlertPosition from,
-      long toMicros) {
+      EngineGateway engine, HttpCall call, ViewOutline newest, AlertPosition from, long toMicros) {
     this.engine = engine;
     this.call = call;
     this.toMicros = toMicros;
-    later = plans.iterator();
-    follow(later.next(), from);
+    name = newest.name();
+    subscription = new AlertSubscription(engine.viewReads(call.caller()), newest, from);
+    view = subscription.view();
+    reached = subscription.position();
   }
 
-  /** On the node's loop. */
-  private void follow(ViewPlan plan, AlertPosition from) {
-    view = plan.outline();
-    json = new ViewJson(plan.definition());
-    subscription = new AlertSubscription(engine.viewReads(call.caller()), view, from);
-    reached = subscription.place();
-  }
-
-  /** The replaced views whose alerts that reader has not all had, and then the present one. */
-  private static List<ViewPlan> plansFrom(AlertPosition seen, ViewPlan present, Layout layout) {
-    Schema schema = layout.schema();
-    ViewOutline last = present.outline();
-    long firstId = seen.nextView(schema, last.name()).orElse(last).id();
-    Stream<ViewPlan> replaced =
-        schema.replaced(last.name()).stream()
-            .filter(old -> firstId <= old.view().id() && old.view().id() < last.id())
-            .map(old -> ViewPlan.of(old, schema, layout.settings()));
-    return Stream.concat(replaced, Stream.of(present)).toList();
-  }
-
-  /** Whether that reader has had every window that ends before {@code toMicros}. */
+  /** Whether that reader has had every alert that ends before {@code toMicros}. */
   private static boolean isPast(
       AlertPosition seen, long toMicros, String name, Layout layout, NodeService service) {
-    Schema schema = layout.schema();
-    long nextEnd =
-        seen.nextView(schema, name)
-            .map(next -> nextEndMicros(seen, next, schema))
-            .orElse(Micros.NEVER);
     int order = seen.compareTo(AlertPosition.before(toMicros));
     // Just behind a window, a successor may yet have one with the same end.
     return order > 0
-        || (order == 0 && nextEnd >= toMicros && knowsViewsBefore(toMicros, layout, service));
-  }
-
-  /** The end of the first window that has alerts after that place, in that view or a later one. */
-  private static long nextEndMicros(AlertPosition place, ViewOutline view, Schema schema) {
-    Stream<ViewOutline> later =
-        schema.replaced(view.name()).stream()
-            .filter(old -> old.view().id() >= view.id())
-            .map(old -> ViewOutline.of(schema, old.successor()));
-    return Stream.concat(Stream.of(view), later)
-        .mapToLong(one -> one.nextEndMicros(place.within(one).endMicros(), schema))
-        .filter(end -> end != Micros.NEVER)
-        .findFirst()
-        .orElse(Micros.NEVER);
+        || (order == 0
+            && seen.nextEndMicros(layout.schema(), name) >= toMicros
+            && knowsViewsBefore(toMicros, layout, service));
   }
 
   /**
-   * Whether this node knows every view that has a window that ends before that time. A statement
-   * ends no window before the cluster's window in which it was proposed.
+   * Whether this node knows every statement that gives an alert with an end before that time. The
+   * first are closing alerts, 1 µs after it begins.
    */
   private static boolean knowsViewsBefore(long toMicros, Layout layout, NodeService service) {
     long knownMicros = service.status().changesKnownBeforeMicros();
-    Settings settings = layout.settings();
     return EngineGateway.isKnown(knownMicros)
-        && settings.windowOf(knownMicros) + settings.windowMicros() >= toMicros;
+        && layout.settings().statementBeginMicros(knownMicros) >= toMicros;
   }
 
   /** A place in a later view means nothing in this one. No id is less than its proposal's time. */
-  private static void requireKnown(long viewId, ViewPlan plan, Layout layout, NodeService service) {
-    long presentId = plan.outline().id();
-    if (viewId > presentId
-        && (viewId >= service.status().changesKnownBeforeMicros()
-            || layout.schema().replaced(presentId).isPresent())) {
+  private static void requireKnown(long viewId, Schema schema, NodeService service) {
+    if (viewId > schema.lastViewId() && viewId >= service.status().changesKnownBeforeMicros()) {
       throw Problem.staleSchema();
     }
   }
 
-  private static void requireNoDropSince(AlertPosition seen, String name, Schema schema) {
-    if (seen.isInDroppedView(schema, name)) {
+  private static void requireNotForgotten(AlertPosition seen, String name, Schema schema) {
+    if (seen.isInForgottenView(schema, name)) {
       throw Problem.notFound(
           "Last-Event-ID is from a view '%s' that was dropped, with any alerts that were unread. To read the one made since, leave out the id and give from=0."
               .formatted(name));
@@ -163,26 +107,33 @@ final class AlertEventStream implements HttpReply.Chunks {
     return "id: " + place.format() + "\n";
   }
 
-  static CompletableFuture<HttpReply> open(EngineGateway engine, HttpCall call, ViewPlan plan) {
+  static CompletableFuture<HttpReply> open(
+      EngineGateway engine, HttpCall call, ViewOutline newest) {
     Optional<AlertPosition> lastSeen =
         Optional.ofNullable(call.header("Last-Event-ID"))
             .filter(id -> !id.isEmpty())
             .map(AlertEventStream::parse);
-    String name = plan.outline().name();
+    String name = newest.name();
     Optional<AlertPosition> from = lastSeen.or(() -> call.time("from").map(AlertPosition::before));
     long to = call.time("to").orElse(Micros.NEVER);
     return engine.call(
         service -> {
+          Schema schema = engine.layout().schema();
           if (lastSeen.isPresent()) {
             if (isPast(lastSeen.get(), to, name, engine.layout(), service)) {
               // Only this status keeps a browser's EventSource from connecting again.
               return HttpReply.NO_CONTENT;
             }
-            requireKnown(lastSeen.get().view(), plan, engine.layout(), service);
-            requireNoDropSince(lastSeen.get(), name, engine.layout().schema());
+            requireKnown(lastSeen.get().view(), schema, service);
+            requireNotForgotten(lastSeen.get(), name, schema);
+          }
+          // A dropped view is there only for those who have not had its last alerts.
+          if (ViewOutline.find(schema, name).isEmpty()
+              && from.flatMap(place -> place.nextView(schema, name)).isEmpty()) {
+            throw ViewCalls.noView(name);
           }
           call.lease().take(Resource.STREAMS, 1);
-          call.lease().take(Resource.QUERIES, plan.outline().shares(engine.layout().partitions()));
+          call.lease().take(Resource.QUERIES, newest.shares(engine.layout().partitions()));
           AlertPosition start =
               from.orElseGet(
                   () ->
@@ -194,11 +145,8 @@ final class AlertEventStream implements HttpReply.Chunks {
                 "'to' is %d, which is before the stream's start, %d."
                     .formatted(to, start.endMicros()));
           }
-          List<ViewPlan> plans =
-              from.map(place -> plansFrom(place, plan, engine.layout())).orElse(List.of(plan));
-          AlertEventStream stream = new AlertEventStream(engine, call, plans, start, to);
-
-          engine.cancelWith(call, () -> stream.subscription.cancel());
+          AlertEventStream stream = new AlertEventStream(engine, call, newest, start, to);
+          engine.cancelWith(call, stream.subscription);
           engine.cancelWith(call, engine.loop().every(Timing.REFRESH_MICROS, stream::endIfCutOff));
           return HttpReply.stream(HttpReply.EVENT_STREAM, stream);
         });
@@ -235,10 +183,21 @@ final class AlertEventStream implements HttpReply.Chunks {
     return nextBatch();
   }
 
-  /** A window that is cut short may still end in it. */
+  /** As far as this node knows. */
   private boolean isAtEndOfSpan() {
-    return Math.max(view.firstEndMicros(), view.endFrom(reached.within(view).endMicros()))
-        >= toMicros;
+    return toMicros != Micros.NEVER && nextEndMicros() >= toMicros && !isCutByDrop();
+  }
+
+  /** Whether it has had the last alerts of a name that was dropped within its span. */
+  private boolean isCutByDrop() {
+    Schema schema = engine.layout().schema();
+    return nextEndMicros() == Micros.NEVER
+        && schema.ended().stream()
+            .noneMatch(one -> one.view().isNamed(name) && one.closingMicros() >= toMicros - 1);
+  }
+
+  private long nextEndMicros() {
+    return reached.nextEndMicros(engine.layout().schema(), name);
   }
 
   private CompletableFuture<byte[]> nextBatch() {
@@ -259,9 +218,7 @@ final class AlertEventStream implements HttpReply.Chunks {
   }
 
   private void checkViewsOfSpan(NodeService service, CompletableFuture<Void> known) {
-    Layout layout = engine.layout();
-    if (knowsViewsBefore(toMicros, layout, service)
-        || nextEndMicros(reached, view, layout.schema()) < toMicros) {
+    if (knowsViewsBefore(toMicros, engine.layout(), service) || !isAtEndOfSpan()) {
       taker = null;
       known.complete(null);
     } else if (!known.isDone() && !call.isOver()) {
@@ -271,21 +228,10 @@ final class AlertEventStream implements HttpReply.Chunks {
 
   private CompletableFuture<byte[]> endSpan() {
     // If the span has further windows, this view is replaced, so its next batch is not far off.
-    ended = nextEndMicros(reached, view, engine.layout().schema()) >= toMicros;
+    ended = isAtEndOfSpan();
     return ended
         ? text(StreamEvents.end(AlertPosition.before(toMicros).in(view.id()).format()))
         : nextBatch();
-  }
-
-  private CompletableFuture<byte[]> goOnWithNextView() {
-    return engine
-        .call(
-            service -> {
-              subscription.cancel();
-              follow(later.next(), reached);
-              return this;
-            })
-        .thenCompose(AlertEventStream::next);
   }
 
   private CompletableFuture<AlertSubscription.Batch> take() {
@@ -304,6 +250,7 @@ final class AlertEventStream implements HttpReply.Chunks {
     long bytes =
         subscription.heldBytes() + batch.alerts().stream().mapToLong(ViewResult::memoryBytes).sum();
     call.lease().resize(Resource.REPLY_BYTES, bytes);
+    call.lease().resize(Resource.QUERIES, batch.view().shares(engine.layout().partitions()));
     return batch;
   }
 
@@ -317,14 +264,13 @@ final class AlertEventStream implements HttpReply.Chunks {
   }
 
   private CompletableFuture<byte[]> begin(AlertSubscription.Batch batch) {
-    if (ViewOwner.DROPPED.equals(batch.end()) && later.hasNext()) {
-      return goOnWithNextView();
-    } else if (batch.end() != null) {
+    if (batch.end() != null) {
       throw requireNonNull(EngineGateway.problemOf(batch.end()));
     }
     unsent =
         batch.alerts().stream().filter(alert -> alert.endMicros() < toMicros).toList().iterator();
-    reached = batch.position().in(view.id());
+    view = batch.view();
+    reached = batch.position();
     String notices =
         batch.incomplete().stream()
             .filter(span -> span.fromMicros() < toMicros)
@@ -344,7 +290,7 @@ final class AlertEventStream implements HttpReply.Chunks {
       ViewResult alert = unsent.next();
       told = AlertPosition.behind(alert).in(view.id());
       out.writeRaw(idLine(told) + "data: ");
-      json.write(out, alert, view.sinceMicros(), 0);
+      ViewJson.write(out, view, alert, 0);
       out.writeRaw("\n\n");
     }
   }

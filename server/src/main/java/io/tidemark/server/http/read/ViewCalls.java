@@ -2,7 +2,6 @@ package io.tidemark.server.http.read;
 
 import io.tidemark.cluster.Schema;
 import io.tidemark.event.Field;
-import io.tidemark.liveview.ViewPlan;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.ViewKey;
@@ -14,13 +13,12 @@ import io.tidemark.server.http.call.Json;
 import io.tidemark.server.http.call.NameValidator;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.time.Micros;
-import io.tidemark.views.LiveViews;
 import io.tidemark.views.ViewJson;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,20 +26,20 @@ import java.util.stream.IntStream;
 /** Reads of a view's results and alerts. */
 public final class ViewCalls {
   private final EngineGateway engine;
-  private final LiveViews decoder = new LiveViews();
-  private final Map<String, ViewPlan> plans = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-  private int schemaVersion;
 
   public ViewCalls(EngineGateway engine) {
     this.engine = engine;
   }
 
   public CompletableFuture<HttpReply> result(HttpCall call) {
-    return withPlan(call, plan -> resultOf(call, plan));
+    return withView(
+        call,
+        (schema, name) ->
+            ViewOutline.find(schema, name, call.time("window_end").orElse(Micros.NEVER)),
+        view -> resultOf(call, view));
   }
 
-  private CompletableFuture<HttpReply> resultOf(HttpCall call, ViewPlan plan) {
-    ViewOutline view = plan.outline();
+  private CompletableFuture<HttpReply> resultOf(HttpCall call, ViewOutline view) {
     ViewKey key = keyOf(call, view);
     long end =
         call.time("window_end").map(time -> requireEnd(view, time)).orElse(Query.KeyOfView.NEWEST);
@@ -55,12 +53,8 @@ public final class ViewCalls {
                   Json.write(
                       256,
                       out -> {
-                        new ViewJson(plan.definition())
-                            .write(
-                                out,
-                                found.results().get(0),
-                                view.sinceMicros(),
-                                found.completeBeforeMicros());
+                        ViewJson.write(
+                            out, view, found.results().get(0), found.completeBeforeMicros());
                         out.writeRaw('\n');
                       });
               return HttpReply.of(200, HttpReply.JSON, body);
@@ -68,15 +62,18 @@ public final class ViewCalls {
   }
 
   public CompletableFuture<HttpReply> alerts(HttpCall call) {
-    return withPlan(call, plan -> AlertEventStream.open(engine, call, plan));
+    return withView(call, ViewOutline::newest, view -> AlertEventStream.open(engine, call, view));
   }
 
   /** A client gives up at a 400 or a 404, so those must not come from an outdated schema. */
-  private CompletableFuture<HttpReply> withPlan(
-      HttpCall call, Function<ViewPlan, CompletableFuture<HttpReply>> read) {
+  private CompletableFuture<HttpReply> withView(
+      HttpCall call,
+      BiFunction<Schema, String, Optional<ViewOutline>> find,
+      Function<ViewOutline, CompletableFuture<HttpReply>> read) {
+    String name = call.segment("view").orElseThrow();
     Schema schema = engine.layout().schema();
     return CompletableFuture.completedFuture(schema)
-        .thenCompose(known -> read.apply(planOf(call, known)))
+        .thenCompose(known -> read.apply(find.apply(known, name).orElseThrow(() -> noView(name))))
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof Problem problem
@@ -87,24 +84,10 @@ public final class ViewCalls {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private synchronized ViewPlan planOf(HttpCall call, Schema schema) {
-    if (schema.version() != schemaVersion) {
-      schemaVersion = schema.version();
-      plans.clear();
-      decoder
-          .of(schema)
-          .forEach(
-              view ->
-                  plans.put(view.name(), new ViewPlan(view, schema.fields(), engine.settings())));
-    }
-    String name = call.segment("view").orElseThrow();
-    ViewPlan plan = plans.get(name);
-    if (plan == null) {
-      throw Problem.notFound(
-          "There is no view '%s'. GET /v1/views lists them."
-              .formatted(NameValidator.shortened(name)));
-    }
-    return plan;
+  static Problem noView(String name) {
+    return Problem.notFound(
+        "There is no view '%s'. GET /v1/views lists them."
+            .formatted(NameValidator.shortened(name)));
   }
 
   private static ViewKey keyOf(HttpCall call, ViewOutline view) {
@@ -156,8 +139,8 @@ public final class ViewCalls {
               .formatted(endMicros, Micros.format(view.stepMicros()), view.endFrom(endMicros)));
     } else if (endMicros < view.firstEndMicros()) {
       throw Problem.notFound(
-          "The view has existed since %d, so its first window ends at %d."
-              .formatted(view.sinceMicros(), view.firstEndMicros()));
+          "No version of the view has that window. The present one's first ends at %d."
+              .formatted(view.firstEndMicros()));
     }
     return endMicros;
   }

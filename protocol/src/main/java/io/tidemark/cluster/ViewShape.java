@@ -1,4 +1,4 @@
-package io.tidemark.result;
+package io.tidemark.cluster;
 
 import io.tidemark.event.Field;
 import io.tidemark.wire.MalformedException;
@@ -80,16 +80,8 @@ public record ViewShape(
     return field.type() == Field.Type.BOOLEAN ? new Field(field.name(), Field.Type.STRING) : field;
   }
 
-  public ViewOutline outline(String name, long id, long sinceMicros, List<Field> added) {
-    return new ViewOutline(
-        name,
-        id,
-        sinceMicros,
-        stepMicros,
-        sizeMicros,
-        offsetMicros,
-        keyFields(added),
-        valueNames,
-        valueTypes);
+  /** The first edge of a step at or after that time. */
+  long endFrom(long timeMicros) {
+    return timeMicros + Math.floorMod(offsetMicros - timeMicros, stepMicros);
   }
 }

@@ -1,4 +1,4 @@
-package io.tidemark.result;
+package io.tidemark.cluster;
 
 /** What numbers one of a view's values has. The order of the constants is part of a saved plan. */
 public enum ValueType {

@@ -1,0 +1,181 @@
+package io.tidemark.cluster;
+
+import io.tidemark.cluster.MemberChange.Define;
+import io.tidemark.cluster.Schema.EndedView;
+import io.tidemark.cluster.Schema.Ending;
+import io.tidemark.cluster.Schema.Revision;
+import io.tidemark.cluster.Schema.SavedView;
+import io.tidemark.event.Field;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one change makes of a {@link Schema}'s views.
+ *
+ * <p>A new view counts from its {@code since}, beside the one that it replaces. They switch at one
+ * time: the old view has the windows that end by then, and the new one those that end later. That
+ * time is after the proposal's, so no final is taken back.
+ */
+final class ViewSuccession {
+  final List<Field> fields;
+  final List<SavedView> views;
+  final List<EndedView> ended;
+  final List<EndedView> forgotten;
+  long lastId;
+
+  private final Schema before;
+  private final Define change;
+  private final long proposedMicros;
+
+  /** The first edge of the cluster's windows after the change was made. */
+  private final long edgeMicros;
+
+  private final long beginMicros;
+
+  ViewSuccession(Schema before, Define change, long proposedMicros, Settings settings) {
+    this.before = before;
+    this.change = change;
+    this.proposedMicros = proposedMicros;
+    fields = Schema.joined(before.fields(), change.added());
+    views = new ArrayList<>(before.views());
+    ended = new ArrayList<>(before.ended());
+    forgotten = new ArrayList<>(before.forgotten());
+    lastId = before.lastViewId();
+    // A hold keeps a proposal's time behind the clock, though by no more than a horizon.
+    long madeMicros =
+        Math.max(
+            proposedMicros,
+            Math.min(change.clockMicros(), proposedMicros + settings.horizonMicros()));
+    edgeMicros = settings.windowOf(madeMicros) + settings.windowMicros();
+    beginMicros =
+        change.rules() == Define.Rules.CUT_SHORT_AT_EDGE
+            ? edgeMicros
+            : settings.statementBeginMicros(madeMicros);
+
+    List<SavedView> dropped =
+        views.stream().filter(view -> change.dropped().stream().anyMatch(view::isNamed)).toList();
+    views.removeAll(dropped);
+    for (CompiledView view : change.views()) {
+      named(views, view.name())
+          .ifPresentOrElse(
+              old -> revise(old, view), () -> make(view, named(dropped, view.name()).orElse(null)));
+    }
+    for (SavedView old : dropped) {
+      SavedView next = named(views, old.name()).orElse(null);
+      if (change.rules() == Define.Rules.VERSIONS) {
+        end(old, next);
+      } else if (next != null) {
+        cutShort(old, next);
+      } else {
+        forget(old);
+      }
+    }
+  }
+
+  private void revise(SavedView old, CompiledView view) {
+    var revision =
+        new Revision(
+            old.newest().version() + 1, Math.max(beginMicros, old.newest().fromMicros()), view);
+    views.set(
+        views.indexOf(old),
+        new SavedView(
+            old.id(),
+            old.sinceMicros(),
+            old.fromMicros(),
+            Schema.joined(old.revisions(), List.of(revision))));
+  }
+
+  private void make(CompiledView view, @Nullable SavedView old) {
+    lastId = Math.max(lastId + 1, proposedMicros);
+    boolean hasVersions = change.rules() == Define.Rules.VERSIONS;
+    long begin = hasVersions ? beginOf(view.name()) : beginMicros;
+    List<Revision> revisions = List.of(new Revision(lastVersionOf(view.name()) + 1, begin, view));
+    SavedView made = new SavedView(lastId, begin, begin, revisions);
+    if (old != null && change.recounted().stream().anyMatch(old::isNamed)) {
+      made = new SavedView(lastId, old.sinceMicros(), Math.max(begin, old.fromMicros()), revisions);
+    } else if (old != null && hasVersions) {
+      // The old view grades its open step, unless the new one's alerts would wait for that.
+      long switchMicros = Math.min(shape(old).endFrom(begin), shape(made).endFrom(begin));
+      made = new SavedView(lastId, begin, switchMicros, revisions);
+    }
+    views.add(made);
+  }
+
+  /** Clocks differ, but a name's statements begin in their order. */
+  private long beginOf(String name) {
+    long earlierMicros =
+        named(before.views(), name)
+            .map(present -> present.newest().fromMicros())
+            .orElseGet(
+                () ->
+                    endedOf(name).mapToLong(EndedView::untilMicros).max().orElse(Micros.BEGINNING));
+    return Math.max(beginMicros, earlierMicros);
+  }
+
+  private int lastVersionOf(String name) {
+    return Stream.concat(before.readable(), before.forgotten().stream().map(EndedView::view))
+        .filter(view -> view.isNamed(name))
+        .mapToInt(view -> view.newest().version())
+        .max()
+        .orElse(0);
+  }
+
+  private void end(SavedView old, @Nullable SavedView next) {
+    long untilMicros = next == null ? beginOf(old.name()) : next.fromMicros();
+    boolean hasSameKey =
+        next != null && shape(next).keyFields(fields).equals(shape(old).keyFields(fields));
+    ended.add(
+        new EndedView(
+            old, Micros.NEVER, Micros.NEVER, hasSameKey ? Ending.HANDS_OVER : Ending.CLEARS));
+    ended.replaceAll(
+        one -> {
+          if (!one.view().isNamed(old.name()) || one.untilMicros() <= untilMicros) {
+            return one;
+          }
+          ViewShape view = shape(one.view());
+          long lastEnd = view.endFrom(untilMicros + 1) - view.stepMicros();
+          return new EndedView(one.view(), untilMicros, lastEnd, one.ending());
+        });
+  }
+
+  /**
+   * The old view's last window is the one in which the next begins. If that one's alerts would have
+   * to wait for such a window, all that are open end at once.
+   */
+  private void cutShort(SavedView old, SavedView next) {
+    long wholeEnd = shape(old).endFrom(edgeMicros);
+    ended.add(new EndedView(old, wholeEnd, wholeEnd, Ending.LEAVES_RAISED));
+    long firstEnd = shape(next).endFrom(next.fromMicros() + 1);
+    if (endedOf(old.name()).anyMatch(one -> one.lastEndMicros() > firstEnd)) {
+      ended.replaceAll(
+          one ->
+              one.view().isNamed(old.name()) && one.lastEndMicros() > edgeMicros
+                  ? new EndedView(one.view(), edgeMicros, edgeMicros, one.ending())
+                  : one);
+    }
+  }
+
+  private void forget(SavedView old) {
+    ended.add(new EndedView(old, Micros.NEVER, Micros.NEVER, Ending.LEAVES_RAISED));
+    endedOf(old.name())
+        .map(one -> new EndedView(one.view(), proposedMicros, one.lastEndMicros(), one.ending()))
+        .forEach(forgotten::add);
+    ended.removeIf(one -> one.view().isNamed(old.name()));
+  }
+
+  private Stream<EndedView> endedOf(String name) {
+    return ended.stream().filter(one -> one.view().isNamed(name));
+  }
+
+  private static ViewShape shape(SavedView view) {
+    return ViewShape.read(view.newest().view().plan());
+  }
+
+  private static Optional<SavedView> named(List<SavedView> views, String name) {
+    return views.stream().filter(view -> view.isNamed(name)).findFirst();
+  }
+}

@@ -1,0 +1,144 @@
+package io.tidemark.simulator.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.Names;
+import io.tidemark.result.AlertGrade;
+import io.tidemark.result.ViewResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What one saved view should give, by brute force. */
+final class ViewTruth {
+  record Version(int number, ModelView model) {}
+
+  /** The last window of a view whose raised keys are taken over or cleared. */
+  record LastWindow(ViewTruth view, long endMicros) {
+    AlertGrade gradeOf(List<Object> key) {
+      return view.result(key, endMicros).grade();
+    }
+  }
+
+  /** Each grades the windows that end after its time. The view has none before the first. */
+  private final NavigableMap<Long, Version> versions;
+
+  /** By key, in the contract's order. */
+  private final Map<List<Object>, List<Event>> events = new TreeMap<>(ViewTruth::compareKeys);
+
+  /** As if the view never ended. */
+  final NavigableMap<Long, List<ViewResult>> alerts = new TreeMap<>();
+
+  @Nullable LastWindow inherited;
+
+  /** By the end of its closing alerts, wherever a statement has put that. */
+  final Map<Long, LastWindow> cleared = new TreeMap<>();
+
+  ViewTruth(NavigableMap<Long, Version> versions, long sinceMicros, List<Event> counted) {
+    this.versions = versions;
+    for (Event event : counted) {
+      if (event.savedStamp().midpoint() >= sinceMicros) {
+        first()
+            .keyOf(event)
+            .ifPresent(key -> events.computeIfAbsent(key, unused -> new ArrayList<>()).add(event));
+      }
+    }
+    events.forEach(this::findAlerts);
+  }
+
+  ModelView first() {
+    return versions.firstEntry().getValue().model();
+  }
+
+  long firstEnd() {
+    return first().endFrom(versions.firstKey() + 1);
+  }
+
+  List<Event> eventsOf(List<Object> key) {
+    return events.getOrDefault(key, List.of());
+  }
+
+  ViewResult result(List<Object> key, long end) {
+    Version version = requireNonNull(versions.lowerEntry(first().endFrom(end))).getValue();
+    return version.model().result(key, eventsOf(key), end).with(origin(version, false));
+  }
+
+  ViewResult closingAlert(List<Object> key, long end) {
+    return first().result(key, List.of(), end).with(origin(versions.lastEntry().getValue(), true));
+  }
+
+  private ViewResult.Origin origin(Version version, boolean isClosing) {
+    return new ViewResult.Origin(version.number(), first().valueNames(), isClosing);
+  }
+
+  /** Its first alerts become changes from the grades in that window. */
+  void takeOver(LastWindow last) {
+    inherited = last;
+    alerts.put(
+        firstEnd(),
+        Stream.concat(events.keySet().stream(), last.view().events.keySet().stream())
+            .distinct()
+            .sorted(ViewTruth::compareKeys)
+            .filter(key -> result(key, firstEnd()).grade() != last.gradeOf(key))
+            .map(key -> result(key, firstEnd()))
+            .toList());
+  }
+
+  List<ViewResult> closingAlerts(long end) {
+    LastWindow last = requireNonNull(cleared.get(end));
+    return last.view().events.keySet().stream()
+        .filter(key -> last.gradeOf(key) != AlertGrade.NONE)
+        .map(key -> closingAlert(key, end))
+        .toList();
+  }
+
+  /** Those of a last window that ends there, within a step. */
+  List<ViewResult> alertsOfCut(long end) {
+    long previous = first().endFrom(end) - first().stepMicros();
+    return events.keySet().stream()
+        .filter(
+            key ->
+                result(key, end).grade()
+                    != (previous >= firstEnd() ? result(key, previous).grade() : AlertGrade.NONE))
+        .map(key -> result(key, end))
+        .toList();
+  }
+
+  /** Tries the key in every window that one of its events touches, and in the one after those. */
+  private void findAlerts(List<Object> key, List<Event> own) {
+    long step = first().stepMicros();
+    Set<Long> ends = new TreeSet<>();
+    for (Event event : own) {
+      long end = Math.max(firstEnd(), first().endFrom(event.savedStamp().earliest() + 1));
+      for (; end <= event.savedStamp().latest() + first().sizeMicros() + step; end += step) {
+        ends.add(end);
+      }
+    }
+    AlertGrade before = AlertGrade.NONE;
+    for (long end : ends) {
+      ViewResult now = result(key, end);
+      if (now.grade() != before) {
+        alerts.computeIfAbsent(end, unused -> new ArrayList<>()).add(now);
+      }
+      before = now.grade();
+    }
+  }
+
+  private static int compareKeys(List<Object> one, List<Object> other) {
+    int order = 0;
+    for (int i = 0; i < one.size() && order == 0; i++) {
+      order =
+          one.get(i) instanceof Long number
+              ? number.compareTo((Long) other.get(i))
+              : Names.ORDER.compare((String) one.get(i), (String) other.get(i));
+    }
+    return order;
+  }
+}
