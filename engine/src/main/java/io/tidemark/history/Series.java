@@ -202,9 +202,13 @@ final class Series {
       told = coverage;
       rules.onChange(catalog.id().number());
     }
-    startOfStore().ifPresent(this::noteRemoval);
+    if (catalog.id().kind() == SeriesKind.LANE) {
+      startOfStore().ifPresent(this::noteRemoval);
+    }
     if (!coverage.gaps().isEmpty()) {
-      policy.removedEverywhere(sources, mayBeInColdStore()).ifPresent(this::noteRemoval);
+      policy
+          .removedEverywhere(sources, startOfStore(), mayBeInColdStore())
+          .ifPresent(this::noteRemoval);
     }
     survey();
     copier.advance();

@@ -265,11 +265,17 @@ public final class SeriesPolicy {
         .reduce(Boundary::orLater);
   }
 
-  /** How far a lane's {@link Coverage#unagreedRemoval} has turned out to be every copy's. */
-  Optional<Boundary> removedEverywhere(Sources sources, Ranges inStore) {
-    return catalog.id().kind() == SeriesKind.LANE
-        ? endOfAbsent(catalog.coverage().unagreedRemoval(), sources, inStore)
-        : Optional.empty();
+  /**
+   * A removal that counts only as far as no node has any of it: a lane's {@link
+   * Coverage#unagreedRemoval}, or the start of an archive in the store. Up to 0.3.0, owners
+   * computed the windows before that start again if {@code keep} was raised.
+   */
+  Optional<Boundary> removedEverywhere(
+      Sources sources, Optional<Boundary> startOfStore, Ranges inStore) {
+    return (catalog.id().kind() == SeriesKind.LANE
+            ? Optional.of(catalog.coverage().unagreedRemoval())
+            : startOfStore)
+        .flatMap(limit -> endOfAbsent(limit, sources, inStore));
   }
 
   /** The end of the last gap before a limit that every member has said it has nothing of. */

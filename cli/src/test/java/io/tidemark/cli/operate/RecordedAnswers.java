@@ -119,21 +119,18 @@ final class RecordedAnswers {
         .orElseThrow();
   }
 
-  /**
-   * Each window up to the last that was removed is removed, and each later one is as it was. One
-   * that the earlier release failed to compute is there now.
-   */
+  /** Each window up to the last that was removed is removed, and each later one is as it was. */
   void assertKeptWindowsAreGivenBy(String node) throws Exception {
     long lastRemoved = lastRemovedWindow();
     assertThat(windowCalls()).anyMatch(old -> old.get("window").asLong() > lastRemoved);
     for (JsonNode old : windowCalls().toList()) {
       long window = old.get("window").asLong();
-      if (window > lastRemoved && old.get("status").asInt() != 503) {
+      if (window > lastRemoved) {
         compareCall(node, old);
       } else {
         assertThat(calls.call("GET", node + old.get("get").asText(), "").statusCode())
             .as("%s", old)
-            .isEqualTo(window > lastRemoved ? 200 : 410);
+            .isEqualTo(410);
       }
     }
   }
