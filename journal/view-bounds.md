@@ -23,4 +23,4 @@ The random cases found one more bug before that: a step that was cut short for l
 ## How it is checked
 
 `RandomViewsTest` makes views and events from a seed, with stamps on and across edges, repeats that tie until the last field, NULLs, and times before 1970. DuckDB checks the values.
-`reference/views.py` checks every row and alert: it tries each straddler as in and as out, and has SQLite judge the conditions. With `-Dcases=400`, 1,600 views agreed with it, and 3,200 with DuckDB. Sums beyond 64 bits are made by merging a partial with itself 31 times.
+`reference/views.py` checks every row and alert: it tries each straddler as in and as out. With `-Dcases=400`, 1,600 views agreed with it, and 3,200 with DuckDB. Sums beyond 64 bits are made by merging a partial with itself 31 times.
