@@ -46,10 +46,11 @@ The first two horizons after `removed_before` can't be computed again. Keeping t
 In an earlier recording of that story, 0.3.0 was still not whole after two minutes, for want of finals after the gap. This release computed them.
 
 The simulator now also changes `keep`, and holds each 410 to a value that was in force. Of 320 seeds that were picked for a short `keep` or a node that deletes by itself, 135 with a cold store, one failed:
-506 with `--disasters --cold`, in which a slow store delayed two records of a loss by 15 and 12 s. That looks like [a known bug](bugs/slow-store-prolongs-a-loss.md), and was not traced further.
+506 with `--disasters --cold`, in which a slow store delayed two records of a loss by 15 and 12 s. It fails in the same way on 0.3.0, and looks like [a known bug](bugs/slow-store-prolongs-a-loss.md).
 
 ## Wrong guesses
 
 - At first, deleting a node's files also told it that the cluster had removed them. Three tests of the cold store failed, since one node that deleted by itself then emptied the store. The two are now separate calls, and the simulator still has one node delete by itself.
 - At first the start of an archive in the store counted as `removed_before`, like a lane's. Recorded folders of 0.3.0 then lost a window that their owners had computed again. It now counts only as far as no node has those windows.
+- Shards heard of `removed_before` only once a second. A node on a new disk was then ready, and gave 503 for a removed window. Each query now passes the latest value on first.
 - The first recording of 0.3.0 waited for a closed chunk that was new enough. Under a short `keep` there is never a closed one.

@@ -123,6 +123,7 @@ public final class Owner {
       host.loop().execute(() -> call.reply(new Answer.Owners(computing(query.partition()))));
     } else {
       PartitionGroup group = found.get();
+      group.heedRemoval();
       var filter = new IncompleteFilter(incomplete().of(query.partition()), settings);
       call.asked =
           group.ask(

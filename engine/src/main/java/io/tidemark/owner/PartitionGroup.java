@@ -57,6 +57,7 @@ final class PartitionGroup extends ShardGroup {
 
   private Frontier frontierLastSecond = Frontier.UNKNOWN;
   private boolean stoodStill;
+  private long toldRemovedBeforeMicros = Micros.BEGINNING;
 
   /** In how many seconds it has worked, or been full, since it was last level with the cluster. */
   private int trailingSeconds;
@@ -92,6 +93,15 @@ final class PartitionGroup extends ShardGroup {
     } else {
       makeShards(contexts);
       enter(new CatchUp(context.others(), context.chunkShares(), this, openShard));
+    }
+  }
+
+  /** Comes before a query, so that shards which have just opened know of {@code removed_before}. */
+  void heedRemoval() {
+    long removedBeforeMicros = context.progress().removedBeforeMicros();
+    if (removedBeforeMicros > toldRemovedBeforeMicros && caughtUp()) {
+      toldRemovedBeforeMicros = removedBeforeMicros;
+      tellAll(shard -> shard.removeBefore(removedBeforeMicros));
     }
   }
 

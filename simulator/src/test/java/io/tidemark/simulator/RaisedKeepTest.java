@@ -78,11 +78,9 @@ class RaisedKeepTest {
   void anAgreedRemovalStandsThoughOnlyOneDiskRemembersIt() {
     isRemovalSaved = true;
     trimThenStartWith("0", 0);
-    world.runFor(5 * SECOND);
     requireAllWholeWithoutTheOldWindow();
 
     restartWithout(0, "");
-    world.runFor(5 * SECOND);
     requireAllWholeWithoutTheOldWindow();
   }
 
