@@ -105,7 +105,10 @@ final class ConverterFormat implements RecordFormat {
   }
 
   private static @Nullable Object valueOf(@Nullable Object value, @Nullable Schema schema) {
-    if (value == null || value instanceof String || value instanceof Long) {
+    if (value == null
+        || value instanceof String
+        || value instanceof Long
+        || value instanceof Boolean) {
       return value;
     } else if (value instanceof Integer || value instanceof Short || value instanceof Byte) {
       return ((Number) value).longValue();

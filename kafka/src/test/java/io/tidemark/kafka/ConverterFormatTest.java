@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.AddedField;
 import io.tidemark.event.Event;
+import io.tidemark.event.Field;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.kafka.common.config.ConfigException;
@@ -95,6 +98,19 @@ class ConverterFormatTest {
     Schema schema =
         SchemaBuilder.struct().field("kind", Schema.STRING_SCHEMA).field("amount", type);
     return read(() -> new Struct(schema).put("kind", "authorization").put("amount", amount));
+  }
+
+  @Test
+  void aBooleanFillsABooleanFieldAndNoOther() {
+    var vpn = new Field("vpn", Field.Type.BOOLEAN);
+    var schema = new io.tidemark.cluster.Schema(1, List.of(vpn), List.of(), 0, 0);
+    next = () -> Map.of("kind", "signal", "vpn", true);
+
+    Event event =
+        records(Map.of()).toEvent(Records.of(0, 0, 1, "shop", ""), Settings.DEFAULTS, schema);
+
+    assertThat(event.get(new AddedField(0, vpn))).isEqualTo(true);
+    assertThatThrownBy(() -> payment(Schema.BOOLEAN_SCHEMA, true)).hasMessageContaining("amount");
   }
 
   private static Event read(Supplier<Object> value) {
