@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
+import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
@@ -63,7 +64,9 @@ final class LaneFixture {
   private final List<Set<Long>> confirmed = new ArrayList<>();
   private Optional<Layout> placement = Optional.empty();
   private long serial;
-  private boolean removing;
+
+  /** The cluster's {@code removed_before}, which a node on a new disk hears too. */
+  private long removedBeforeMicros = Micros.BEGINNING;
 
   LaneFixture(long seed, int nodes, int replicas) {
     this(seed, nodes, Map.of("replicas", "" + replicas));
@@ -133,7 +136,7 @@ final class LaneFixture {
   /** As {@code keep} would, on every node. */
   void removeAllSoFar() {
     long time = serial;
-    removing = true;
+    removedBeforeMicros = time;
     world.machines().stream()
         .filter(SimulatedMachine::isUp)
         .forEach(
@@ -211,6 +214,10 @@ final class LaneFixture {
             lane -> false,
             new LaneFounding(() -> true, () -> false));
     lanes[host.self()] = opened;
+    host.loop()
+        .every(
+            Timing.REFRESH_MICROS,
+            () -> store.history().markRemovedBefore(SeriesKind.LANE, removedBeforeMicros));
     long[] checkedHere = new long[lanes.length];
     checked[host.self()] = checkedHere;
     opened.onOpen(
@@ -255,7 +262,7 @@ final class LaneFixture {
 
   private void check(int node, long[] checked, Lane lane) {
     // A holder is believed to have removed entries only once it was told to.
-    long removed = removing ? lane.oldest().after() : 0;
+    long removed = removedBeforeMicros > Micros.BEGINNING ? lane.oldest().after() : 0;
     long after = Math.max(checked[lane.id()], removed);
     if (after >= lane.committed() || believeOnlyOnceCaughtUp && !lane.caughtUp()) {
       return;
