@@ -440,6 +440,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [gone-stops-a-node-that-just-started](bugs/gone-stops-a-node-that-just-started.md): `--gone` could stop a named node that had just started
 - [gone-takes-silence-for-safety](bugs/gone-takes-silence-for-safety.md): `members remove --gone` took silence for "nothing is at risk"
 - [gossip-forgets-rollback](bugs/gossip-forgets-rollback.md): Gossip forgot the entry that proved a rollback
+- [half-a-straddler-halts-a-view](bugs/half-a-straddler-halts-a-view.md): Owners that differ in incomplete windows could halt a view, or leave its later bounds wrong
 - [half-restored-folder-founds-a-cluster](bugs/half-restored-folder-founds-a-cluster.md): A node that started on half of its backup founded a new cluster unasked
 - [having-takes-alias-for-grouping-column](bugs/having-takes-alias-for-grouping-column.md): `HAVING` took a grouping column's name for an aggregate of the same name
 - [head-is-no-read](bugs/head-is-no-read.md): `HEAD` did a read's work outside the rules for reads

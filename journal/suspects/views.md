@@ -12,5 +12,5 @@ Runs on real processes had four cores of a busy machine. Each is one run.
 | A hot key stalls a view. | fixed | [hot-key-stalls-a-view](../bugs/hot-key-stalls-a-view.md) |
 | Reads of old alerts stop the live view. | fixed | [old-alerts-stop-the-live-view](../bugs/old-alerts-stop-the-live-view.md) |
 | A new aggregate in `HAVING` drops the state on all owners. | true, by reading | They compute it again, as after a restart of all, so alerts come late. It was not timed |
-| Owners differ in incomplete windows, so half a straddler enters a view. | held in the simulation | In 60 seeds with disasters, all with views, a patched build counted the events and straddlers of incomplete stretches that were made again, by any owner: 62,072 comparisons, and no difference. By reading, a difference could still halt a node or leave bounds wrong |
+| Owners differ in incomplete windows, so half a straddler enters a view. | [fixed](../bugs/half-a-straddler-halts-a-view.md) | In 60 seeds with disasters, all with views, a patched build counted the events and straddlers of incomplete stretches that were made again, by any owner: 62,072 comparisons, and no difference. A test that feeds a view such a difference showed both an exception and wrong bounds |
 | `IF NOT EXISTS` minds case. | fixed | [add-if-not-exists-minds-case](../bugs/add-if-not-exists-minds-case.md) |

@@ -354,7 +354,9 @@ final class Grader {
           return one;
         }
       }
-      keys.add(new WatchedKeys.Watched(hash, Entry.key(entry, offset), new ViewTotals(plan.view)));
+      keys.add(
+          new WatchedKeys.Watched(
+              hash, Entry.key(entry, offset), ViewTotals.takingHalves(plan.view)));
       return keys.get(keys.size() - 1);
     }
   }

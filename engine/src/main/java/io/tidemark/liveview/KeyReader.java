@@ -171,7 +171,7 @@ final class KeyReader {
       this.firstStep = firstStep;
       this.lastStep = lastStep;
       view = plan.view;
-      part = new ViewTotals(view);
+      part = ViewTotals.takingHalves(view);
       sum = new ViewTotals(view);
       long steps = lastStep - firstStep + 1;
       areFew =
@@ -191,7 +191,7 @@ final class KeyReader {
       WireWriter measures = new WireWriter();
       part.writeMeasures(measures);
       sum.addMeasures(new WireReader(measures.array()));
-      part = new ViewTotals(view);
+      part = ViewTotals.takingHalves(view);
     }
 
     ViewTotals finish() {

@@ -1,5 +1,6 @@
 package io.tidemark.liveview;
 
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Counter;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.owner.archive.Run;
@@ -53,8 +54,12 @@ final class Stepper {
     raised = new AlertLog(scratch, Micros.BEGINNING);
   }
 
-  /** Stores all pending pieces. They must include all before that time. Returns the open step. */
-  long advance(ViewPlan plan, long completeBeforeMicros) throws IOException {
+  /**
+   * Stores all pending pieces. They must include all before that time. Returns the open step.
+   *
+   * @param incomplete the times in which owners may differ
+   */
+  long advance(ViewPlan plan, long completeBeforeMicros, Ranges incomplete) throws IOException {
     long firstOpen = plan.openStepAt(completeBeforeMicros);
     try {
       for (storePending(plan); openStep < firstOpen; storePending(plan)) {
@@ -63,6 +68,10 @@ final class Stepper {
           open(plan, Math.min(firstOpen, pending.isEmpty() ? Long.MAX_VALUE : pending.firstKey()));
         } else {
           closeStep(plan);
+          if (isLastOf(incomplete, plan, openStep - plan.stepsInWindow())) {
+            // Half of a straddler would stay in a watched key's bounds for good.
+            dropGrader();
+          }
         }
       }
       return openStep;
@@ -70,6 +79,11 @@ final class Stepper {
       dropGrader();
       throw e;
     }
+  }
+
+  private static boolean isLastOf(Ranges times, ViewPlan plan, long step) {
+    return times.firstFrom(plan.startOf(step)) < plan.startOf(step + 1)
+        && times.firstFrom(plan.startOf(step + 1)) >= plan.startOf(step + 2);
   }
 
   /** Does what need not wait for the step's end. Returns the open step. */

@@ -8,7 +8,6 @@ import io.tidemark.history.Ranges;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
-import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.LostStatements;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
@@ -29,19 +28,16 @@ import org.jspecify.annotations.Nullable;
 final class ViewAnswers {
   private final ViewContext context;
   private final ViewShards shards;
-  private final IncompleteWindows incomplete;
   private final LostStatements lostStatements;
   private final Function<Long, @Nullable ViewPlan> plans;
 
   ViewAnswers(
       ViewContext context,
       ViewShards shards,
-      IncompleteWindows incomplete,
       LostStatements lostStatements,
       Function<Long, @Nullable ViewPlan> plans) {
     this.context = context;
     this.shards = shards;
-    this.incomplete = incomplete;
     this.lostStatements = lostStatements;
     this.plans = plans;
   }
@@ -54,14 +50,10 @@ final class ViewAnswers {
     return pending;
   }
 
-  private Ranges incompleteTotals(ViewOutline view, int partition) {
-    return (view.followsEvents() ? incomplete.of(partition) : incomplete.anywhere()).totals();
-  }
-
   /** No lost event of the window with that end has a lower {@code earliest}. */
   private long lostFromMicros(ViewOutline view, int partition, long endMicros) {
     long startMicros = Math.max(view.sinceMicros(), endMicros - view.sizeMicros());
-    long first = incompleteTotals(view, partition).firstFrom(startMicros);
+    long first = context.incompleteTotals(view, partition).firstFrom(startMicros);
     return first < endMicros
         ? first - (context.host.layout().settings().maxUncertaintyMicros() + 1) / 2
         : Micros.NEVER;
@@ -70,7 +62,7 @@ final class ViewAnswers {
   /** The ends of the windows that a lost event could touch, or a lost HAVING have graded. */
   private Ranges incompleteEnds(ViewPlan plan, int partition) {
     ViewOutline view = plan.outline;
-    Ranges windows = incompleteTotals(view, partition);
+    Ranges windows = context.incompleteTotals(view, partition);
     Ranges graded =
         new Ranges(
             lostStatements.times().within(Micros.BEGINNING, plan.lastEndMicros + 1).list().stream()

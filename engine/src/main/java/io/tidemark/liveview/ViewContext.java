@@ -1,8 +1,11 @@
 package io.tidemark.liveview;
 
 import io.tidemark.cluster.Cluster;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * What all views on a node share. Jobs may use its fields, and only the node's loop its methods.
@@ -25,10 +29,16 @@ final class ViewContext {
 
   private final LongSupplier frontier;
   private final IntFunction<List<Integer>> computing;
+  private final Supplier<IncompleteWindows> incomplete;
   private final Map<Integer, List<Integer>> owners = new HashMap<>();
 
   /** {@code computing} gives the nodes that compute a partition. */
-  ViewContext(Host host, LongSupplier frontier, IntFunction<List<Integer>> computing) {
+  ViewContext(
+      Host host,
+      LongSupplier frontier,
+      IntFunction<List<Integer>> computing,
+      Supplier<IncompleteWindows> incomplete) {
+    this.incomplete = incomplete;
     this.host = host;
     this.frontier = frontier;
     this.computing = computing;
@@ -49,6 +59,12 @@ final class ViewContext {
     long keep = host.layout().settings().keepMicros();
     long recent = host.tuning().get(SizeLimit.RECENT_VIEW_SECONDS) * Micros.SECOND;
     return keep == 0 ? recent : Math.min(keep, recent);
+  }
+
+  /** The times whose events that share of the view may lack. */
+  Ranges incompleteTotals(ViewOutline view, int partition) {
+    IncompleteWindows all = incomplete.get();
+    return (view.followsEvents() ? all.of(partition) : all.anywhere()).totals();
   }
 
   /** Nearest first, and never empty. */

@@ -73,7 +73,8 @@ public final class ViewOwner {
   }
 
   private Running start() {
-    ViewContext context = new ViewContext(host, knownBeforeMicros, owner::computing);
+    ViewContext context =
+        new ViewContext(host, knownBeforeMicros, owner::computing, owner::incomplete);
     ViewShards shards = new ViewShards(context);
     Settings settings = host.layout().settings();
     return new Running(
@@ -81,7 +82,7 @@ public final class ViewOwner {
         new PartialSource(context, owner),
         new StepSource(context),
         shards,
-        new ViewAnswers(context, shards, owner.incomplete(), lostStatements, this::forReader),
+        new ViewAnswers(context, shards, lostStatements, this::forReader),
         List.of(
             host.loop().every(settings.paced(Timing.HEARTBEAT_MICROS), shards::goOn),
             host.loop().every(settings.paced(Timing.RETRY_MICROS), this::arrange)));

@@ -1,5 +1,6 @@
 package io.tidemark.liveview;
 
+import io.tidemark.history.Ranges;
 import io.tidemark.host.ThresholdWaiters;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
@@ -237,7 +238,8 @@ final class ViewShard {
       if (failure != null || isDue) {
         ViewPlan present = plan;
         long taken = takenBeforeMicros;
-        step(() -> stepper.advance(present, taken), taken, false);
+        Ranges incomplete = context.incompleteTotals(plan.outline, partition);
+        step(() -> stepper.advance(present, taken, incomplete), taken, false);
         upkeep.ringBy(
             context.host.loop().nowMicros() + Math.min(plan.roundMicros(), Micros.SECOND) / 3);
       } else if (owesRaised()) {

@@ -39,6 +39,11 @@ final class RankedValues {
     counts = new TreeMap<>(isMax ? (a, b) -> Exact.compare(b, a) : Exact::compare);
   }
 
+  long count(Object number, int measure) {
+    long[] own = counts.get(number);
+    return own == null ? 0 : own[measure];
+  }
+
   /** Changes its counts, in the order of the measures. */
   void add(Object number, long... events) {
     int sizeBefore = counts.size();

@@ -38,9 +38,21 @@ public final class ViewTotals implements AlertRule.Totals, Measures {
   /** By aggregate, one for each MIN and MAX. It is empty if there are none. */
   private final @Nullable RankedValues[] ranked;
 
+  private boolean takesHalves;
+
   /** Of an empty window. */
   public ViewTotals(View view) {
     this(view.aggregates());
+  }
+
+  /**
+   * The same for steps from several owners. After a loss those may differ, so that only one of the
+   * steps which a stamp touches has its event. The bounds are then wrong, but it does not fail.
+   */
+  public static ViewTotals takingHalves(View view) {
+    ViewTotals totals = new ViewTotals(view);
+    totals.takesHalves = true;
+    return totals;
   }
 
   private ViewTotals(List<Aggregate> aggregates) {
@@ -307,7 +319,12 @@ public final class ViewTotals implements AlertRule.Totals, Measures {
     }
     RankedValues numbers = rankedOf(aggregate);
     if (numbers != null) {
-      numbers.add(TermValues.readNumber(value, offset, length), filed, wholly, touching);
+      Object number = TermValues.readNumber(value, offset, length);
+      if (takesHalves && (wholly < 0 || touching < 0)) {
+        wholly = Math.max(wholly, -numbers.count(number, LOW));
+        touching = Math.max(touching, -numbers.count(number, HIGH));
+      }
+      numbers.add(number, filed, wholly, touching);
       return;
     }
     DistinctValues values = distinct[aggregate];
@@ -316,6 +333,10 @@ public final class ViewTotals implements AlertRule.Totals, Measures {
       distinct[aggregate] = values;
     }
     int slot = values.claim(value, offset, length);
+    if (takesHalves && (wholly < 0 || touching < 0)) {
+      wholly = Math.max(wholly, -values.count(slot, LOW));
+      touching = Math.max(touching, -values.count(slot, HIGH));
+    }
     sums.add(first + VALUE, values.add(slot, VALUE, filed));
     sums.add(first + LOW, values.add(slot, LOW, wholly));
     sums.add(first + HIGH, values.add(slot, HIGH, touching));
