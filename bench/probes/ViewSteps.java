@@ -3,8 +3,10 @@ package io.tidemark.liveview;
 import io.tidemark.batch.EventColumns;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.AddedFields;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
@@ -12,6 +14,7 @@ import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.TableHash;
 import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
+import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.KeptPages;
@@ -20,9 +23,10 @@ import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.ScratchFile;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.server.runtime.FolderDisk;
-import io.tidemark.views.LiveView;
+import io.tidemark.views.LiveViews;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
+import io.tidemark.views.ViewCodec;
 import io.tidemark.views.sql.SqlScript;
 import io.tidemark.views.sql.ViewLimits;
 import io.tidemark.wire.WireWriter;
@@ -68,10 +72,10 @@ public final class ViewSteps {
 
   private ViewSteps(ViewContext context, View view, ViewCatalog catalog) {
     this.context = context;
-    var live =
-        new LiveView(
-            catalog.views().indexOf(view), START, List.of(new LiveView.Revision(START, view)));
-    plan = new ViewPlan(live, catalog.fields(), Settings.DEFAULTS);
+    var revision = new Schema.Revision(1, START, ViewCodec.encode(view));
+    var saved = new Schema.SavedView(catalog.views().indexOf(view), START, START, List.of(revision));
+    var schema = new Schema(1, catalog.fields(), List.of(saved), saved.id(), 0);
+    plan = new ViewPlan(saved, new LiveViews().decode(saved), schema, Settings.DEFAULTS);
     long firstEnd = plan.outline.firstEndMicros();
     stepper = new Stepper(context, plan, plan.neededFromMicros(firstEnd), firstEnd);
   }
@@ -83,7 +87,7 @@ public final class ViewSteps {
             ViewCatalog.EMPTY,
             new ViewLimits(SECOND, 86_400 * SECOND));
     Host host = host(Path.of(args[1]));
-    var context = new ViewContext(host, () -> 0, partition -> List.of());
+    var context = new ViewContext(host, () -> 0, partition -> List.of(), () -> IncompleteWindows.NONE);
     var views = catalog.views().stream().map(one -> new ViewSteps(context, one, catalog)).toList();
     var windows = new TreeMap<Long, KeptPages.InMemory>();
     var kept = new KeptPages(KeptPages.NONE.archived(), List.of(), windows);
@@ -143,14 +147,14 @@ public final class ViewSteps {
     for (Partials.Piece piece : partials.pieces()) {
       stepper.pending.computeIfAbsent(piece.step(), step -> new ArrayList<>()).add(piece);
     }
-    time("step", () -> stepper.advance(plan, end));
+    time("step", () -> stepper.advance(plan, end, Ranges.NONE));
     time("prepare", stepper::prepare);
     while (stepper.needsTidying()) {
       time("merge", () -> stepper.tidy(() -> {}));
     }
     stepper
         .alerts
-        .page(new AlertPosition(end, null), new AlertPosition(end + 1, null), Long.MAX_VALUE)
+        .page(plan.live, AlertPosition.before(end), AlertPosition.before(end + 1), Long.MAX_VALUE)
         .ifPresent(page -> digest = 31 * digest + page.toString().hashCode());
   }
 
