@@ -9,4 +9,4 @@
 **Fix.** A `HAVING` with a new aggregate now begins a saved view of its own, which [counts from the old `since`](../view-versions.md). So no state has more aggregates than one statement.
 The view's old statements still share one, so a view that 0.3.0 left in this state recovers only with the next such change, or once the window has passed.
 
-**Test.** `ViewVersionsTest.dozensOfRulesWithNewAggregatesWithinOneWindowDoNotStopIt`.
+**Test.** `ViewVersionsTest.dozensOfRulesWithNewAggregatesWithinOneWindowDoNotStopIt`. With its statements saved as 0.3.0 did, it had not ended after nine minutes on a busy machine.

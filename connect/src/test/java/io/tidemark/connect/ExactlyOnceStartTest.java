@@ -42,8 +42,9 @@ class ExactlyOnceStartTest {
       }
 
       kafka.setPaused("out", true);
-      client.send(Event.signal("early", "m42")).get();
       AlertsStartTest.makeView(cluster, "second", "SECOND");
+      client.send(Event.signal("early", "m42")).get();
+      AlertsStartTest.makeView(cluster, "third", "SECOND");
       client.send(Event.signal("later", "m42")).get();
       kafka.restartTask("out");
       kafka.setPaused("out", false);
