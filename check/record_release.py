@@ -7,6 +7,7 @@ CHECKOUT is a checkout of that release, and OUT a folder such as cli/src/test/re
 Each case runs the release's own processes, and leaves CASE.zip, the cluster's folder as a power cut
 would have left it, and CASE.ndjson, what the release answers when it is started from that folder.
 The case `interfaces` lists its Java API and its commands' options, and copies its examples.
+The clusters' ports begin at $PORT, if that is set.
 """
 
 import json
@@ -125,6 +126,12 @@ class Cluster:
             return
         while not self.call("/v1/members")["whole"]:
             time.sleep(0.2)
+
+    def upload(self, end: int, but: str = "") -> None:
+        for node in [name for name in self.nodes() if name != but]:
+            while (self.call("/v1/status", node)["cold"].get("stored_before") or 0) < end:
+                self.call("/v1/cold/upload", node, "POST")
+                time.sleep(2)
 
     def destroy(self, name: str) -> None:
         os.kill(self.nodes()[name]["pid"], signal.SIGKILL)
@@ -268,11 +275,7 @@ def cold_store(cluster: Cluster) -> str | None:
     cluster.facts["view"] = "spend"
     time.sleep(2)
     lose_two_disks(cluster)
-    end = now() + 3 * HORIZON_SECONDS * SECOND
-    for node in [name for name in cluster.nodes() if name != "frankfurt-0"]:
-        while cluster.call("/v1/status", node)["cold"].get("stored_before", 0) < end:
-            cluster.call("/v1/cold/upload", node, "POST")
-            time.sleep(2)
+    cluster.upload(now() + 3 * HORIZON_SECONDS * SECOND, but="frankfurt-0")
     time.sleep(30)
     cluster.facts["checkpoint"] = cluster.run("checkpoint", "--cold", f"file:{cluster.store}").stdout
     return None
@@ -362,6 +365,23 @@ def changed_views(cluster: Cluster) -> str | None:
     define("spend", 1, 4)
     cluster.facts["alerts"] = stream("spend")
     time.sleep(3 * HORIZON_SECONDS)
+    return None
+
+
+def restored(cluster: Cluster) -> str | None:
+    """Empty nodes have gone on from the store. Up to 0.3.0 they took it over, under the same identity."""
+    cluster.up(3, f"cold=file:{cluster.store}", "keep_local=0")
+    cluster.send_to_all()
+    cluster.upload(now() + 3 * HORIZON_SECONDS * SECOND)
+    start = now()
+    for name in cluster.nodes():
+        cluster.destroy(name)
+    cluster.facts["accept_loss_said"] = cluster.recover("cold-store").splitlines()
+    cluster.facts["lost"].append({"from": start, "until": now()})
+    outlast_loss()
+    cluster.send_to_all()
+    cluster.upload(now() + 3 * HORIZON_SECONDS * SECOND)
+    cluster.facts["checkpoint"] = cluster.run("checkpoint", "--cold", f"file:{cluster.store}").stdout
     return None
 
 
@@ -519,7 +539,7 @@ def main() -> None:
     checkout, out = Path(sys.argv[1]).resolve(), Path(sys.argv[2])
     out.mkdir(parents=True, exist_ok=True)
     every = [one_node, changed_members, accepted_loss, lost_history, cold_store]
-    every += [removed_history, removed_gap, changed_views]
+    every += [removed_history, removed_gap, changed_views, restored]
     stories = {one.__name__.replace("_", "-"): one for one in every}
     for case in sys.argv[3:] or [*stories, "interfaces"]:
         if case == "interfaces":

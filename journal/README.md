@@ -154,6 +154,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [restoring-from-the-cold-store.md](restoring-from-the-cold-store.md) | How does a cluster come back from its cold store alone, and how does an export get there? |
 | [descriptions-in-manifests.md](descriptions-in-manifests.md) | What ties the cold store's history to the description of its cluster? |
 | [whose-store-it-is.md](whose-store-it-is.md) | How does a loss know that it has the right cold store, and that nobody else has? |
+| [a-new-identity.md](a-new-identity.md) | How does a restore stay out of its parent's history? |
 | [diagnosis.md](diagnosis.md) | How does `status` find the root cause of an incident? |
 | [kubernetes.md](kubernetes.md) | What does Tidemark need from Kubernetes, and how much of that was run? |
 | [bugs.md](bugs.md) | Which bugs were found, and by what? It also lists the files in `bugs/` |

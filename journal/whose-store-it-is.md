@@ -16,6 +16,8 @@ A listing has the newest manifest's number for up to 32 series, and the nodes th
 
 ## Does the cluster still run?
 
+[A new identity for each restore](a-new-identity.md) has since replaced all from here on.
+
 | Option | |
 |---|---|
 | Watch the manifests for a period | It needs nothing of the running cluster, so it would protect 0.2.0 too. But a period is up to three minutes, and a stalled cluster uploads nothing |

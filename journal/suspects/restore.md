@@ -9,7 +9,7 @@
 | A node that is added again after a restore waits on its old folder | as documented | By reading: its folder has a change that the cluster went on without, and status asks for an empty one. Its words, "has not been started", are still wrong there |
 | Not whole beside a gone member, after an upgrade | not tried | Seen once, with no control |
 | For some seconds after a record, a survey misses the windows that only the store has | harmless | A word without a run then makes a further record, which ends no lane. The command always gives a run |
-| A rehearsal from backups shares `mark_dir` with the live nodes | open | A folder has no identity that a move keeps and a copy lacks. The manual gives a rehearsal its own |
+| A rehearsal from backups shares `mark_dir` with the live nodes | fixed | Marks are [named by identity](../a-new-identity.md). `NewIdentityTest.aRehearsalOnTheSameMachinesLeavesTheirMarksAndNotes` |
 | A restore on a store that only reads, beside the running cluster | held | Real processes, and a bucket that gave 403 to writes. The stored final was read, the live cluster's uploads went on once writes worked, and the restored nodes wrote nothing in 20 s after it had stopped |
 | A cluster can't get its store back from a rehearsal | fixed | [The steps](../bugs/rehearsal-shuts-out-the-live-cluster.md) took 11 s on real processes, and left 22 s of windows incomplete. The audit passed, and a further restore gave the finals from before and after the rehearsal |
 | A checkpoint passes a rejected statement as accepted | held, but for a moment | By reading. Reading the list of changes applies the rules again, so one that was stale is refused. What is left is the loser of two rival statements, if the checkpoint counts neither |

@@ -542,6 +542,7 @@ paths:
                     Keep the names the same until finals resume. A node that has been heard since the first call is never marked as gone.
                 run: {type: integer, format: int32, description: "Any number that is the same in all repeats, and differs from that of an earlier word. One run records at most one loss."}
                 back: {type: array, items: {type: string}, description: The named nodes that have answered the caller meanwhile. They are not marked as gone either.}
+                identity: {type: string, description: "Whose history goes on, if the loss needs a new identity and the cold store has several."}
                 dry_run: {type: boolean}
       responses:
         "200":
@@ -553,6 +554,7 @@ paths:
                 required: [declared, lanes_without_majority, at_risk, unheard]
                 properties:
                   declared: {type: boolean}
+                  new_identity: {type: boolean, description: "Whether the cluster would go on under a new identity."}
                   lanes_without_majority: {type: array, items: {type: string}}
                   at_risk:
                     type: array
@@ -937,6 +939,7 @@ components:
         latest: {$ref: "#/components/schemas/Time"}
         window: {$ref: "#/components/schemas/Time"}
         code: {enum: [malformed, too-uncertain, past-horizon, frontier-passed, in-the-future, clock-untrusted, overloaded, disk-full, unavailable]}
+        identity: {type: string, description: "That of the cluster which has saved it."}
         detail: {type: string}
 
     CountedEvent:
@@ -1058,6 +1061,8 @@ components:
         ready: {type: boolean}
         not_ready: {type: array, items: {type: string}, description: Why not.}
         found_code: {type: [string, "null"], description: "What `/v1/found` needs. Null unless the node waits for a cluster to be founded."}
+        identity: {type: [string, "null"], description: "Its cluster's, as eight hexadecimal digits. Null while it belongs to none."}
+        parent: {type: [string, "null"], description: "The identity from which that one was restored. Null if it was founded."}
         whole: {type: boolean, description: "It is ready, has all the history that it should hold, and has learnt since it started who holds every running lane."}
         missing: {type: array, items: {type: string}, description: The history that it still lacks.}
         folder:

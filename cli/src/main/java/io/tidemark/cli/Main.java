@@ -16,6 +16,7 @@ import io.tidemark.cli.use.ConfigureCommand;
 import io.tidemark.cli.use.EventsCommand;
 import io.tidemark.cli.use.FoundCommand;
 import io.tidemark.cli.use.GetCommand;
+import io.tidemark.cli.use.IdentitiesCommand;
 import io.tidemark.cli.use.MembersCommand;
 import io.tidemark.cli.use.PairsCommand;
 import io.tidemark.cli.use.RecoverCommand;
@@ -64,6 +65,7 @@ public final class Main {
           SqlCommand.class,
           ViewsCommand.class,
           RecoverCommand.class,
+          IdentitiesCommand.class,
           ImportCommand.class,
           AuditCommand.class,
           CheckpointCommand.class,

@@ -64,7 +64,7 @@ public final class HistoryForger {
   /** Uploads what the store lacks of the series, as one piece. */
   public static void upload(Catalog from, ColdStore store, ColdStore.Description cluster)
       throws IOException {
-    ColdSeries series = new ColdSeries(store, from.id(), cluster.epochOf(from.id()));
+    ColdSeries series = new ColdSeries(store, from.id(), cluster);
     ColdSeries.Head head = series.refresh();
     ColdUpload upload = new ColdUpload(series, cluster, Tuning.USUAL, head, 1);
     upload.sweep(Ranges.NONE);

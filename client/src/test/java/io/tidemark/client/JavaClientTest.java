@@ -350,7 +350,10 @@ class JavaClientTest {
 
       var authorization = client.send(Event.authorization("a", "held", 5).withStamp(stamp));
       var signal = client.send(Event.signal("s", "held").withStamp(stamp));
-      assertThat(List.of(authorization.get(), signal.get())).containsOnly(new Receipt.Saved(stamp));
+      int identity = ((Receipt.Saved) signal.get()).identity();
+      assertThat(identity).isNotZero();
+      assertThat(List.of(authorization.get(), signal.get()))
+          .containsOnly(new Receipt.Saved(stamp, identity));
       client.send(Event.authorization("b", "lonely", 7).withStamp(stamp)).get();
       assertThat(client.liftHold(client.homeNode(), "late").get()).isTrue();
 

@@ -37,7 +37,7 @@ public interface Catalogs {
 
   private static Optional<ColdSeries> cold(
       ColdStore store, ColdStore.Description cluster, SeriesId id) {
-    return Optional.of(new ColdSeries(store, id, cluster.epochOf(id)));
+    return Optional.of(new ColdSeries(store, id, cluster));
   }
 
   /**

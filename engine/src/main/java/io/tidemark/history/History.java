@@ -352,9 +352,9 @@ public final class History {
         .orElse(Micros.BEGINNING);
   }
 
-  /** Empty without a cold store. It lists the given problem first. */
-  public Optional<ColdStatus> coldStatus(Optional<String> problem) {
-    var own = new ColdStatus(latestMicros(), 0, problem.stream().toList());
+  /** Empty without a cold store. */
+  public Optional<ColdStatus> coldStatus() {
+    var own = new ColdStatus(latestMicros(), 0, List.of());
     return context
         .cold()
         .map(cold -> coldSyncs().map(ColdSync::status).reduce(own, ColdStatus::and));

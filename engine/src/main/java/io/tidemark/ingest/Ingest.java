@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,7 @@ public final class Ingest {
   private final Lease lease;
   private final Supplier<Congestion> downstream;
   private final Supplier<Permits> permits;
+  private final IntSupplier identity;
   private final Holds holds;
   private final HoldNotices notices;
   private final EntryBuilder entryBuilder;
@@ -94,7 +96,8 @@ public final class Ingest {
       Lease lease,
       EventActivity activity,
       Supplier<Congestion> downstream,
-      Supplier<Permits> permits) {
+      Supplier<Permits> permits,
+      IntSupplier identity) {
     this.host = host;
     this.clock = clock;
     this.lanes = lanes;
@@ -102,6 +105,7 @@ public final class Ingest {
     this.home = requireNonNull(lanes.get(host.self()));
     this.downstream = downstream;
     this.permits = permits;
+    this.identity = identity;
     Settings settings = host.layout().settings();
     holds =
         new Holds(host.layout().cluster().name(host.self()), host.loop(), settings.horizonMicros());
@@ -154,7 +158,8 @@ public final class Ingest {
       return 0;
     }
     Stamp stamp = now == null ? null : cutAt(promisedMicros(), now.narrowed());
-    Submission submission = new Submission(host, now == null ? null : now.own(), done);
+    Submission submission =
+        new Submission(host, identity.getAsInt(), now == null ? null : now.own(), done);
     try {
       take(events, submission, now, stamp, blocker == null);
     } catch (MalformedException broken) {
@@ -162,7 +167,10 @@ public final class Ingest {
       throw broken;
     }
     // Whatever leaves this node without a stamp is also a blocker.
-    Receipt outcome = blocker != null ? blocker : new Receipt.Saved(Objects.requireNonNull(stamp));
+    Receipt outcome =
+        blocker != null
+            ? blocker
+            : new Receipt.Saved(Objects.requireNonNull(stamp), identity.getAsInt());
     if (blocker != null || submission.isEmpty()) {
       submission.finish(outcome);
     } else {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** One producer's batch, from when it was judged until its receipts are out. */
 final class Submission {
   private final Host host;
+  private final int identity;
   private final long arrivedMicros;
   private final @Nullable Stamp ownClock;
   private final Consumer<Receipts> done;
@@ -25,9 +26,10 @@ final class Submission {
   private final List<Refusal> refusals = new ArrayList<>();
   private int accepted;
 
-  Submission(Host host, @Nullable Stamp ownClock, Consumer<Receipts> done) {
+  Submission(Host host, int identity, @Nullable Stamp ownClock, Consumer<Receipts> done) {
     this.ownClock = ownClock;
     this.host = host;
+    this.identity = identity;
     this.arrivedMicros = host.loop().nowMicros();
     this.done = done;
   }
@@ -38,7 +40,7 @@ final class Submission {
 
   /** For an accepted event that brought its own. */
   void noteOwnStamp(int position, long earliest, long latest) {
-    exceptions.put(position, new Receipt.Saved(new Stamp(earliest, latest)));
+    exceptions.put(position, new Receipt.Saved(new Stamp(earliest, latest), identity));
   }
 
   void refuse(int position, Receipt.Refused refused) {

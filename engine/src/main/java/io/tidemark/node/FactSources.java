@@ -8,7 +8,6 @@ import io.tidemark.recovery.RecoveryFacts;
 import io.tidemark.recovery.folder.CopiedFolder;
 import io.tidemark.recovery.identity.ClusterIdentity;
 import io.tidemark.recovery.identity.FoundingPoll;
-import io.tidemark.recovery.loss.ColdTakeover;
 import io.tidemark.recovery.loss.LossAgreement;
 
 /** The parts of a node that each know some of its {@link RecoveryFacts}. */
@@ -18,8 +17,7 @@ record FactSources(
     FoundingPoll founding,
     CopiedFolder folder,
     FencedLanes lanes,
-    LossAgreement agreement,
-    ColdTakeover takeover) {
+    LossAgreement agreement) {
 
   /** It runs for every batch and every answer, so each fact must be cheap on a sound node. */
   RecoveryFacts gather() {
@@ -33,6 +31,6 @@ record FactSources(
             folder.code(),
             lanes.hasCurrentCopy(),
             requireNonNull(lanes.get(host.self())).caughtUp()),
-        new RecoveryFacts.Loss(agreement.givenUp(), agreement.unfinished(), takeover.problem()));
+        new RecoveryFacts.Loss(agreement.givenUp(), agreement.unfinished()));
   }
 }

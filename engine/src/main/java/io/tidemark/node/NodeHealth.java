@@ -15,10 +15,10 @@ import io.tidemark.gossip.SelfCheck;
 import io.tidemark.gossip.Trouble;
 import io.tidemark.history.History;
 import io.tidemark.history.SeriesKind;
-import io.tidemark.history.cold.ColdStatus;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.Timing;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.Frontier;
@@ -32,12 +32,12 @@ import io.tidemark.owner.Owner;
 import io.tidemark.recovery.Recovery;
 import io.tidemark.recovery.RecoveryState.AwaitsOperator;
 import io.tidemark.recovery.RecoveryState.StandingStill;
-import io.tidemark.recovery.RecoveryState.StoreInDoubt;
 import io.tidemark.recovery.RecoveryState.Unfounded;
 import io.tidemark.recovery.RecoveryState.Waiting;
 import io.tidemark.recovery.RecoveryTable.Verdict;
 import io.tidemark.recovery.folder.CopiedFolder;
 import io.tidemark.recovery.identity.ClusterIdentity;
+import io.tidemark.recovery.loss.Fork;
 import io.tidemark.recovery.loss.LossAgreement;
 import io.tidemark.route.Feeds;
 import io.tidemark.survey.PeerStatus;
@@ -127,6 +127,8 @@ final class NodeHealth {
     Verdict verdict = recovery.verdict();
     return new NodeStatus(
         name(host.self()),
+        losses.identity(),
+        losses.records().lastFork().map(Fork::parent).orElse(SavedIdentity.NONE),
         copies(List.of()),
         folder.state(),
         verdict.find(AwaitsOperator.class).flatMap(AwaitsOperator::code).orElse(null),
@@ -142,18 +144,13 @@ final class NodeHealth {
         store.unavailableEntries(),
         history.scrubProgress(SeriesKind.LANE),
         history.scrubProgress(SeriesKind.ARCHIVE),
-        coldStatus(),
+        history.coldStatus(),
         ingest.holds().byName(ingest.promisedMicros()),
         owner.incomplete().anywhere().spans(),
         survival(heldBackBy),
         selfCheck.usualWaitMicros(),
         selfCheck.trouble(),
         impaired());
-  }
-
-  Optional<ColdStatus> coldStatus() {
-    return history.coldStatus(
-        recovery.verdict().find(StoreInDoubt.class).map(StoreInDoubt::reason));
   }
 
   private Map<String, Trouble> impaired() {

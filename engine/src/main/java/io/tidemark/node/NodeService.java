@@ -163,4 +163,7 @@ public interface NodeService {
    * out.
    */
   void survey(Consumer<List<PeerStatus>> done);
+
+  /** The cluster's present identity, or {@link io.tidemark.host.SavedIdentity#NONE}. */
+  int identity();
 }

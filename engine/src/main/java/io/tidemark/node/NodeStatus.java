@@ -4,6 +4,7 @@ import io.tidemark.cluster.Survival;
 import io.tidemark.gossip.Trouble;
 import io.tidemark.history.ScrubProgress;
 import io.tidemark.history.cold.ColdStatus;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.ingest.Holds;
 import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.recovery.folder.CopiedFolder;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node knows of itself and of the cluster.
  *
+ * @param identity the cluster's present one, or {@link SavedIdentity#NONE}
+ * @param parentIdentity the one before that, or {@link SavedIdentity#NONE}
  * @param adoptCode null unless an operator can adopt its folder
  * @param frontier the cluster's, as known here; {@code Micros.BEGINNING} if not yet
  * @param changesKnownBeforeMicros its layout has every accepted change that was proposed earlier
@@ -34,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeStatus(
     String node,
+    int identity,
+    int parentIdentity,
     ReplicaStatus copies,
     CopiedFolder.State folder,
     @Nullable String adoptCode,

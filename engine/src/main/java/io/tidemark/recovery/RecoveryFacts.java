@@ -46,8 +46,6 @@ public record RecoveryFacts(Identity identity, Folder folder, Loss loss) {
    *
    * @param givenUp present if the node knows that the cluster has gone on without its folder
    * @param unfinished present from when it freezes for a record until it has installed that
-   * @param storeInDoubt present after a restore, while another cluster may still use the store
    */
-  public record Loss(
-      Optional<String> givenUp, Optional<String> unfinished, Optional<String> storeInDoubt) {}
+  public record Loss(Optional<String> givenUp, Optional<String> unfinished) {}
 }

@@ -31,7 +31,6 @@ import java.util.Set;
  * Frozen          by a restart into the record
  * AwaitsOperator  as CatchingUp, when most holders are current; or by `recover`
  * CatchingUp      when it has caught up in all the lanes that it holds
- * StoreInDoubt    when no other cluster turns out to use the store
  * Blank           when it has caught up in some lane
  * </pre>
  */
@@ -175,9 +174,10 @@ public sealed interface RecoveryState {
     }
   }
 
-  sealed interface OnlyReadsStore extends RecoveryState {
+  /** Such nodes may be a rehearsal, and their objects would hide that a mount is missing. */
+  record Blank() implements RecoveryState {
     @Override
-    default Set<Action> allows() {
+    public Set<Action> allows() {
       return EnumSet.of(
           ACT_AS_MEMBER,
           TAKE_EVENTS,
@@ -187,12 +187,7 @@ public sealed interface RecoveryState {
           LEARN_CHANGES,
           READ_COLD_STORE);
     }
-  }
 
-  record StoreInDoubt(String reason) implements OnlyReadsStore {}
-
-  /** Such nodes may be a rehearsal, and their objects would hide that a mount is missing. */
-  record Blank() implements OnlyReadsStore {
     @Override
     public String reason() {
       return "It has started empty or on a backup, and has not caught up in any lane.";

@@ -8,7 +8,6 @@ import io.tidemark.recovery.RecoveryState.Disputed;
 import io.tidemark.recovery.RecoveryState.Frozen;
 import io.tidemark.recovery.RecoveryState.GivenUp;
 import io.tidemark.recovery.RecoveryState.Joining;
-import io.tidemark.recovery.RecoveryState.StoreInDoubt;
 import io.tidemark.recovery.RecoveryState.Unconfirmed;
 import io.tidemark.recovery.RecoveryState.Unfounded;
 import java.util.List;
@@ -39,7 +38,6 @@ public final class RecoveryTable {
                 loss.givenUp().map(GivenUp::new),
                 loss.unfinished().map(Frozen::new),
                 ofFolder(facts.folder()),
-                loss.storeInDoubt().map(StoreInDoubt::new),
                 Optional.of(new Blank()).filter(blank -> !facts.folder().hasCurrentLane()))
             .<RecoveryState>flatMap(Optional::stream)
             .toList();

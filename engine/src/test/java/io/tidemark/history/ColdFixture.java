@@ -14,7 +14,6 @@ import io.tidemark.testkit.world.SimulatedStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Three nodes of a series, and a cold store. Uploads come every six seconds. */
@@ -75,6 +74,6 @@ abstract class ColdFixture {
   }
 
   static ColdStatus status(TestNode node) {
-    return node.history.coldStatus(Optional.empty()).orElseThrow();
+    return node.history.coldStatus().orElseThrow();
   }
 }

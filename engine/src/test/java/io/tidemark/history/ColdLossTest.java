@@ -17,6 +17,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Permits;
 import io.tidemark.testkit.world.SimulatedStore.Trouble;
 import io.tidemark.wire.Checksums;
+import io.tidemark.wire.Format;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
@@ -114,13 +115,15 @@ class ColdLossTest extends ColdFixture {
   @Test
   void aManifestThatWasMendedHasAVersionThatEarlierReleasesRefuse() throws IOException {
     storeAll();
-    assertThat(versionOfNewestManifest()).isEqualTo(1);
+    assertThat(versionOfNewestManifest()).isEqualTo(Format.COLD_STORE.version());
 
     under(DATA + "0/1-").keySet().removeIf(name -> name.contains(".part1."));
     keepLocalFrom(150);
     cluster.runSeconds(40);
 
-    assertThat(versionOfNewestManifest()).isEqualTo(2);
+    assertThat(versionOfNewestManifest())
+        .isEqualTo(Format.SUPERSEDING_MANIFEST.version())
+        .isGreaterThan(1);
     assertAllIsReadableEverywhere();
   }
 

@@ -45,7 +45,7 @@ class ColdUploadTest {
 
   private static ColdSeries series(ObjectStore objects) {
     ColdStore store = new ColdStore(objects, new Counters(), 1 << 20);
-    return new ColdSeries(store.enter(SampleCluster.IDENTITY), LANE, Epoch.FIRST);
+    return ColdSeries.withoutAncestors(store.enter(SampleCluster.IDENTITY), LANE, Epoch.FIRST);
   }
 
   /** An upload by a process of its own, which has only its manifest left to write. */

@@ -1,7 +1,9 @@
 package io.tidemark.history;
 
+import io.tidemark.history.cold.Ancestor;
 import io.tidemark.history.cold.ColdStore;
 import io.tidemark.wire.WireWriter;
+import java.util.List;
 
 /** Describes a cluster of which only the epoch matters. */
 record SampleCluster(Epoch epoch) implements ColdStore.Description {
@@ -25,5 +27,10 @@ record SampleCluster(Epoch epoch) implements ColdStore.Description {
   @Override
   public WireWriter writeTo(WireWriter out) {
     return epoch.writeTo(out);
+  }
+
+  @Override
+  public List<Ancestor> ancestorsOf(SeriesId series) {
+    return List.of();
   }
 }

@@ -35,7 +35,7 @@ class RecoveryTableTest {
       new RecoveryFacts(
           new Identity(Optional.empty(), Optional.empty(), true, Optional.empty()),
           new Folder(CopiedFolder.State.CURRENT, "", Optional.empty(), true, true),
-          new Loss(Optional.empty(), Optional.empty(), Optional.empty()));
+          new Loss(Optional.empty(), Optional.empty()));
 
   @Test
   void aNodeWithoutAClusterDoesNothingForClientsOrInTheStore() {
@@ -73,7 +73,6 @@ class RecoveryTableTest {
   @Test
   void aPossibleRehearsalWritesNothingToTheStore() {
     requireRefused(facts -> !facts.folder().hasCurrentLane(), WRITE_COLD_STORE);
-    requireRefused(facts -> facts.loss().storeInDoubt().isPresent(), WRITE_COLD_STORE);
   }
 
   @Test

@@ -81,7 +81,14 @@ final class RouteFixture {
           routingOf[host.self()] = routing;
           ingests[host.self()] =
               new Ingest(
-                  host, clock, lanes, lease, activity, routing::congestion, () -> Permits.ALL);
+                  host,
+                  clock,
+                  lanes,
+                  lease,
+                  activity,
+                  routing::congestion,
+                  () -> Permits.ALL,
+                  () -> 0);
           open(host.self(), Micros.BEGINNING);
           return (from, message) -> {
             WireReader in = new WireReader(message);

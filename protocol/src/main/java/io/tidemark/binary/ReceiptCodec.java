@@ -24,7 +24,21 @@ public final class ReceiptCodec {
         receipts.exceptions().entrySet(),
         (to, each) -> write(to.varint(each.getKey()), each.getValue()));
     Stamp clock = receipts.ownClock();
-    return clock == null ? out.bool(false) : writeStamp(out.bool(true), clock);
+    return (clock == null ? out.bool(false) : writeStamp(out.bool(true), clock))
+        .int32(identityIn(receipts));
+  }
+
+  /** One node's receipts all have the same. It comes last, where earlier clients don't look. */
+  private static int identityIn(Receipts receipts) {
+    if (receipts.usual() instanceof Receipt.Saved saved) {
+      return saved.identity();
+    }
+    for (Receipt receipt : receipts.exceptions().values()) {
+      if (receipt instanceof Receipt.Saved saved) {
+        return saved.identity();
+      }
+    }
+    return 0;
   }
 
   public static Receipts read(WireReader in) {
@@ -33,7 +47,16 @@ public final class ReceiptCodec {
     for (int left = in.count(); left > 0; left--) {
       exceptions.put(in.natural(), readOne(in));
     }
-    return new Receipts(usual, exceptions, in.bool() ? readStamp(in) : null);
+    Stamp ownClock = in.bool() ? readStamp(in) : null;
+    int identity = in.int32();
+    exceptions.replaceAll((position, receipt) -> with(identity, receipt));
+    return new Receipts(with(identity, usual), exceptions, ownClock);
+  }
+
+  private static Receipt with(int identity, Receipt receipt) {
+    return receipt instanceof Receipt.Saved saved
+        ? new Receipt.Saved(saved.stamp(), identity)
+        : receipt;
   }
 
   private static void write(WireWriter out, Receipt receipt) {

@@ -5,7 +5,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What became of one copy. */
 public sealed interface Receipt {
-  record Saved(Stamp stamp) implements Receipt {}
+  /**
+   * It is on a majority of its lane's disks.
+   *
+   * @param identity that of the cluster which has saved it. A restored cluster has another than its
+   *     parent, and has none of what that saves afterwards. It is 0 if unknown
+   */
+  record Saved(Stamp stamp, int identity) implements Receipt {
+    public Saved(Stamp stamp) {
+      this(stamp, 0);
+    }
+  }
 
   record Refused(Refusal refusal, String detail) implements Receipt {}
 

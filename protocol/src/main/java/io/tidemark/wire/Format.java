@@ -27,17 +27,17 @@ public enum Format {
   /** It has no version in its bytes. Version 2 only adds to the end. */
   MARK_FILE(Scope.STORED, 1, 2),
   SEAL_FILE(Scope.STORED, 1, 1),
-  /** With the entries that are staged beside it. */
-  LOSSES_FILE(Scope.STORED, 1, 1),
+  /** With the entries that are staged beside it. Version 2 adds changes of identity. */
+  LOSSES_FILE(Scope.STORED, 1, 2),
   /** The cold store's manifests, indexes and descriptions of its cluster. */
-  COLD_STORE(Scope.STORED, 1, 1),
+  COLD_STORE(Scope.STORED, 1, 2),
   /**
    * A manifest has this version in place of {@link #COLD_STORE}'s while it has superseded pieces.
    * Since version 2, several references may lead to one of those.
    */
-  SUPERSEDING_MANIFEST(Scope.COLD, 1, 2),
+  SUPERSEDING_MANIFEST(Scope.COLD, 1, 3),
   /** What follows a manifest in its object: the description that it was written under. */
-  DESCRIPTION_COPY(Scope.COLD, 1, 1),
+  DESCRIPTION_COPY(Scope.COLD, 1, 2),
 
   /**
    * The hash chain covers an entry's bytes, so a saved entry is never encoded again. Version 3 only
@@ -61,7 +61,7 @@ public enum Format {
 
   /** Nodes talk only if they share it. Builds that do can replace each other node by node. */
   PEER_MESSAGES(Scope.PEERS, 11, 11),
-  /** Versions 3 and 4 have further queries. Views need version 4. */
+  /** Versions 3 and 4 have further queries. Views, and receipts' identities, need version 4. */
   CLIENT_PROTOCOL(Scope.CLIENTS, 2, 4),
 
   /** The answers under {@code /v1/history}. It rises with each stored format that they contain. */

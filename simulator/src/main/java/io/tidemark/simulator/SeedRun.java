@@ -57,6 +57,7 @@ final class SeedRun {
   private static final int SEEDS_PER_OVERLOAD = 5;
   private static final int SEEDS_PER_ADDED_FIELDS = 3;
   private static final int SEEDS_PER_VIEWS = 3;
+  private static final int SEEDS_PER_REHEARSAL = 4;
   private static final int SEEDS_PER_RECOVERY_READER = 8;
 
   /** The load controls, by their names in the report. Back-pressure is counted by its messages. */
@@ -83,6 +84,7 @@ final class SeedRun {
   private final Optional<ColdStoreRun> cold;
   private final Optional<SchemaOperator> fields;
   private Optional<ViewUsers> viewUsers = Optional.empty();
+  private Optional<RandomDraws> rehearsalDraws = Optional.empty();
 
   private SeedRun(
       Scenario scenario,
@@ -160,6 +162,10 @@ final class SeedRun {
       RandomDraws harmDraws = new RandomDraws(new SplittableRandom(Long.reverseBytes(seed)));
       run.cold.ifPresent(store -> store.harm(harmDraws, keepsAll));
     }
+    // Only odd ones, whose stores lose nothing.
+    if (seed % SEEDS_PER_REHEARSAL == 3 && run.cold.isPresent()) {
+      run.rehearsalDraws = Optional.of(new RandomDraws(new SplittableRandom(-seed)));
+    }
     return SeedResult.of(seed, world, run::play);
   }
 
@@ -176,6 +182,7 @@ final class SeedRun {
     Optional<Cancellable> probing = recoveryReader.map(RecoveryReader::start);
     addRoamingSubscriber();
     cold.ifPresent(ColdStoreRun::age);
+    Optional<Rehearsal> rehearsal = rehearsalDraws.flatMap(own -> Rehearsal.begin(nodes, own));
     boolean hasSequence = !scenario.tolerable() && scenario.sequence() != FaultSequence.NONE;
     Optional<Cancellable> altering =
         hasSequence ? Optional.empty() : fields.map(SchemaOperator::start);
@@ -219,7 +226,10 @@ final class SeedRun {
     asking.cancel();
     scoring.cancel();
     probing.ifPresent(Cancellable::cancel);
-    return checkResults();
+    Map<String, Double> figures = checkResults();
+    rehearsal.ifPresent(Rehearsal::end);
+    cold.ifPresent(store -> figures.put("rehearsal_pct", percent(rehearsal.isPresent())));
+    return figures;
   }
 
   private void boot() {

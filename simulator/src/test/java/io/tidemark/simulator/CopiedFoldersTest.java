@@ -9,6 +9,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -269,7 +270,7 @@ class CopiedFoldersTest {
 
     assertThat(finals("paid", window)).isSubsetOf(1_200L);
     assertWaitsAcrossRestarts(0, "gone back");
-    acceptLoss(2);
+    acceptLoss(2, status(0).identity());
     assertThat(finals("paid", window)).isSubsetOf(1_200L);
   }
 
@@ -322,8 +323,12 @@ class CopiedFoldersTest {
   }
 
   private void acceptLoss(long run) {
+    acceptLoss(run, SavedIdentity.NONE);
+  }
+
+  private void acceptLoss(long run, int identity) {
     for (int turn = 0; turn < 30 && !cluster.finalsFlow(); turn++) {
-      var telling = new DiskLoss.Telling(turn > 0, run, Set.of());
+      var telling = new DiskLoss.Telling(turn > 0, run, Set.of(), identity);
       for (int node : cluster.running()) {
         cluster.on(
             node,

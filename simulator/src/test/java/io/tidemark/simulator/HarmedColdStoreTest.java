@@ -14,7 +14,6 @@ import io.tidemark.lane.store.Journal;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.recovery.identity.ClusterDescription;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedStore;
 import java.io.IOException;
@@ -78,7 +77,7 @@ class HarmedColdStoreTest extends LossStories {
   }
 
   @Test
-  void savedEventsOutliveTheLossOfTheStoresObjects() {
+  void whatOnlyTheStoreHadIsNamedAsMissingOnceItIsLost() {
     var settings =
         Map.of("horizon", "1s", "cold", "file:/simulated", "keep_local", "0", "partitions", "1");
     boot(3, 4 << 10, SizeLimit::usual, settings);
@@ -95,8 +94,8 @@ class HarmedColdStoreTest extends LossStories {
     world.runFor(20 * SECOND);
     Answer answer = result(window);
 
-    KnownBug.expectFailure(
-        "cold-store-only-copy", () -> assertThat(answer).isInstanceOf(Answer.OneResult.class));
+    assertThat(answer)
+        .isInstanceOfAny(Answer.Missing.class, Answer.Unavailable.class, Answer.Lost.class);
     assertThat(nodes).noneMatch(node -> node.status().whole());
   }
 

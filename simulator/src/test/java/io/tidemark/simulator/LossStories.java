@@ -16,6 +16,7 @@ import io.tidemark.history.SeriesKind;
 import io.tidemark.history.cold.ColdStatus;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Tuning;
 import io.tidemark.lane.fenced.LaneEnding;
@@ -69,6 +70,9 @@ abstract class LossStories {
   /** What a node is given at each start. */
   UnaryOperator<Host> hostOf = host -> host;
 
+  /** That of the next world. Two that share a cold store must not draw the same numbers. */
+  long seed = 1;
+
   LossStories() {
     boot(3);
   }
@@ -82,7 +86,7 @@ abstract class LossStories {
   }
 
   void boot(int size, long segmentBytes, Tuning tuning, Map<String, String> settings) {
-    world = new World(1, Cluster.standard(size, Settings.of(settings)));
+    world = new World(seed, Cluster.standard(size, Settings.of(settings)));
     nodes = new Node[size];
     world.machines().forEach(machine -> machine.setTuning(tuning));
     world.boot(host -> (nodes[host.self()] = Node.open(hostOf.apply(host), segmentBytes))::receive);
@@ -246,8 +250,13 @@ abstract class LossStories {
 
   /** Tells all nodes for 15 s. Unlike {@link #tell}, it makes at most one record. */
   void runTheCommand(Set<Integer> named, int run) {
+    runTheCommand(named, run, SavedIdentity.NONE);
+  }
+
+  /** The same with {@code --identity}. */
+  void runTheCommand(Set<Integer> named, int run, int identity) {
     for (int turn = 0; turn < 15; turn++) {
-      var telling = new DiskLoss.Telling(turn > 0, run, named);
+      var telling = new DiskLoss.Telling(turn > 0, run, named, identity);
       for (Node node : nodes) {
         node.considerGone(named, Declaration.ACCEPT_LOSS, telling, loss -> {});
       }
@@ -419,6 +428,7 @@ abstract class LossStories {
     List<Receipts> receipts = new ArrayList<>();
     nodes[node].submit(events.batch(), receipts::add);
     world.runUntil(() -> !receipts.isEmpty(), 10 * SECOND);
+    assertThat(receipts.get(0).get(0)).isInstanceOf(Receipt.Saved.class);
     var saved = (Receipt.Saved) receipts.get(0).get(0);
     return world.layout().settings().windowOf(saved.stamp().midpoint());
   }

@@ -137,6 +137,7 @@ class LossWithColdStoreTest extends LossStories {
     awaitEndOfLoss();
     long window = save(0, "after the backups", 7);
     uploadAll();
+    int identity = nodes[0].identity();
 
     world.machines().forEach(SimulatedMachine::crash);
     for (int node = 0; node < nodes.length; node++) {
@@ -144,7 +145,7 @@ class LossWithColdStoreTest extends LossStories {
     }
     world.machines().forEach(SimulatedMachine::start);
     world.runFor(5 * SECOND);
-    runTheCommand(Set.of(), 9);
+    runTheCommand(Set.of(), 9, identity);
     awaitWhole();
 
     assertThat(records().list()).hasSize(2).startsWith(first);
@@ -202,7 +203,7 @@ class LossWithColdStoreTest extends LossStories {
       nodes[1].foundAgain(
           nodes[2].status().foundCode(), NamedStore.anyWith(identity), outcome -> {});
       world.runFor(3 * SECOND);
-      runTheCommand(Set.of(), seconds);
+      runTheCommand(Set.of(), seconds, identity);
       awaitWhole();
 
       assertThat(sums.keySet()).anyMatch(window -> window < storedBefore);

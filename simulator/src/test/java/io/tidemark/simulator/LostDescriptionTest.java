@@ -1,5 +1,6 @@
 package io.tidemark.simulator;
 
+import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,12 +12,12 @@ import io.tidemark.host.SizeLimit;
 import io.tidemark.recovery.identity.ClusterDescription;
 import io.tidemark.recovery.identity.NamedStore;
 import io.tidemark.recovery.loss.DiskLoss;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.time.Micros;
 import io.tidemark.views.sql.SqlChange;
 import io.tidemark.wire.Checksums;
+import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import java.util.Arrays;
@@ -40,9 +41,17 @@ class LostDescriptionTest extends LossStories {
   private List<String> firstDescriptions;
 
   @ParameterizedTest
-  @CsvSource({"backups, newest", "backups, all", "empty, newest", "empty, all", "empty, damaged"})
-  void aRestoreKeepsAnAcceptedLossAndTheFinalsSince(String folders, String lost) {
-    start(Map.of());
+  @CsvSource({
+    "5, backups, newest",
+    "5, backups, all",
+    "5, empty, newest",
+    "5, empty, all",
+    "5, empty, damaged",
+    "3, backups, all",
+    "3, empty, all"
+  })
+  void aRestoreKeepsAnAcceptedLossAndTheFinalsSince(int size, String folders, String lost) {
+    start(size, Map.of());
     long[] windows = acceptALossAndStoreAPayment();
     world.machines().forEach(SimulatedMachine::crash);
     switch (lost) {
@@ -77,13 +86,13 @@ class LostDescriptionTest extends LossStories {
 
     restore("empty");
 
-    KnownBug.expectFailure("restore-takes-an-older-description", this::assertThatTheFieldIsKept);
+    assertThatTheFieldIsKept();
   }
 
   @ParameterizedTest
   @CsvSource({"backups, false", "empty, false", "empty, true"})
   void withoutACopyTheRecordWaitsUntilTheLossIsGivenUp(String folders, boolean hasKeep) {
-    start(hasKeep ? Map.of("keep", "150s") : Map.of());
+    start(5, hasKeep ? Map.of("keep", "150s") : Map.of());
     for (int second = 0; hasKeep && second < 240; second++) {
       save(second % nodes.length, "old-" + second, 1);
       world.runFor(SECOND);
@@ -121,7 +130,7 @@ class LostDescriptionTest extends LossStories {
     Function<Layout, ColdDescriptions.Choice<Layout>> readAs =
         layout -> descriptions.newest(in -> layout, Micros.BEGINNING, one -> one).orElseThrow();
 
-    assertThat(readAs.apply(world.layout()).describedBeforeMicros()).isPositive();
+    assertThat(readAs.apply(world.layout()).lacksLane()).isFalse();
     assertThatThrownBy(() -> readAs.apply(smaller))
         .hasMessageContaining("a further member")
         .satisfies(refusal -> giveUpAsToldBy(refusal.getMessage()));
@@ -135,24 +144,36 @@ class LostDescriptionTest extends LossStories {
   }
 
   private void start(Map<String, String> more) {
+    start(3, more);
+  }
+
+  private void start(int size, Map<String, String> more) {
     Map<String, String> settings = new HashMap<>(more);
     settings.putAll(
         Map.of("horizon", "2s", "partitions", "2", "cold", "file:/simulated", "keep_local", "1m"));
-    boot(3, 4 << 10, SizeLimit::usual, settings);
+    boot(size, 4 << 10, SizeLimit::usual, settings);
     uploadAll();
     backups = world.machines().stream().map(one -> one.disk().snapshot()).toList();
     identity = nodes[0].identity();
     firstDescriptions = descriptions();
   }
 
-  /** Returns the windows of an event that is lost, and of that payment. */
+  /**
+   * Returns the windows of an event that is lost, and of that payment. Five nodes keep their
+   * identity, and three take a new one.
+   */
   private long[] acceptALossAndStoreAPayment() {
-    world.machine(2).crash();
-    world.runFor(3 * SECOND);
+    int[] others = otherHolders(0);
+    world.machine(others[1]).crash();
+    world.runFor(nodes.length == 3 ? 3 * SECOND : 200 * MILLI);
     long lost = save(0, "lost", 7);
     world.machines().forEach(SimulatedMachine::crash);
-    world.machine(2).start();
-    loseAndAccept(0, 1);
+    world.machines().stream()
+        .filter(one -> one.node() != 0 && one.node() != others[0])
+        .forEach(SimulatedMachine::start);
+    loseAndAccept(0, others[0]);
+    assertThat(nodes[0].identity() == identity).isEqualTo(nodes.length == 5);
+    identity = nodes[0].identity();
     awaitEndOfLoss();
     long stored = save(0, "stored", 900);
     uploadAll();
@@ -211,7 +232,10 @@ class LostDescriptionTest extends LossStories {
       in.int64(); // The rank.
       in.natural(); // The size before deflating.
       byte[] deflated = in.bytes();
-      return version == 1 && in.remaining() == 0 && deflated.length > 0 && deflated[0] == 0x78;
+      return version == Format.DESCRIPTION_COPY.version()
+          && in.remaining() == 0
+          && deflated.length > 0
+          && deflated[0] == 0x78;
     } catch (MalformedException e) {
       return false;
     }
@@ -231,8 +255,8 @@ class LostDescriptionTest extends LossStories {
       world.machines().forEach(SimulatedMachine::start);
     }
     world.runFor(5 * SECOND);
-    runTheCommand(Set.of(), 9);
-    runTheCommand(Set.of(), 9);
+    runTheCommand(Set.of(), 9, identity);
+    runTheCommand(Set.of(), 9, identity);
     return said.append(consider(0, Set.of(), DiskLoss.Declaration.DRY_RUN).blocker()).toString();
   }
 }

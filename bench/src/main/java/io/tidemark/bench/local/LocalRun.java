@@ -221,7 +221,7 @@ public final class LocalRun {
       return Double.NaN;
     }
     int node = local().nodes().get(0);
-    int identity = SavedIdentity.read(FolderDisk.forReading(local().dataFolder(node))).number();
+    int identity = SavedIdentity.readPresent(FolderDisk.forReading(local().dataFolder(node)));
     return (double) ObjectStores.bytesOf(settings.cold().url().orElseThrow(), identity);
   }
 

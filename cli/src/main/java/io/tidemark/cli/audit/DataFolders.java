@@ -386,13 +386,17 @@ public final class DataFolders extends AuditSource {
       Optional<ColdUrl> url = requireNonNull(coldUrls.get(node));
       if (url.isPresent()
           && hasLeftSomeToTheStore(disk)
-          && !ColdStore.identitiesIn(ObjectStores.at(url.get()))
-              .contains(SavedIdentity.read(disk).number())) {
+          && !hasAnyOf(SavedIdentity.readPresent(disk), url.get())) {
         throw new SetupException(
             "%s has left history to the cold store %s, which has nothing of this cluster here. Is it mounted?"
                 .formatted(name(node), url.get()));
       }
     }
+  }
+
+  private boolean hasAnyOf(int identity, ColdUrl url) {
+    return ColdStore.identitiesIn(ObjectStores.at(url)).stream()
+        .anyMatch(stored -> stored == identity || losses.descendsFrom(stored));
   }
 
   private static boolean hasLeftSomeToTheStore(Disk disk) throws IOException {
@@ -442,7 +446,7 @@ public final class DataFolders extends AuditSource {
     if (url.isEmpty()) {
       return Catalogs.on(disk);
     }
-    int identity = SavedIdentity.read(disk).number();
+    int identity = losses.identity(SavedIdentity.readPresent(disk));
     ColdStore store =
         coldStores.computeIfAbsent(
             Map.entry(url.get(), identity),

@@ -39,6 +39,8 @@ public final class EventsAtRisk {
   /** Whether some node waits for the record of a loss. */
   private boolean unfinished;
 
+  private boolean takesNewIdentity;
+
   /** What keeps a record from being made, as the node that hears most of the others sees it. */
   private Optional<String> waitsFor = Optional.empty();
 
@@ -71,6 +73,7 @@ public final class EventsAtRisk {
       }
     }
     unfinished = answer.path("unfinished").asBoolean();
+    takesNewIdentity = answer.path("new_identity").asBoolean();
     waitsFor = Optional.ofNullable(answer.path("waits_for").textValue());
     losses = answer.path("losses").asInt();
     incomplete = answer.path("incomplete");
@@ -106,6 +109,10 @@ public final class EventsAtRisk {
 
   public boolean isUnfinished() {
     return unfinished;
+  }
+
+  public boolean takesNewIdentity() {
+    return takesNewIdentity;
   }
 
   Optional<String> waitsFor() {

@@ -6,6 +6,7 @@ import io.tidemark.server.runtime.SetupException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
@@ -45,12 +46,20 @@ public final class RemoveGoneMembers {
   /** The first frontier that was seen once nothing else was awaited, or 0. */
   private long resumedAtMicros;
 
+  private OptionalInt identity = OptionalInt.empty();
+
   public RemoveGoneMembers(
       MembersClient client, List<String> names, boolean acceptLoss, RetryLoop waiting) {
     this.client = client;
     this.names = names;
     this.acceptLoss = acceptLoss;
     this.waiting = waiting;
+  }
+
+  /** Names the identity whose history goes on, in case the cold store has several. */
+  public RemoveGoneMembers continuing(OptionalInt named) {
+    identity = named;
+    return this;
   }
 
   /** Fails by {@link SetupException} if it would be refused. It changes nothing. */
@@ -111,6 +120,9 @@ public final class RemoveGoneMembers {
     if (lost.losses() > first.losses()) {
       waiting.say(
           "The loss is record number %d. %s".formatted(lost.losses(), lost.describeIncomplete()));
+      if (first.takesNewIdentity()) {
+        sayNewIdentity(client.status());
+      }
     }
     List<String> removable = removable(list(), waiting::say);
     // The loss that was accepted is over. A further one needs the operator's word again.
@@ -119,6 +131,19 @@ public final class RemoveGoneMembers {
             ? body(List.of())
             : removal(removable).remove(() -> tellAll(list(), false));
     return outcome(moved, removable, lost).put("dry_run", false);
+  }
+
+  private void sayNewIdentity(JsonNode status) {
+    if (status.hasNonNull("parent")) {
+      String heir = status.get("identity").asText();
+      String parent = status.get("parent").asText();
+      waiting.say("The cluster now has the identity %s, and had %s.".formatted(heir, parent));
+      if (status.hasNonNull("cold")) {
+        waiting.say(
+            "Unless this is a rehearsal, let its keep delete the old objects once the old machines are off for good: tidemark identities --cold URL --end %s --heir %s"
+                .formatted(parent, heir));
+      }
+    }
   }
 
   /** Fails by {@link MembersClient.ChangeRejected} if the nodes refuse this run by now. */
@@ -267,6 +292,7 @@ public final class RemoveGoneMembers {
     ObjectNode word =
         body(names).put("repeated", true).put("run", run).put("accept_loss", lossAccepted);
     back.forEach(word.putArray("back")::add);
+    identity.ifPresent(named -> word.put("identity", "%08x".formatted(named)));
     client.postToAll(members.answering(), PATH, word);
     return risk;
   }

@@ -50,7 +50,8 @@ final class BackupRestore {
     } else {
       cost = costOfRunning(situation);
     }
-    return new Plan(PlanKind.BACKUP, List.of(), "", cost, () -> restore(situation));
+    return new Plan(
+        PlanKind.BACKUP, List.of(), situation.identityOption(), cost, () -> restore(situation));
   }
 
   /** A silent member counts as one that has its disk, so the cost is known only once all answer. */
@@ -59,7 +60,7 @@ final class BackupRestore {
     if (unheard.isPresent()) {
       throw new SetupException(unheard.get());
     }
-    return LostDisks.costOf(situation, neededForecast(lossOf(situation)));
+    return LostDisks.costOf(situation, neededForecast(situation.lossOf(List.of())));
   }
 
   static Plan.Cost costOfStopped(Situation situation) {
@@ -76,8 +77,8 @@ final class BackupRestore {
             : " The newest ends at %s."
                 .formatted(Instant.EPOCH.plus(newest.getAsLong(), ChronoUnit.MICROS));
     return new Plan.Cost(
-        "It starts the nodes. Events that were saved after these folders end are lost, unless a cold store has them.%s%n%s"
-            .formatted(end, LostDisks.INCOMPLETE),
+        "It starts the nodes. Events that were saved after these folders end are lost, unless a cold store has them.%s%n%s%n%s"
+            .formatted(end, LostDisks.INCOMPLETE, LostDisks.NEW_IDENTITY),
         true,
         fingerprints(folders));
   }
@@ -171,17 +172,13 @@ final class BackupRestore {
   /** Waits until all members answer. Fails by {@link SetupException} if nothing is lost then. */
   static RemoveGoneMembers awaitNeededLoss(Situation situation) {
     situation.progress().until(() -> unheard(situation.client(), situation.client().list()));
-    RemoveGoneMembers loss = lossOf(situation);
+    RemoveGoneMembers loss = situation.lossOf(List.of());
     neededForecast(loss);
     return loss;
   }
 
   static ObjectNode declare(RemoveGoneMembers loss) {
     return loss.declare().retain("at_risk", "losses", "incomplete");
-  }
-
-  private static RemoveGoneMembers lossOf(Situation situation) {
-    return new RemoveGoneMembers(situation.client(), List.of(), true, situation.progress());
   }
 
   private static RemoveGoneMembers.Forecast neededForecast(RemoveGoneMembers loss) {

@@ -41,11 +41,11 @@ final class ColdRestore {
   private final StoredCluster stored;
   private final ColdMarks marks;
 
-  private ColdRestore(Situation situation, String url, OptionalInt identity) throws IOException {
+  private ColdRestore(Situation situation, String url) throws IOException {
     this.situation = situation;
     this.url = url;
     ObjectStore objects = ObjectStores.at(ColdUrl.parse(url));
-    stored = StoredCluster.find(objects, identity);
+    stored = StoredCluster.find(objects, situation.identity());
     marks = ColdMarks.of(ClusterDescription.storeOf(objects, stored.identity()));
   }
 
@@ -56,13 +56,13 @@ final class ColdRestore {
   }
 
   /** Without a URL, it takes that of the cluster file. */
-  static Plan plan(Situation situation, Optional<String> cold, OptionalInt identity) {
+  static Plan plan(Situation situation, Optional<String> cold) {
     String url =
         cold.or(() -> situation.local().map(local -> local.cluster().settings().cold().text()))
             .filter(text -> !text.isEmpty())
             .orElseThrow(() -> new SetupException("If a cold store is left, name it with --cold."));
     try {
-      var restore = new ColdRestore(situation, url, identity);
+      var restore = new ColdRestore(situation, url);
       String options =
           " --cold '%s' --identity %s".formatted(url.replace("'", "'\\''"), restore.identity());
       return new Plan(PlanKind.COLD_STORE, List.of(), options, restore.cost(), restore::carryOut);
@@ -82,8 +82,9 @@ final class ColdRestore {
   private Plan.Cost cost() throws IOException {
     Layout layout = stored.description().layout();
     return new Plan.Cost(
-        "Empty nodes go on from the stored cluster %s, which has %d members. Events that were saved after the store ends are lost.%n%s"
-            .formatted(identity(), layout.members().length, LostDisks.INCOMPLETE),
+        "Empty nodes go on from the stored cluster %s, which has %d members. Events that were saved after the store ends are lost.%n%s%n%s"
+            .formatted(
+                identity(), layout.members().length, LostDisks.INCOMPLETE, LostDisks.NEW_IDENTITY),
         true,
         basis());
   }
@@ -116,7 +117,7 @@ final class ColdRestore {
     }
     for (int node : local.file().simulated() ? local.nodes() : List.<Integer>of()) {
       int saved = SavedIdentity.read(FolderDisk.forReading(local.dataFolder(node))).number();
-      if (saved != SavedIdentity.NONE && saved != stored.identity()) {
+      if (saved != SavedIdentity.NONE && saved != stored.foundingIdentity()) {
         throw new SetupException(
             "%s has the data of another cluster than the cold store. Name a new --dir."
                 .formatted(local.dataFolder(node)));
@@ -139,7 +140,8 @@ final class ColdRestore {
     }
     BackupRestore.startLocalNodes(situation, settings());
     situation.progress().until(this::found);
-    RemoveGoneMembers loss = BackupRestore.awaitNeededLoss(situation);
+    RemoveGoneMembers loss =
+        BackupRestore.awaitNeededLoss(situation).continuing(OptionalInt.of(stored.identity()));
     for (int records = 1; ; records++) {
       try {
         ObjectNode outcome = BackupRestore.declare(loss);

@@ -12,6 +12,9 @@ final class LostDisks {
   static final String INCOMPLETE =
       "The windows from just before then until two horizons after this command may become incomplete, for good.";
 
+  static final String NEW_IDENTITY =
+      "The cluster goes on under a new identity. If the old one still runs somewhere, they are two clusters.";
+
   private LostDisks() {}
 
   static Plan plan(Situation situation, PlanKind kind, List<String> nodes) {
@@ -20,11 +23,11 @@ final class LostDisks {
     }
     // Finds the other nodes before the first one leaves.
     situation.members();
-    var loss = new RemoveGoneMembers(situation.client(), nodes, true, situation.progress());
+    var loss = situation.lossOf(nodes);
     return new Plan(
         kind,
         nodes,
-        "",
+        situation.identityOption(),
         costOf(situation, loss.forecast()),
         () -> {
           ObjectNode outcome = loss.declare();
@@ -50,6 +53,9 @@ final class LostDisks {
       lines.add("It finishes the record of a loss that has been accepted already.");
     } else {
       lines.add("No saved event is at stake, if all other members have their disks.");
+    }
+    if (risk.takesNewIdentity()) {
+      lines.add(NEW_IDENTITY);
     }
     lines.addAll(forecast.notes());
     return new Plan.Cost(

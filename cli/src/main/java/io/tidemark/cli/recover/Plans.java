@@ -5,7 +5,6 @@ import io.tidemark.server.runtime.SetupException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -13,9 +12,8 @@ import java.util.stream.Stream;
  * Finds the plans that fit. It never chooses among them, and changes nothing.
  *
  * @param cold the store that the operator has named
- * @param identity which of that store's clusters
  */
-public record Plans(Situation situation, Optional<String> cold, OptionalInt identity) {
+public record Plans(Situation situation, Optional<String> cold) {
   /**
    * What a listing has found.
    *
@@ -39,7 +37,7 @@ public record Plans(Situation situation, Optional<String> cold, OptionalInt iden
       case BACKUP -> BackupRestore.plan(situation);
       case REVERTED -> RevertedDisks.plan(situation, names);
       case LOST -> LostDisks.plan(situation, PlanKind.LOST, names);
-      case COLD_STORE -> ColdRestore.plan(situation, cold, identity);
+      case COLD_STORE -> ColdRestore.plan(situation, cold);
     };
   }
 

@@ -68,7 +68,7 @@ final class RevertedDisks {
     return new Plan(
         PlanKind.REVERTED,
         nodes,
-        "",
+        situation.identityOption(),
         cost,
         () -> {
           folders.values().forEach(StoppedFolder::declareReverted);

@@ -3,6 +3,7 @@ package io.tidemark.cli.recover;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.members.MembersClient;
 import io.tidemark.cli.members.MembersResponse;
+import io.tidemark.cli.members.RemoveGoneMembers;
 import io.tidemark.cli.members.RetryLoop;
 import io.tidemark.recovery.folder.FolderReport;
 import io.tidemark.server.local.LocalCluster;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -29,19 +31,39 @@ public final class Situation {
 
   private final Optional<Path> dir;
   private final Supplier<MembersClient> connect;
+  private final OptionalInt identity;
   private final RetryLoop progress;
   private @Nullable MembersClient client;
   private @Nullable MembersResponse members;
 
   /** {@code dir} has the cluster file, or is where a local cluster is to be made. */
-  public Situation(Optional<Path> dir, Supplier<MembersClient> connect, PrintWriter progress) {
+  public Situation(
+      Optional<Path> dir,
+      Supplier<MembersClient> connect,
+      OptionalInt identity,
+      PrintWriter progress) {
     this.dir = dir;
+    this.identity = identity;
     this.connect = connect;
     this.progress = new RetryLoop(progress);
   }
 
   Optional<Path> dir() {
     return dir;
+  }
+
+  /** The one whose history the operator wants to go on, of those in the cold store. */
+  OptionalInt identity() {
+    return identity;
+  }
+
+  /** That, as in {@link Plan#options}. */
+  String identityOption() {
+    return identity.isPresent() ? " --identity %08x".formatted(identity.getAsInt()) : "";
+  }
+
+  RemoveGoneMembers lossOf(List<String> nodes) {
+    return new RemoveGoneMembers(client(), nodes, true, progress).continuing(identity);
   }
 
   RetryLoop progress() {

@@ -73,7 +73,7 @@ public final class RecoverCommand implements Callable<Integer> {
   @Option(
       names = "--identity",
       paramLabel = "HEX",
-      description = "For cold-store: which cluster, if the store has several.")
+      description = "Whose history goes on, if the cold store has several identities.")
   private @Nullable String identity;
 
   @Override
@@ -82,8 +82,9 @@ public final class RecoverCommand implements Callable<Integer> {
     List<String> names = nodes == null ? List.of() : nodes;
     requireFittingOptions(kind, names);
     var situation =
-        new Situation(options.dir(), () -> MembersCommand.connect(options), options.err());
-    var plans = new Plans(situation, Optional.ofNullable(cold), chosenIdentity());
+        new Situation(
+            options.dir(), () -> MembersCommand.connect(options), chosenIdentity(), options.err());
+    var plans = new Plans(situation, Optional.ofNullable(cold));
     if (kind.isEmpty()) {
       print(Optional.of(situation.summary()), plans.all());
       return ExitCodes.OK;
@@ -126,8 +127,11 @@ public final class RecoverCommand implements Callable<Integer> {
       if (code != null) {
         throw options.misspelt("Name the plan that --accept is for.");
       }
-    } else if (kind.get() != PlanKind.COLD_STORE && (cold != null || identity != null)) {
-      throw options.misspelt("--cold and --identity go with the plan cold-store.");
+    } else if (kind.get() != PlanKind.COLD_STORE && cold != null) {
+      throw options.misspelt("--cold goes with the plan cold-store.");
+    } else if (kind.get() == PlanKind.MOVED && identity != null) {
+      throw options.misspelt(
+          "Moved folders keep their identity, so that plan takes no --identity.");
     } else if (kind.get() == PlanKind.LOST && names.isEmpty()) {
       throw options.misspelt("Name the nodes whose disks are lost.");
     } else if (!names.isEmpty()

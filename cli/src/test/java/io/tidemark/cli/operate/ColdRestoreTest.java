@@ -18,9 +18,11 @@ import io.tidemark.server.local.OperatorNeededException;
 import io.tidemark.server.local.Ports;
 import io.tidemark.time.Micros;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,10 +108,11 @@ class ColdRestoreTest {
     recovered("cold-store", "--cold", url, "--dir", dir);
     finals.putAll(finalsOf(added, saveAFinal(added, "second")));
     JsonNode incomplete = calls.get(added + "/v1/status").path("incomplete");
+    String identity = identityOf(cluster);
     uploadAll(cluster);
     cluster.stop();
     Folders.delete(dir);
-    recovered("cold-store", "--cold", url, "--dir", root.resolve("new"));
+    recovered("cold-store", "--cold", url, "--dir", root.resolve("new"), "--identity", identity);
 
     LocalCluster restored = LocalCluster.open(root.resolve("new"));
     assertThat(restored.nodes()).containsExactly(1, 2, 3);
@@ -247,18 +250,91 @@ class ColdRestoreTest {
   }
 
   @Test
-  void aRehearsalThatIsGivenTheStoreOfARunningClusterIsRefused() throws Exception {
+  void aRehearsalChangesNoObjectOfItsParentNorTheNextRestore() throws Exception {
     String url = "file:" + root.resolve("store");
-    LocalCluster cluster = start(1, url);
-    saveAFinal(cluster.address(0), "before");
-    uploadAll(cluster);
+    LocalCluster live = start(1, url);
+    String node = live.address(0);
+    String parent = identityOf(live);
+    Map<String, JsonNode> finals = finalsOf(node, saveAFinal(node, "before"));
+    uploadAll(live);
+    live.kill(0);
+    Map<Path, ByteBuffer> objects = objectsOf(parent);
 
-    var rehearsal = recover("cold-store", "--cold", url, "--dir", root.resolve("new"));
+    recovered("cold-store", "--cold", url, "--dir", root.resolve("drill"));
+    LocalCluster drill = LocalCluster.open(root.resolve("drill"));
+    String child = identityOf(drill);
+    assertThatAllGive(drill, finals);
+    String rehearsed = saveAFinal(drill.address(0), "rehearsed");
+    long sent = calls.get(drill.address(0) + "/v1/status").path("now").asLong();
+    assertThat(calls.send(drill.address(0), "named", 1, sent).path("identity").asText())
+        .isEqualTo(child)
+        .isNotEqualTo(parent);
+    assertThatTheAuditPasses(drill, url, 3);
+    assertThat(objectsOf(parent)).isEqualTo(objects);
 
-    assertThat(rehearsal.exit()).isEqualTo(1);
-    assertThat(rehearsal.err()).contains("still runs with this cold store");
-    saveAFinal(cluster.address(0), "after");
-    assertThatTheAuditPasses(cluster, url, 2);
+    live.startNode(0);
+    live.awaitReady();
+    finals.putAll(finalsOf(node, rehearsed));
+    finals.putAll(finalsOf(node, saveAFinal(node, "real")));
+    assertThatTheAuditPasses(live, url, 2);
+    Path later = root.resolve("later");
+    for (var untold :
+        List.of(
+            tidemark("audit", "--cold", url),
+            recover("cold-store", "--cold", url, "--dir", later))) {
+      assertThat(untold.exit()).isNotZero();
+      assertThat(untold.err()).contains(parent, child, "--identity");
+    }
+    recovered("cold-store", "--cold", url, "--dir", later, "--identity", parent);
+    assertThatAllGive(LocalCluster.open(later), finals);
+  }
+
+  @Test
+  void aParentIsDeclaredEndedOnceAndOnlyForItsChild() throws Exception {
+    String url = "file:" + root.resolve("store");
+    LocalCluster live = start(1, url);
+    String parent = identityOf(live);
+    saveAFinal(live.address(0), "before");
+    uploadAll(live);
+    List<String> children = new ArrayList<>();
+    for (String name : List.of("drill", "heir")) {
+      recovered("cold-store", "--cold", url, "--dir", root.resolve(name), "--identity", parent);
+      LocalCluster restored = LocalCluster.open(root.resolve(name));
+      children.add(identityOf(restored));
+      assertThatTheAuditPasses(restored, url, 1);
+    }
+    saveAFinal(live.address(0), "after");
+    assertThatTheAuditPasses(live, url, 2);
+    String drill = children.get(0);
+    String heir = children.get(1);
+
+    assertThat(tidemark("identities", "--cold", url, "--end", drill, "--heir", heir).err())
+        .contains("is not the parent");
+    succeed("identities", "--cold", url, "--end", parent, "--heir", heir);
+    succeed("identities", "--cold", url, "--end", parent, "--heir", heir);
+    assertThat(tidemark("identities", "--cold", url, "--end", parent, "--heir", drill).err())
+        .contains("has the heir " + heir);
+    assertThat(tidemark("identities", "--cold", url).out().lines())
+        .hasSize(3)
+        .anyMatch(line -> line.startsWith(parent) && line.endsWith("heir " + heir))
+        .anyMatch(line -> line.startsWith(drill) && line.contains("restored from " + parent));
+
+    Folders.delete(root.resolve("store").resolve(drill));
+    assertThat(tidemark("audit", "--cold", url).out()).contains("of 1 events");
+  }
+
+  private String identityOf(LocalCluster cluster) throws Exception {
+    return calls.get(cluster.addresses().get(0) + "/v1/status").path("identity").asText();
+  }
+
+  private Map<Path, ByteBuffer> objectsOf(String identity) throws IOException {
+    Map<Path, ByteBuffer> objects = new HashMap<>();
+    try (Stream<Path> all = Files.walk(root.resolve("store").resolve(identity))) {
+      for (Path object : all.filter(Files::isRegularFile).toList()) {
+        objects.put(object, ByteBuffer.wrap(Files.readAllBytes(object)));
+      }
+    }
+    return objects;
   }
 
   @Test
@@ -393,12 +469,15 @@ class ColdRestoreTest {
     assertThat(cluster.awaitUploads(laterMicros, Duration.ofMinutes(1))).isTrue();
   }
 
-  private static void assertThatTheAuditPasses(LocalCluster cluster, String url, int events)
-      throws InterruptedException {
+  private void assertThatTheAuditPasses(LocalCluster cluster, String url, int events)
+      throws Exception {
+    String identity = identityOf(cluster);
     uploadAll(cluster);
     cluster.stop();
     for (var audit :
-        List.of(tidemark("audit", "--cold", url), tidemark("audit", "--dir", cluster.dir()))) {
+        List.of(
+            tidemark("audit", "--cold", url, "--identity", identity),
+            tidemark("audit", "--dir", cluster.dir()))) {
       assertThat(audit.exit()).as(audit.out() + audit.err()).isZero();
       assertThat(audit.out()).contains("of " + events + " events", "match to the cent");
     }

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The upgrade that stops all nodes: this build starts on folders that earlier releases left. */
 @Timeout(300)
@@ -110,9 +111,10 @@ class RecordedClustersTest {
   }
 
   @Tag("slow")
-  @Test
-  void aClusterIsRestoredFromTheColdStoreOfAnEarlierRelease() throws Exception {
-    var recorded = new RecordedCluster("0.2.0/cold-store");
+  @ParameterizedTest
+  @ValueSource(strings = {"0.2.0/cold-store", "0.3.0/restored"})
+  void aClusterIsRestoredFromTheColdStoreOfAnEarlierRelease(String name) throws Exception {
+    var recorded = new RecordedCluster(name);
     recorded.unpack(exports);
     try {
       var outcome = recover("cold-store", recorded.source(exports), "--dir", dir.resolve("new"));

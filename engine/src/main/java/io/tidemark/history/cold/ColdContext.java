@@ -58,6 +58,6 @@ public record ColdContext(
   }
 
   public ColdSeries series(SeriesId id) {
-    return new ColdSeries(store, id, cluster.get().epochOf(id));
+    return new ColdSeries(store, id, cluster.get());
   }
 }

@@ -31,7 +31,7 @@ public final class ColdCopy {
 
   /** The same for a reader that is no node. */
   public static ColdCopy of(ColdStore store, ColdStore.Description cluster, SeriesId id) {
-    return new ColdCopy(new ColdSeries(store, id, cluster.epochOf(id)));
+    return new ColdCopy(new ColdSeries(store, id, cluster));
   }
 
   private static Manifest newestOf(ColdSeries series) {

@@ -1,7 +1,6 @@
 package io.tidemark.history.cold;
 
 import io.tidemark.cluster.Layout;
-import io.tidemark.history.Epoch;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.time.Micros;
@@ -85,7 +84,7 @@ public final class ColdDescriptions {
 
   /** Reads a series' newest sound manifest. Whoever reads the series reports any damage. */
   public ColdDescriptions note(SeriesId id) {
-    new ColdSeries(store, id, Epoch.FIRST)
+    ColdSeries.asStored(store, id)
         .newestSound((manifest, rest) -> new Noted(manifest, DescriptionCopy.read(rest)))
         .ifPresent(this::add);
     return this;
@@ -162,8 +161,10 @@ public final class ColdDescriptions {
     if (lacksLane && givenUp <= rank) {
       throw lost("a further member", rank + 1, "searches the lanes for it");
     }
-    // Nodes search the lanes for later changes, and can't begin in what keep has removed.
-    long beforeMicros = givenUp > rank ? removedBeforeMicros : describedBeforeMicros;
+    // Without a copy, nothing shows that no later description is lost. Nodes then search the lanes
+    // for changes, and can't begin in what keep has removed.
+    long beforeMicros =
+        givenUp > rank || newestCopy.isEmpty() ? removedBeforeMicros : describedBeforeMicros;
     return Optional.of(new Choice<>(chosen.get(), beforeMicros, lacksLane));
   }
 
@@ -201,21 +202,6 @@ public final class ColdDescriptions {
       }
     }
     return newest(decoder);
-  }
-
-  /** Whether {@code cluster/} is empty. */
-  public boolean listsNone() {
-    return store.list(FOLDER, 1).isEmpty();
-  }
-
-  /** How an operator gives up all of them. */
-  public synchronized String howToGiveUp() {
-    if (listsNone()) {
-      return "create the empty object "
-          + store.fullName(GIVEN_UP + ColdStore.countdown(neededRank));
-    }
-    return "move all objects from %s to %s"
-        .formatted(store.fullName(FOLDER), store.fullName(GIVEN_UP));
   }
 
   private static long highestRank(List<String> names) {

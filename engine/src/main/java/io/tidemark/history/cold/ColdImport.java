@@ -36,7 +36,7 @@ public final class ColdImport {
 
   /** Stores what the store lacks of a series without gaps. So it may be repeated. */
   public void upload(Catalog catalog) throws IOException {
-    var series = new ColdSeries(store, catalog.id(), cluster.epochOf(catalog.id()));
+    var series = new ColdSeries(store, catalog.id(), cluster);
     for (ColdSeries.Head head = series.newest(); ; ) {
       if (!head.stored().epoch().equals(series.epoch())) {
         throw new ColdStoreException("A cluster has been restored from this history already.");

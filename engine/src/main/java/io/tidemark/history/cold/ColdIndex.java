@@ -173,6 +173,42 @@ public final class ColdIndex {
     return manifest.with(kept, superseded, garbage);
   }
 
+  /**
+   * Only what is not removed, and lies before a position and in none of those spans. A page that
+   * one of them has mended is superseded.
+   */
+  Manifest between(List<Span> spans, long until) {
+    List<ColdRef> kept = new ArrayList<>();
+    List<ColdRef> superseded = new ArrayList<>();
+    Range wanted = new Range(manifest.removed().position(), until);
+    for (Deque<ColdRef> left = new ArrayDeque<>(manifest.refs()); !left.isEmpty(); ) {
+      ColdRef ref = left.remove();
+      Range needed = ref.range().within(wanted);
+      Optional<Span> other = spans.stream().filter(one -> one.range().overlaps(needed)).findFirst();
+      if (needed.isEmpty() || other.filter(one -> one.range().contains(needed)).isPresent()) {
+        continue;
+      }
+      if (other.isEmpty() && ref.range().until() <= until) {
+        kept.add(ref);
+      } else if (ref.level() > 0 && other.isPresent() && readableChildren(ref).isEmpty()) {
+        superseded.add(ref);
+      } else if (ref.level() > 0) {
+        unpack(ref, left, new ArrayList<>());
+      } else if (other.isEmpty()) {
+        kept.add(ref.upTo(new ColdReader(store, manifest).boundaryAt(until)));
+      } else {
+        Span span = other.get();
+        if (needed.from() < span.range().from()) {
+          kept.add(ref.upTo(span.start()));
+        }
+        if (needed.until() > span.range().until()) {
+          left.addFirst(ref.from(span.end()));
+        }
+      }
+    }
+    return manifest.with(kept, superseded, List.of());
+  }
+
   /** Whether its objects serve one of those too. */
   private static boolean isAmong(ColdRef ref, List<ColdRef> refs) {
     return refs.stream().anyMatch(one -> one.name().equals(ref.name()));
@@ -274,7 +310,9 @@ public final class ColdIndex {
             manifest.folder() + page.name(),
             Page.class,
             4L * page.lengthBytes(),
-            () -> new Page(store.read(manifest.folder(), page).list(ColdRef::read)))
+            () ->
+                new Page(
+                    store.read(manifest.folder(), page).list(in -> ColdRef.read(in).below(page))))
         .refs();
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.history.cold;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -36,6 +37,17 @@ public record ColdMarks(NavigableMap<String, Long> reached) {
                     .forEach(
                         countdown ->
                             reached.put(folder, Long.MAX_VALUE - Long.parseLong(countdown, 16))));
+    return new ColdMarks(reached);
+  }
+
+  /** With the marks of other identities in the same store too. It blocks. */
+  public static ColdMarks of(ColdStore store, List<Integer> others) {
+    NavigableMap<String, Long> reached = new TreeMap<>(of(store).reached);
+    for (int identity : others) {
+      of(store.of(identity))
+          .reached
+          .forEach((name, mark) -> reached.put(ColdStore.folderOf(identity) + name, mark));
+    }
     return new ColdMarks(reached);
   }
 

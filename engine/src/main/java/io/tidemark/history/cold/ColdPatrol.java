@@ -49,7 +49,7 @@ final class ColdPatrol {
     }
     Finding found = proof.read(damage.suspects(), PIECES_A_ROUND, maxBytes);
     Ranges news = found.lost().without(damage.lost());
-    if (!news.isEmpty() && series.refresh().stored().sequence() != manifest.sequence()) {
+    if (!news.isEmpty() && !series.refresh().usable().isSameReadingAs(manifest)) {
       // A later manifest may have had those objects deleted, with good reason.
       damage.settle(new Finding(found.sound(), Ranges.NONE));
       return;

@@ -21,6 +21,13 @@ record ColdPiece(List<Part> earlier, FileIndex blocks) {
     return new ColdPiece(in.list(one -> new Part(one.string(), one.natural())), FileIndex.read(in));
   }
 
+  /** With the names by which a reader that has come by that reference finds its objects. */
+  ColdPiece below(ColdRef ref) {
+    return new ColdPiece(
+        earlier.stream().map(part -> new Part(ref.keeper() + part.name, part.bytes)).toList(),
+        blocks);
+  }
+
   byte[] toBytes() {
     WireWriter out = new WireWriter();
     out.list(earlier, (to, part) -> to.string(part.name).varint(part.bytes));

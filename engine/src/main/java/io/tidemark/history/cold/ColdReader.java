@@ -136,7 +136,7 @@ final class ColdReader {
         manifest.folder() + ref.name(),
         ColdPiece.class,
         (long) INDEX_GROWTH * ref.lengthBytes(),
-        () -> ColdPiece.read(store.read(manifest.folder(), ref)));
+        () -> ColdPiece.read(store.read(manifest.folder(), ref)).below(ref));
   }
 
   /** All of a piece's blocks, even those beyond the reference's range. */

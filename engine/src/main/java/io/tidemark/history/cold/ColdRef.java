@@ -23,6 +23,8 @@ public record ColdRef(int level, Span span, String name, int offset, int lengthB
 
   public static final String PAGE = ".page";
 
+  static final char KEEPER_END = ':';
+
   static ColdRef idle(Span span) {
     return new ColdRef(0, span, "", 0, 0, Hash.NONE);
   }
@@ -35,6 +37,29 @@ public record ColdRef(int level, Span span, String name, int offset, int lengthB
   WireWriter writeTo(WireWriter out) {
     span.writeTo(out.varint(level)).string(name).varint(offset).varint(lengthBytes);
     return hash.writeTo(out);
+  }
+
+  /** The same for a reader with another identity. Its name then begins with that keeper. */
+  ColdRef of(int identity) {
+    return keptBy(ColdStore.hex(identity) + KEEPER_END);
+  }
+
+  /** The same as a child of that page, whose keeper it has too. */
+  ColdRef below(ColdRef page) {
+    return keptBy(page.keeper());
+  }
+
+  private ColdRef keptBy(String keeper) {
+    return isIdle() ? this : new ColdRef(level, span, keeper + name, offset, lengthBytes, hash);
+  }
+
+  /** The start of its name that says whose object it is. It is empty for the reader's own. */
+  String keeper() {
+    return keeperOf(name);
+  }
+
+  static String keeperOf(String name) {
+    return name.substring(0, name.indexOf(KEEPER_END) + 1);
   }
 
   Range range() {

@@ -38,11 +38,10 @@ record ColdReview(
   Head fit(Head found) throws IOException {
     if (!series.epoch().follows(found.stored().epoch())) {
       throw new MalformedException(
-          "The cold store's %s was written after a loss that this node has not heard of. If a rehearsal has taken the store, accept no loss before you have taken it back: see docs/reference/recovery.md."
+          "The cold store's %s was written after a loss that this node has not heard of. "
               .formatted(catalog.id()));
     }
-    Head head =
-        new Head(found.stored(), ofThisChain(found.usable()), found.sequences(), found.source());
+    Head head = ofThisChain(found);
     Manifest manifest = head.usable();
     ColdIndex index = new ColdIndex(series.store(), manifest);
     takeBackWhatIsGone(manifest);
@@ -92,13 +91,14 @@ record ColdReview(
    * has this lane. It has another if all of the lane's disks went back unnoticed. Once a loss has
    * been accepted since, the store's is superseded from where the two part.
    */
-  private Manifest ofThisChain(Manifest manifest) throws IOException {
+  private Head ofThisChain(Head head) throws IOException {
+    Manifest manifest = head.usable();
     Ranges shared =
         catalog.coverage().local().within(manifest.ranges()).without(series.damage().lost());
     if (catalog.id().kind().positionsAreTimes()
         || shared.isEmpty()
         || agreesAt(manifest, shared.end())) {
-      return manifest;
+      return head;
     }
     Range last = shared.newest().orElseThrow();
     ColdReader cold = new ColdReader(series.store(), manifest);
@@ -112,7 +112,7 @@ record ColdReview(
       low = agrees ? middle : low;
       high = agrees ? high : middle;
     }
-    return new ColdIndex(series.store(), manifest).cutAt(low, series.epoch());
+    return series.cutAt(head, low);
   }
 
   private boolean agreesAt(Manifest manifest, long position) throws IOException {

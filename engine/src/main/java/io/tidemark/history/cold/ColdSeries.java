@@ -47,22 +47,47 @@ public final class ColdSeries implements RemoteSeries {
   /**
    * The newest manifest at some moment.
    *
-   * @param usable the same without what this epoch has cut off. The next manifest is made from it
+   * @param own the same without what this epoch has cut off. The next manifest is made from it
+   * @param usable that, with all that the {@link ColdAncestry} adds. Readers go by it
    * @param sequences those of the manifests that were listed, newest first
    */
-  public record Head(Manifest stored, Manifest usable, List<Long> sequences, Source source) {}
+  public record Head(
+      Manifest stored, Manifest own, Manifest usable, List<Long> sequences, Source source) {}
 
   private final ColdStore store;
   private final SeriesId id;
   private final Epoch epoch;
+  private final boolean cuts;
+  private final ColdAncestry ancestry;
   private final AtomicReference<Optional<Head>> known = new AtomicReference<>(Optional.empty());
 
   private final ColdDamage damage = new ColdDamage();
 
-  public ColdSeries(ColdStore store, SeriesId id, Epoch epoch) {
+  public ColdSeries(ColdStore store, SeriesId id, ColdStore.Description cluster) {
+    this(store, id, cluster.epochOf(id), cluster.ancestorsOf(id), true);
+  }
+
+  private ColdSeries(
+      ColdStore store, SeriesId id, Epoch epoch, List<Ancestor> ancestors, boolean cuts) {
     this.store = store;
     this.id = id;
     this.epoch = epoch;
+    this.cuts = cuts;
+    ancestry = new ColdAncestry(store, id, ancestors);
+  }
+
+  /** Only what one identity has stored itself, as that epoch sees it. */
+  public static ColdSeries withoutAncestors(ColdStore store, SeriesId id, Epoch epoch) {
+    return new ColdSeries(store, id, epoch, List.of(), true);
+  }
+
+  /** The same, in whatever epoch it was written. */
+  static ColdSeries asStored(ColdStore store, SeriesId id) {
+    return new ColdSeries(store, id, Epoch.FIRST, List.of(), false);
+  }
+
+  ColdAncestry ancestry() {
+    return ancestry;
   }
 
   ColdStore store() {
@@ -83,6 +108,10 @@ public final class ColdSeries implements RemoteSeries {
 
   /** Reads the newest manifest. It fails if that is older than one which it has seen. */
   public Head refresh() {
+    return refresh(ColdSeries::refresh);
+  }
+
+  private Head refresh(Function<ColdSeries, Head> ofAncestor) {
     Optional<Head> before = requireNonNull(known.get());
     List<Long> sequences = sequences();
     long newest = sequences.isEmpty() ? 0 : sequences.get(0);
@@ -91,9 +120,11 @@ public final class ColdSeries implements RemoteSeries {
       throw missing(seen);
     }
     Head head =
-        newest == 0
-            ? head(Manifest.none(id, epoch), sequences, Source.READ)
-            : headAt(sequences, before);
+        withAncestors(
+            newest == 0
+                ? head(Manifest.none(id, epoch), sequences, Source.READ)
+                : headAt(sequences, before),
+            ofAncestor);
     known.updateAndGet(
         other -> other.filter(one -> one.stored.sequence() > newest).or(() -> Optional.of(head)));
     return head;
@@ -101,7 +132,7 @@ public final class ColdSeries implements RemoteSeries {
 
   /** The same, but it also fails if the store's objects show that a later one is missing. */
   Head newest() {
-    Head head = refresh();
+    Head head = refresh(ColdSeries::newest);
     long sequence = head.stored.sequence();
     // An upload may have come between the two listings.
     if (hasObjectsOfLaterManifests(sequence)) {
@@ -232,7 +263,8 @@ public final class ColdSeries implements RemoteSeries {
                   sequences.stream()
                       .skip(1)
                       .findFirst()
-                      .map(n -> head(manifest(n), sequences, Source.READ)))
+                      .map(n -> head(manifest(n), sequences, Source.READ))
+                      .map(head -> withAncestors(head, ColdSeries::refresh)))
           .orElseThrow(() -> damaged)
           .usable;
     }
@@ -308,12 +340,32 @@ public final class ColdSeries implements RemoteSeries {
   }
 
   private Head head(Manifest stored, List<Long> sequences, Source source) {
-    return new Head(
-        stored,
-        stored.epoch().equals(epoch)
+    Manifest own =
+        !cuts || stored.epoch().equals(epoch)
             ? stored
-            : new ColdIndex(store, stored).cutAt(epoch.partsFrom(stored.epoch()), epoch),
-        sequences,
-        source);
+            : new ColdIndex(store, stored).cutAt(epoch.partsFrom(stored.epoch()), epoch);
+    return new Head(stored, own, own, sequences, source);
+  }
+
+  private Head withAncestors(Head head, Function<ColdSeries, Head> ofAncestor) {
+    return new Head(
+        head.stored, head.own, ancestry.beneath(head.own, ofAncestor), head.sequences, head.source);
+  }
+
+  /** The same head, in which all from that position on is superseded. */
+  Head cutAt(Head head, long position) {
+    return new Head(
+        head.stored,
+        new ColdIndex(store, head.own).cutAt(position, epoch),
+        new ColdIndex(store, head.usable).cutAt(position, epoch),
+        head.sequences,
+        head.source);
+  }
+
+  /** Leaves room for the manifest that follows that one. */
+  void deleteOldManifests(Head head) {
+    head.sequences.stream()
+        .skip(KEPT_MANIFESTS - 1)
+        .forEach(sequence -> store.delete(manifestName(sequence)));
   }
 }

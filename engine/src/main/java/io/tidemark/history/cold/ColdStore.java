@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -37,14 +38,19 @@ import java.util.stream.IntStream;
  *
  * <pre>
  * IDENTITY/cluster/RANK.EPOCH.HASH                                   a {@link Description}
+ * IDENTITY/ended                                                     its {@link #heir}
  * IDENTITY/given-up/RANK...                                          see {@link ColdDescriptions}
  * IDENTITY/nodes/NUMBER.MOMENT                                       one of the {@link ColdUsers}
  * IDENTITY/lane-3/manifests/COUNTDOWN                                a {@link Manifest}
  * IDENTITY/lane-3/data/THOUSANDS/SEQUENCE-UPLOAD.part0.EPOCH.HASH    some of a {@link ColdPiece}
  * IDENTITY/lane-3/data/THOUSANDS/SEQUENCE-UPLOAD.page0.EPOCH.HASH    a page of the {@link ColdIndex}
  * </pre>
+ *
+ * A name is one within the cluster's own folder, unless it has a {@link ColdRef#of keeper}.
  */
 public final class ColdStore {
+  private static final String ENDED = "ended";
+
   /** No manifest or description is larger. */
   private static final int MAX_DOCUMENT_BYTES = 64 << 20;
 
@@ -63,6 +69,9 @@ public final class ColdStore {
     int epochNumber();
 
     Epoch epochOf(SeriesId series);
+
+    /** The parent comes first. */
+    List<Ancestor> ancestorsOf(SeriesId series);
 
     WireWriter writeTo(WireWriter out);
   }
@@ -112,6 +121,30 @@ public final class ColdStore {
   /** The start of the names of all of a cluster's objects. */
   public static String folderOf(int identity) {
     return hex(identity) + "/";
+  }
+
+  /** As {@link #identitiesIn}. */
+  public List<Integer> identities() {
+    return call(() -> identitiesIn(objects));
+  }
+
+  /** The objects of another identity in the same store. */
+  public ColdStore of(int identity) {
+    return new ColdStore(objects, counters, 0).enter(identity);
+  }
+
+  /** If an operator has declared this identity ended: the one whose {@code keep} deletes here. */
+  public OptionalInt heir() {
+    return list(ENDED, 1).isEmpty()
+        ? OptionalInt.empty()
+        : OptionalInt.of(document(ENDED, WireReader::int32));
+  }
+
+  /** Declares that, for good. Returns the heir, which is another if that was declared first. */
+  public int end(int heir) {
+    byte[] bytes = sealed(new WireWriter().int32(heir).toBytes());
+    create(ENDED, bytes, bytes.length);
+    return heir().orElseThrow(() -> damage(ENDED, "is missing"));
   }
 
   /** All later calls are about the cluster with this identity. */
@@ -200,9 +233,15 @@ public final class ColdStore {
     return descriptions.newest(decoder);
   }
 
-  /** For messages. */
+  /** The name in the {@link ObjectStore}. Only reads and listings may leave the own folder. */
   String fullName(String name) {
-    return root + name;
+    int folderEnd = name.indexOf('/') + 1;
+    String keeper = ColdRef.keeperOf(name.substring(folderEnd));
+    return keeper.isEmpty()
+        ? root + name
+        : keeper.replace(ColdRef.KEEPER_END, '/')
+            + name.substring(0, folderEnd)
+            + name.substring(folderEnd + keeper.length());
   }
 
   /**
@@ -277,7 +316,7 @@ public final class ColdStore {
   }
 
   private Optional<byte[]> find(String name, long offset, int maxBytes) {
-    Optional<byte[]> bytes = call(() -> objects.read(root + name, offset, maxBytes));
+    Optional<byte[]> bytes = call(() -> objects.read(fullName(name), offset, maxBytes));
     counters.add(Counter.COLD_BYTES_READ, bytes.map(found -> found.length).orElse(0));
     return bytes;
   }
@@ -325,9 +364,9 @@ public final class ColdStore {
   }
 
   List<String> list(String prefix, int limit) {
-    String top = root;
-    return call(() -> objects.list(top + prefix, limit)).stream()
-        .map(name -> name.substring(top.length()))
+    String full = fullName(prefix);
+    return call(() -> objects.list(full, limit)).stream()
+        .map(name -> prefix + name.substring(full.length()))
         .toList();
   }
 
@@ -342,7 +381,7 @@ public final class ColdStore {
   /** Counts damage, and returns what its finder throws. */
   MalformedException damage(String name, String what) {
     counters.add(Counter.COLD_DAMAGED_READS, 1);
-    return new MalformedException("The cold store's object %s %s.".formatted(root + name, what));
+    return new MalformedException("The cold store's object %s %s.".formatted(fullName(name), what));
   }
 
   private ColdStoreException failed(String reason) {

@@ -542,7 +542,8 @@ public final class ColdSync {
     run(
         cold.uploads(),
         () -> {
-          Optional<String> unswept = upload.sweep(lacking);
+          Optional<String> unswept =
+              upload.sweep(lacking).or(() -> upload.sweepAncestors(keptFromMicros));
           if (range.isPresent()) {
             upload.copy(catalog, range.get(), isAgreed);
           }

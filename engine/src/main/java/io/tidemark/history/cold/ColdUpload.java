@@ -112,9 +112,20 @@ public final class ColdUpload {
       if (base.source() == Source.READ) {
         deleteUnused(hasTheRest);
       }
+
       return Optional.empty();
     } catch (ColdStoreException e) {
       return Optional.of(e.getMessage());
+    }
+  }
+
+  /** As {@link ColdAncestry#expire}. Returns why it has failed, if so. The upload can go on. */
+  Optional<String> sweepAncestors(long keptFromMicros) {
+    try {
+      series.ancestry().expire(base.stored().removed(), keptFromMicros, id);
+      return Optional.empty();
+    } catch (ColdStoreException | MalformedException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
     }
   }
 
@@ -131,9 +142,7 @@ public final class ColdUpload {
           .filter(this::isOfALoser)
           .forEach(store::delete);
     }
-    base.sequences().stream()
-        .skip(ColdSeries.KEPT_MANIFESTS - 1)
-        .forEach(sequence -> store.delete(series.manifestName(sequence)));
+    series.deleteOldManifests(base);
   }
 
   private boolean isOfALoser(String name) {
@@ -196,7 +205,7 @@ public final class ColdUpload {
    * @param lostPages as {@link ColdIndex#without}. This disk must have all of their positions
    */
   Head commit(Boundary removed, long keptFromMicros, List<Range> lostPages) {
-    Manifest begun = base.usable().next(id, deletedGarbage);
+    Manifest begun = base.own().next(id, deletedGarbage);
     Manifest grown =
         piece
             .map(one -> new ColdIndex(store, begun).without(one.span(), lostPages).with(one))

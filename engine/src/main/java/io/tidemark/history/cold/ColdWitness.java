@@ -34,7 +34,8 @@ public final class ColdWitness {
   public void askFrontier(int lane, Consumer<OptionalLong> done) {
     SeriesId id = SeriesId.lane(lane);
     ColdStore store = cold.store().afresh().enter(identity.getAsInt());
-    ColdSeries series = new ColdSeries(store, id, cold.cluster().get().epochOf(id));
+
+    ColdSeries series = ColdSeries.withoutAncestors(store, id, cold.cluster().get().epochOf(id));
     worker.submit(
         () -> {
           try {

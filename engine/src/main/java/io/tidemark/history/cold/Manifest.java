@@ -187,4 +187,13 @@ public record Manifest(
     return new Manifest(
         series, sequence, uploads, epoch, removed, refs, superseded, garbage, newTimes);
   }
+
+  /** Whether neither this series' identity nor an ancestor has changed it since the other. */
+  boolean isSameReadingAs(Manifest other) {
+    return sequence == other.sequence && inherited().equals(other.inherited());
+  }
+
+  private List<ColdRef> inherited() {
+    return refs.stream().filter(ref -> !ref.keeper().isEmpty()).toList();
+  }
 }

@@ -56,6 +56,7 @@ public final class JournalAppender {
   private int holds;
   private boolean flushing;
   private boolean nextExists;
+  private boolean takesPart;
 
   /** The segment that a start would read, and how much of it. */
   private SyncedMark syncedUpTo;
@@ -131,6 +132,14 @@ public final class JournalAppender {
     recordsInSegment++;
     added++;
     return record;
+  }
+
+  /**
+   * Call it before the record by which the node takes part in a lane, so that no other folder has
+   * all that it did. Their outer marks go before that is written.
+   */
+  void noteTakingPart() {
+    takesPart = true;
   }
 
   public void sync(Runnable done) {
@@ -306,8 +315,9 @@ public final class JournalAppender {
     long dueAtMicros = host.loop().nowMicros() + unwrittenBytes() / BYTES_PER_MICRO;
     batch = new ArrayList<>();
     RecordHeader last = records.get(records.size() - 1).header();
+    boolean outdatesOthers = takesPart;
     writing.submit(
-        () -> writer.write(records),
+        () -> writer.write(records, outdatesOthers),
         isSaved -> {
           if (isSaved) {
             writeDelayMicros = Math.max(0, host.loop().nowMicros() - dueAtMicros);

@@ -21,15 +21,6 @@ record JournalRecord(RecordHeader header, Slices content) {
     return content.sizeBytes() != header.lengthBytes();
   }
 
-  /** Whether the node takes part in a lane by it, so that no other folder has all that it did. */
-  boolean outdatesOtherFolders() {
-    return switch (header.type()) {
-      case ENTRY, SKIP -> true;
-      case VOTE -> !Standing.ofVote((int) header.number()).isBlank();
-      default -> false;
-    };
-  }
-
   boolean hasEvents() {
     return header.type() == RecordHeader.Type.ENTRY
         && header.lengthBytes() > LaneEntry.HEADER_BYTES;

@@ -52,9 +52,10 @@ final class SegmentWriter {
   /**
    * Unless a sync has failed, it may be called again with the same batch.
    *
+   * @param takesPart as {@link JournalAppender#noteTakingPart}
    * @return false if the segment has been deleted or replaced, so that the batch is not saved
    */
-  boolean write(List<JournalRecord> batch) throws IOException {
+  boolean write(List<JournalRecord> batch, boolean takesPart) throws IOException {
     RecordHeader first = batch.get(0).header();
     RecordHeader last = batch.get(batch.size() - 1).header();
     if (first.segment() != segment) {
@@ -66,7 +67,7 @@ final class SegmentWriter {
       previous.file().close();
     }
     // Until then, this may be a backup or a mount point, which only waits for the real folder.
-    if (witness.isPresent() && batch.stream().anyMatch(JournalRecord::outdatesOtherFolders)) {
+    if (witness.isPresent() && takesPart) {
       witness.get().outdateOtherFolders();
     }
     SyncedMark end = new SyncedMark(last.segment(), last.end());

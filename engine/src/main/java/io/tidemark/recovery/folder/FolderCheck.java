@@ -53,7 +53,7 @@ public final class FolderCheck {
     Optional<String> refusal = refusalToAdopt(nextFinding(disk, saved.get(), replay));
     if (refusal.isEmpty() && !dryRun) {
       FolderFormat.mark(disk);
-      Optional<Disk> markFolder = disk.markFolder();
+      Optional<Disk> markFolder = OuterFolders.of(disk).marks();
       if (markFolder.isPresent()) {
         OuterMark.deleteAll(markFolder.get());
       }
@@ -144,18 +144,22 @@ public final class FolderCheck {
     if (!QuarantinedSegments.damagedPaths(disk).containsAll(facts.neededFiles())) {
       return FolderFinding.SET_ASIDE_REMOVED;
     }
-    Optional<Disk> markFolder = disk.markFolder();
+    Optional<Disk> markFolder = OuterFolders.of(disk).marks();
     Optional<SyncedMark> outer =
         markFolder.isEmpty() ? Optional.empty() : OuterMark.read(markFolder.get(), facts.markId());
     boolean endsBeforeOuter = outer.isPresent() && outer.get().isBeyond(replay.end());
-    SyncedMark known = facts.synced().orFurther(JournalNote.read(disk, seal.orElse(Seal.NONE)));
+    SyncedMark known =
+        facts.synced().orFurther(JournalNote.read(OuterFolders.of(disk), seal.orElse(Seal.NONE)));
     if (!replay.damaged() && (endsBeforeOuter || known.isBeyond(replay.end()))) {
       return FolderFinding.OLD_COPY;
     }
     boolean hasRecords = replay.hasRecords();
     boolean hasGoneBack = seal.isPresent() && hasRunSinceNote(disk, settings, seal.get(), replay);
     boolean isBehindNote =
-        hasRecords && !hasGoneBack && seal.isPresent() && seal.get().serial() < SealNote.read(disk);
+        hasRecords
+            && !hasGoneBack
+            && seal.isPresent()
+            && seal.get().serial() < SealNote.read(OuterFolders.of(disk));
     // Release 926ea8bf notes nothing, so its folder may be the later one all the same. So may one
     // with the first seal, which a crash can leave on the way to a serial beyond the note.
     if (isBehindNote && seal.get().serial() > 1) {
@@ -206,10 +210,10 @@ public final class FolderCheck {
    * only left behind at an upgrade has no entry from after it, since that takes a running cluster.
    */
   private static boolean hasRunSinceNote(
-      Disk disk, Settings settings, Seal seal, JournalReplay replay) {
+      Disk disk, Settings settings, Seal seal, JournalReplay replay) throws IOException {
     return seal.serial() == 0
         && replay.lastFrontierMicros().orElse(Micros.BEGINNING) - settings.maxUncertaintyMicros()
-            > SealNote.writtenMicros(disk);
+            > SealNote.writtenMicros(OuterFolders.of(disk));
   }
 
   /** This needs no seal, so it also shows most copies of a folder that has never had one. */

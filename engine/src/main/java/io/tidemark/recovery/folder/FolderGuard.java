@@ -38,6 +38,7 @@ public final class FolderGuard implements JournalWatch.Listener {
   private final JournalAppender appender;
   private final Map<Integer, LaneLog> logs;
   private final Worker worker;
+  private final OuterFolders outer;
   private final List<String> damagedPaths;
   private final Map<Integer, Long> lastAtStart = new TreeMap<>();
   private final List<Runnable> awaitingSeal = new ArrayList<>();
@@ -81,12 +82,13 @@ public final class FolderGuard implements JournalWatch.Listener {
     this.appender = appender;
     this.logs = logs;
     worker = host.worker("seal", host.loop());
+    outer = OuterFolders.of(host.disk());
     journalNote =
-        host.disk()
-            .noteFolder()
+        outer
+            .notes()
             .filter(any -> host.disk().markFolder().isEmpty())
             .map(folder -> new JournalNote(() -> Optional.of(folder)));
-    journalNoteInMemory = new JournalNote(() -> host.disk().noteFolderInMemory(true));
+    journalNoteInMemory = new JournalNote(() -> outer.notesInMemory(true));
     damagedPaths = QuarantinedSegments.damagedPaths(host.disk());
     finding = seal.facts().finding();
     isNewlyLost = finding.countsAsLost() && !seal.facts().isInJournal();
@@ -269,8 +271,7 @@ public final class FolderGuard implements JournalWatch.Listener {
 
   /** Blocks. It makes the journal's note too, since making a file takes longer than a receipt. */
   private Optional<String> note(Seal durable) {
-    return SealNote.write(host.disk(), durable)
-        .or(() -> noteJournal(durable, durable.facts().synced()));
+    return SealNote.write(outer, durable).or(() -> noteJournal(durable, durable.facts().synced()));
   }
 
   /** Blocks. Memory comes first, since no disk can hold that up. */

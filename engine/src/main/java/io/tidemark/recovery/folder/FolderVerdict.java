@@ -46,8 +46,11 @@ final class FolderVerdict implements JournalWatch {
       }
       news = news.orWorse(FolderFinding.OLD_COPY);
     }
-    Optional<Disk> markFolder = disk.markFolder();
-    boolean keepsMark = old.hasOuterMark() && markFolder.isPresent() && !news.countsAsLost();
+    Optional<Disk> markFolder = OuterFolders.of(disk).marks();
+    // A folder that was declared a backup still names the mark of its original.
+    boolean isNewlyLost =
+        news.countsAsLost() || (old.finding().countsAsLost() && !old.isInJournal());
+    boolean keepsMark = old.hasOuterMark() && markFolder.isPresent() && !isNewlyLost;
     boolean beginsMark = markFolder.isPresent() && !keepsMark;
     var facts =
         new Seal.Facts(
@@ -59,7 +62,9 @@ final class FolderVerdict implements JournalWatch {
             news == FolderFinding.SET_ASIDE_REMOVED ? List.of() : old.neededFiles(),
             beginsMark ? host.random().nextLong() : old.markId(),
             keepsMark);
-    if (beginsMark && !news.countsAsLost() && replay.end().isBeyond(SyncedMark.START)) {
+    if (beginsMark
+        && !old.finding().orWorse(news).countsAsLost()
+        && replay.end().isBeyond(SyncedMark.START)) {
       // After a crash, a mark under the former id would pass for that of another folder.
       OuterMark.deleteAll(markFolder.get());
     }
@@ -78,7 +83,7 @@ final class FolderVerdict implements JournalWatch {
 
   @Override
   public Optional<Witness> beginWitness() throws IOException {
-    Optional<Disk> markFolder = host.disk().markFolder();
+    Optional<Disk> markFolder = OuterFolders.of(host.disk()).marks();
     if (markFolder.isEmpty()) {
       return Optional.empty();
     }

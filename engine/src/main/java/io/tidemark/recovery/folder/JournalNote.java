@@ -30,9 +30,8 @@ final class JournalNote {
   }
 
   /** The start of the journal, if nothing has been noted under that seal. */
-  static SyncedMark read(Disk data, Seal seal) {
-    return readFrom(data.noteFolder(), seal)
-        .orFurther(readFrom(data.noteFolderInMemory(false), seal));
+  static SyncedMark read(OuterFolders outer, Seal seal) {
+    return readFrom(outer.notes(), seal).orFurther(readFrom(outer.notesInMemory(false), seal));
   }
 
   private static SyncedMark readFrom(Optional<Disk> folder, Seal seal) {

@@ -94,6 +94,18 @@ final class OuterMark implements JournalWatch.Witness {
     isAlone = true;
   }
 
+  /** Nothing happens if there is no such mark. */
+  static void copy(Disk from, Disk to, long id) throws IOException {
+    Optional<SyncedMark> mark = read(from, id);
+    if (mark.isPresent() && !hasLostASlot(from, id)) {
+      fill(to, path(id), mark.get()).file().close();
+    }
+  }
+
+  static void delete(Disk folder, long id) throws IOException {
+    folder.delete(path(id));
+  }
+
   static void deleteAll(Disk folder) throws IOException {
     for (String path : paths(folder)) {
       folder.delete(path);

@@ -113,7 +113,7 @@ record Seal(long serial, long changedNanos, Seal.Facts facts) {
 
   /** The same, with a serial of at least that much. */
   Seal renew(Disk disk, Facts newer, long leastSerial) throws IOException {
-    long noted = SealNote.read(disk);
+    long noted = SealNote.read(OuterFolders.of(disk));
     // The first serial is always 1, by which a folder that has never been sealed is known.
     Seal last = serial == 0 && Math.max(noted, leastSerial) > 0 ? write(disk, 1, newer) : this;
     return write(disk, Math.max(leastSerial, Math.max(last.serial, noted) + 1), newer);

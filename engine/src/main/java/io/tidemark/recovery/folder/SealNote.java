@@ -31,8 +31,8 @@ final class SealNote {
   }
 
   /** 0 if there is none, or it can't be read. */
-  static long read(Disk data) {
-    return Math.max(readFrom(data.noteFolder()), readFrom(data.noteFolderInMemory(false)));
+  static long read(OuterFolders outer) {
+    return Math.max(readFrom(outer.notes()), readFrom(outer.notesInMemory(false)));
   }
 
   private static long readFrom(Optional<Disk> folder) {
@@ -49,9 +49,9 @@ final class SealNote {
   }
 
   /** By this machine's clock. {@code NEVER} if there is none, or it can't be read. */
-  static long writtenMicros(Disk data) {
+  static long writtenMicros(OuterFolders outer) {
     try {
-      Optional<Disk> folder = data.noteFolder();
+      Optional<Disk> folder = outer.notes();
       Optional<Disk.FileTimes> times =
           folder.isPresent() ? folder.get().times(PREFIX + readFrom(folder)) : Optional.empty();
       return times
@@ -63,10 +63,10 @@ final class SealNote {
   }
 
   /** For a seal that is durable. Returns why it could not be noted, if so. */
-  static Optional<String> write(Disk data, Seal seal) {
-    Optional<String> unnoted = writeTo(data.noteFolder(), seal);
+  static Optional<String> write(OuterFolders outer, Seal seal) {
+    Optional<String> unnoted = writeTo(outer.notes(), seal);
     // A machine need not have such a place, so its failure is no news.
-    writeTo(data.noteFolderInMemory(true), seal);
+    writeTo(outer.notesInMemory(true), seal);
     return unnoted;
   }
 

@@ -5,12 +5,14 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.history.Epoch;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
+import io.tidemark.history.cold.Ancestor;
 import io.tidemark.history.cold.ColdDescriptions;
 import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.Counters;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.lane.store.SavedCluster;
+import io.tidemark.recovery.loss.Fork;
 import io.tidemark.recovery.loss.LossRecord;
 import io.tidemark.recovery.loss.LossRecords;
 import io.tidemark.recovery.loss.RecordsNotice;
@@ -88,6 +90,25 @@ public record ClusterDescription(String clusterId, Layout layout, LossRecords lo
       }
     }
     return new Epoch(cuts);
+  }
+
+  @Override
+  public List<Ancestor> ancestorsOf(SeriesId series) {
+    List<Ancestor> ancestors = new ArrayList<>();
+    List<Fork> forks = losses.forks();
+    long until = Micros.NEVER;
+    for (int i = forks.size() - 1; i >= 0; i--) {
+      Fork fork = forks.get(i);
+      if (series.kind() == SeriesKind.LANE) {
+        if (series.number() >= fork.laneEnds().size()) {
+          // The parent may have given that number to another member since.
+          break;
+        }
+        until = Math.min(until, fork.laneEnds().get(series.number()));
+      }
+      ancestors.add(new Ancestor(fork.parent(), fork.identity(), fork.atMicros(), until));
+    }
+    return ancestors;
   }
 
   /**

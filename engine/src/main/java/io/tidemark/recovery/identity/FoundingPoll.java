@@ -45,6 +45,14 @@ public final class FoundingPoll {
     FOUNDED
   }
 
+  private static final class NotRestorableException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    NotRestorableException(String why) {
+      super(why);
+    }
+  }
+
   private static final class Poll {
     final int offer;
 
@@ -108,53 +116,60 @@ public final class FoundingPoll {
 
   /** As {@link NodeService#foundAgain}. It may be repeated. */
   public void foundAgain(String given, NamedStore named, Consumer<FoundOutcome> done) {
-    int stored = named.identity();
     host.worker("cold-description", host.loop())
-        .attempt(
-            () -> objectionTo(named),
-            objection -> {
-              if (objection.isPresent()) {
-                done.accept(
-                    new FoundOutcome(
-                        Kind.NOT_RESTORABLE, objection.get() + " Nothing was changed."));
-              } else if (identity.number() == stored) {
-                done.accept(founded(stored));
-              } else {
-                poll(given, OptionalInt.of(stored), done);
+        .<Runnable>attempt(
+            () -> {
+              try {
+                int stored = foundingIdentityOf(named);
+                return () -> foundAs(stored, given, done);
+              } catch (MalformedException | NotRestorableException objection) {
+                return () ->
+                    done.accept(
+                        new FoundOutcome(
+                            Kind.NOT_RESTORABLE, objection.getMessage() + " Nothing was changed."));
               }
             },
+            Runnable::run,
             failure ->
                 done.accept(
                     new FoundOutcome(Kind.TRY_AGAIN, String.valueOf(failure.getMessage()))));
   }
 
-  /** It blocks. */
-  private Optional<String> objectionTo(NamedStore named) {
+  private void foundAs(int stored, String given, Consumer<FoundOutcome> done) {
+    if (identity.number() == stored) {
+      done.accept(founded(stored));
+    } else {
+      poll(given, OptionalInt.of(stored), done);
+    }
+  }
+
+  /** It blocks. The records of a loss take the nodes from there to the identity that is named. */
+  private int foundingIdentityOf(NamedStore named) throws NotRestorableException {
     String self = name(host.self());
     ColdSettings own = host.layout().settings().cold();
     if (named.url().isPresent() && own.url().isPresent() && !named.url().equals(own.url())) {
-      return Optional.of(
+      throw new NotRestorableException(
           "%s has cold set to %s, and would restore from there, but the command names another store. Give the URL as it stands in that setting, or correct the setting and restart the nodes."
               .formatted(self, own.text()));
     }
-    try {
-      Optional<ColdStore> store =
-          host.coldStore().map(objects -> ClusterDescription.storeOf(objects, named.identity()));
-      Optional<ClusterDescription> described =
-          store.flatMap(cold -> new ColdDescriptions(cold).any(ClusterDescription::read));
-      if (described.isEmpty()) {
-        return Optional.of(
-            "%s finds no cluster %08x in its cold store. Set cold to that store's URL, and restart the nodes."
-                .formatted(self, named.identity()));
-      } else if (!ColdMarks.of(store.orElseThrow()).includes(named.marks())) {
-        return Optional.of(
-            "%s finds less history in its cold store than the command does, so it has an older copy. Mend its mount or its setting cold, and restart the nodes."
-                .formatted(self));
-      }
-      return described.get().objectionTo(host.layout().founding());
-    } catch (MalformedException e) {
-      return Optional.ofNullable(e.getMessage());
+    Optional<ColdStore> store =
+        host.coldStore().map(objects -> ClusterDescription.storeOf(objects, named.identity()));
+    Optional<ClusterDescription> described =
+        store.flatMap(cold -> new ColdDescriptions(cold).any(ClusterDescription::read));
+    if (described.isEmpty()) {
+      throw new NotRestorableException(
+          "%s finds no cluster %08x in its cold store. Set cold to that store's URL, and restart the nodes."
+              .formatted(self, named.identity()));
+    } else if (!ColdMarks.of(store.orElseThrow()).includes(named.marks())) {
+      throw new NotRestorableException(
+          "%s finds less history in its cold store than the command does, so it has an older copy. Mend its mount or its setting cold, and restart the nodes."
+              .formatted(self));
     }
+    Optional<String> objection = described.get().objectionTo(host.layout().founding());
+    if (objection.isPresent()) {
+      throw new NotRestorableException(objection.get());
+    }
+    return described.get().losses().foundingIdentity(named.identity());
   }
 
   private void poll(String given, OptionalInt stored, Consumer<FoundOutcome> done) {

@@ -4,12 +4,15 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.history.cold.ColdMarks;
+import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.Host;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.lane.fenced.SoundEntry;
 import io.tidemark.lane.fenced.StoredLane;
 import io.tidemark.lane.store.SkipPoint;
+import io.tidemark.survey.Holdings;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -43,7 +46,7 @@ final class Attempt {
   private enum Step {
     FREEZING,
     READING_STORE,
-    /** The cluster still runs elsewhere. Only another run of the command may try again. */
+    /** It is unclear whose history is to go on. Only another run of the command may try again. */
     REFUSED,
     GATHERING,
     SAVING,
@@ -62,8 +65,11 @@ final class Attempt {
   private final Set<Integer> asked = new HashSet<>();
   private Step step = Step.FREEZING;
 
-  /** What has come of the claim. Only a restore makes one. */
-  private Optional<ColdClaimant.Outcome> claim = Optional.empty();
+  /** Why that is, in words for an operator. */
+  private Optional<String> refusal = Optional.empty();
+
+  /** Whether the store has records of this identity that these nodes go on without. */
+  private boolean leavesStoredRecords;
 
   /** Why it does not go on with the cold store yet, in words for an operator. */
   private Optional<String> doubt = Optional.empty();
@@ -112,8 +118,8 @@ final class Attempt {
     doubt = Optional.empty();
   }
 
-  boolean isRefused() {
-    return step == Step.REFUSED;
+  Optional<String> refusal() {
+    return refusal.filter(why -> step == Step.REFUSED);
   }
 
   Optional<String> coldProblem() {
@@ -190,8 +196,39 @@ final class Attempt {
       host.loop().schedule(Timing.RETRY_MICROS, this::planOnceAllAreFrozen);
     } else {
       step = Step.READING_STORE;
-      compareStores(() -> claimStoreIfRestore(() -> readStore(passedMicros)));
+      recallLostRecords(() -> compareStores(() -> chooseIdentity(() -> readStore(passedMicros))));
     }
+  }
+
+  /** The store may have the records that a current folder has had, and no participant has now. */
+  private void recallLostRecords(Runnable otherwise) {
+    Optional<ColdStore> store = node.history().coldStore();
+    Optional<Report> forgetful = reports.values().stream().filter(this::hasLostRecords).findFirst();
+    if (store.isEmpty() || forgetful.isEmpty()) {
+      otherwise.run();
+      return;
+    }
+    coldReads.read(
+        () -> store.get().of(forgetful.get().identity()).description(node.description()),
+        described -> {
+          LossRecords all = described.map(one -> records.merge(one.records())).orElse(records);
+          if (all.equals(records)) {
+            otherwise.run();
+          } else {
+            end();
+            inForce.accept(new RecordsNotice(all, host.layout().history()));
+          }
+        });
+  }
+
+  /** Whether it has a current copy in a generation that none of the records begins. */
+  private boolean hasLostRecords(Report report) {
+    return report.holdings().lanes().stream()
+        .filter(StoredLane::isCurrent)
+        .anyMatch(
+            copy ->
+                copy.generation()
+                    > records.lastEnding(copy.lane()).map(LaneEnding::generation).orElse(0));
   }
 
   /**
@@ -201,6 +238,8 @@ final class Attempt {
   private void compareStores(Runnable agreed) {
     ColdSight.take(
         node,
+        records,
+        ballot.word(),
         coldReads,
         before ->
             askAll(
@@ -210,6 +249,8 @@ final class Attempt {
                 sights ->
                     ColdSight.take(
                         node,
+                        records,
+                        ballot.word(),
                         coldReads,
                         after -> {
                           doubt = doubtAbout(before, sights, after);
@@ -246,11 +287,35 @@ final class Attempt {
         .map(none -> NO_TRACE);
   }
 
-  /** Whether all disks are backups, or empty. The cluster's real disks may then be in use. */
+  private Remains remains() {
+    Map<Integer, Holdings> holdings = new TreeMap<>();
+    reports.forEach((member, report) -> holdings.put(member, report.holdings()));
+    return new Remains(
+        host.layout(), records, holdings, ColdReport.NONE, Set.copyOf(ballot.word().named()));
+  }
+
   private boolean isRestore() {
-    return reports.values().stream()
-        .flatMap(report -> report.holdings().lanes().stream())
-        .noneMatch(StoredLane::isCurrent);
+    return remains().isRestore();
+  }
+
+  /** Whether the cluster that these nodes were may go on without them. */
+  private boolean needsNewIdentity() {
+    return ballot.word().givesUpEntries() && (leavesStoredRecords || !remains().keepsIdentity());
+  }
+
+  private Optional<Fork> forkFor(LossPlan plan, ColdReport cold) {
+    if (!needsNewIdentity()) {
+      return Optional.empty();
+    }
+    List<Long> laneEnds =
+        IntStream.range(0, host.layout().cluster().size()).mapToObj(cold::otherChainFrom).toList();
+    return Optional.of(
+        new Fork(
+            node.identity().getAsInt(),
+            SavedIdentity.draw(host.random()),
+            plan.fenceMicros(),
+            isRestore(),
+            laneEnds));
   }
 
   private void readStore(long passedMicros) {
@@ -266,16 +331,22 @@ final class Attempt {
 
   /**
    * The store knows more than the nodes if all their disks are backups, or empty. They then install
-   * its records first, and a later ballot goes on from there.
+   * its records first, and a later ballot goes on from there. Current folders take no record here,
+   * since it would cut off what only they have.
    *
    * @param version that of the layout with which the survey began
    */
   private void planWith(
       ColdSurvey survey, Optional<RecordsNotice> described, int version, long passedMicros) {
+    leavesStoredRecords =
+        described
+            .filter(notice -> !records.agreed().containsAll(notice.records().agreed()))
+            .isPresent();
     Optional<RecordsNotice> current =
         described.filter(
             notice ->
-                notice.records().fits(records)
+                (isRestore() || !leavesStoredRecords)
+                    && notice.records().fits(records)
                     && notice.records().agreed().size() >= records.agreed().size()
                     && host.layout().fits(notice.changes()));
     if (current.isPresent() && !records.merge(current.get().records()).equals(records)) {
@@ -294,27 +365,26 @@ final class Attempt {
     }
   }
 
-  /**
-   * Every node asks, since a fresh copy of a store can't be told from the store itself. What a full
-   * store leaves undecided is left to the {@link ColdTakeover}.
-   */
-  private void claimStoreIfRestore(Runnable unrefused) {
-    if (claim.isPresent() || !isRestore() || node.history().coldStore().isEmpty()) {
-      unrefused.run();
+  private void chooseIdentity(Runnable isOwn) {
+    Optional<ColdStore> store = node.history().coldStore();
+    if (store.isEmpty() || !needsNewIdentity()) {
+      isOwn.run();
       return;
     }
-    doubt = Optional.of("Making sure that no running cluster uses the cold store.");
-    askAll(
-        Calls.Kind.CLAIM_STORE,
-        out -> {},
-        in -> in.oneOf(ColdClaimant.Outcome.values()),
-        outcomes -> {
-          doubt = Optional.empty();
-          claim = outcomes.values().stream().reduce(ColdClaimant.Outcome::and);
-          if (outcomes.containsValue(ColdClaimant.Outcome.REFUSED)) {
+    var choice =
+        new IdentityChoice(store.get(), node.identity().getAsInt(), records, node.description());
+    boolean isRestore = isRestore();
+    coldReads.read(
+        () -> choice.choose(ballot.word().identity(), isRestore),
+        outcome -> {
+          if (outcome instanceof IdentityChoice.Descendant descendant) {
+            end();
+            inForce.accept(descendant.described());
+          } else if (outcome instanceof IdentityChoice.Refused refused) {
             step = Step.REFUSED;
+            refusal = Optional.of(refused.why());
           } else {
-            unrefused.run();
+            isOwn.run();
           }
         });
   }
@@ -323,7 +393,7 @@ final class Attempt {
   private void plan(ColdReport cold, long passedMicros, Map<Integer, SoundEntry> sound) {
     var plan = new LossPlan(host.layout(), records, ballot, reports, cold, passedMicros, sound);
     if (plan.searches().isEmpty()) {
-      gather(plan);
+      gather(plan, forkFor(plan, cold));
       return;
     }
     LaneRemains.Search search = plan.searches().get(0);
@@ -343,23 +413,21 @@ final class Attempt {
   }
 
   /** Each node must first know every lane and member that the plan names. */
-  private void gather(LossPlan plan) {
+  private void gather(LossPlan plan, Optional<Fork> fork) {
     step = Step.GATHERING;
     List<Proposal> changes = host.layout().history();
     askAll(
         Calls.Kind.LEARN,
         out -> out.list(changes, (to, one) -> one.writeTo(to)),
-        () -> gatherEndings(plan));
+        () -> gatherEndings(plan, fork));
   }
 
-  private void gatherEndings(LossPlan plan) {
+  private void gatherEndings(LossPlan plan, Optional<Fork> fork) {
     List<LaneEnding> gathered = new ArrayList<>();
     Runnable saveIfComplete =
         () -> {
           if (gathered.size() == plan.endings().size()) {
-            LossRecord record = plan.record(gathered);
-            boolean isOpen = claim.equals(Optional.of(ColdClaimant.Outcome.UNDECIDED));
-            save(isOpen ? record.withOpenClaim() : record);
+            save(plan.record(gathered, fork));
           }
         };
     for (LossPlan.Ending ending : plan.endings()) {

@@ -29,11 +29,6 @@ record Ballot(int round, long id, int coordinator, Word word) {
     }
   }
 
-  /** Its name in the cold store. A refusal there holds for all ballots of one run. */
-  long claim() {
-    return word.run() != 0 ? word.run() : id;
-  }
-
   static Ballot read(WireReader in) {
     return new Ballot(readRound(in), in.int64(), in.natural(), Word.read(in));
   }

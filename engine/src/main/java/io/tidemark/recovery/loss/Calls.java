@@ -39,8 +39,6 @@ final class Calls {
     LEARN,
     /** Asks what a node sees of the cold store. */
     LIST_STORE,
-    /** Has a node ask its cold store whether the cluster still runs elsewhere. */
-    CLAIM_STORE,
     /** Asks where a lane that has gone back is to be cut. */
     SEARCH_LOG;
 

@@ -1,12 +1,15 @@
 package io.tidemark.recovery.loss;
 
 import io.tidemark.history.cold.ColdMarks;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * What one participant sees of the cold store.
@@ -17,11 +20,18 @@ record ColdSight(Optional<ColdMarks> marks) {
   private static final ColdSight UNSET = new ColdSight(Optional.empty());
 
   /** Calls back once this node's store has answered. */
-  static void take(NodeParts node, ColdReads reads, Consumer<ColdSight> done) {
+  static void take(
+      NodeParts node, LossRecords records, Word word, ColdReads reads, Consumer<ColdSight> done) {
+    List<Integer> others =
+        Stream.concat(records.forks().stream().map(Fork::parent), Stream.of(word.identity()))
+            .filter(one -> one != SavedIdentity.NONE && one != node.identity().getAsInt())
+            .distinct()
+            .toList();
     node.history()
         .coldStore()
         .ifPresentOrElse(
-            store -> reads.read(() -> new ColdSight(Optional.of(ColdMarks.of(store))), done),
+            store ->
+                reads.read(() -> new ColdSight(Optional.of(ColdMarks.of(store, others))), done),
             () -> done.accept(UNSET));
   }
 

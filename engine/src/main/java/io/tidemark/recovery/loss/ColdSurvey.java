@@ -5,10 +5,8 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.ClusterTimes;
 import io.tidemark.history.Coverage;
-import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
-import io.tidemark.history.cold.ColdClaims;
 import io.tidemark.history.cold.ColdCopy;
 import io.tidemark.history.cold.ColdDescriptions;
 import io.tidemark.history.cold.ColdDescriptions.Choice;
@@ -20,7 +18,6 @@ import io.tidemark.membership.IncompleteWindows.Windows;
 import io.tidemark.membership.KnownChanges;
 import io.tidemark.survey.PartitionTimes;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.MalformedException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -33,7 +30,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Makes the {@link ColdReport}, once all nodes have reported. It only reads, so a full store will
@@ -97,20 +93,19 @@ final class ColdSurvey {
           () -> {
             // A description is written before the manifests that vouch for it, so it comes last.
             if (windows.size() == layout.partitions()) {
-              readDescription(store, reports, done);
+              readDescription(store, done);
             }
           });
     }
   }
 
-  private void readDescription(
-      ColdStore store, Collection<Report> reports, Consumer<Optional<RecordsNotice>> done) {
+  private void readDescription(ColdStore store, Consumer<Optional<RecordsNotice>> done) {
     var descriptions = new ColdDescriptions(store);
-    List<Report> frozen = List.copyOf(reports);
+    long cutMicros = records.endings().mapToLong(LaneEnding::sinceMicros).max().orElse(0);
     Runnable choose =
         () ->
             reads.read(
-                () -> chooseAmong(descriptions, new ColdClaims(store), frozen),
+                () -> descriptions.newest(node.description(), cutMicros, this::layoutWith),
                 choice -> {
                   choice.ifPresent(one -> describedBeforeMicros = one.describedBeforeMicros());
                   done.accept(choice.map(Choice::description));
@@ -134,62 +129,8 @@ final class ColdSurvey {
         });
   }
 
-  /**
-   * It blocks. There are two histories if these nodes have run on after a record that they do not
-   * know, or have the very disks that an unknown restore took for lost. A record gives up one of
-   * them, and only an operator knows which is a rehearsal's.
-   */
-  private Optional<Choice<RecordsNotice>> chooseAmong(
-      ColdDescriptions descriptions, ColdClaims claims, List<Report> reports) {
-    long cutMicros = records.endings().mapToLong(LaneEnding::sinceMicros).max().orElse(0);
-    Optional<Choice<RecordsNotice>> newest =
-        descriptions.newest(node.description(), cutMicros, this::layoutWith);
-    List<LossRecord> unknown =
-        newest.stream()
-            .map(choice -> choice.description().records())
-            .filter(records::fits)
-            .flatMap(stored -> stored.agreed().stream().skip(records.agreed().size()))
-            .toList();
-    boolean ranOn =
-        unknown.stream().flatMap(one -> copiesEndedBy(one, reports)).anyMatch(EndedCopy::ranOn);
-    boolean outlivedRestore =
-        unknown.stream()
-            .filter(one -> copiesEndedBy(one, reports).anyMatch(EndedCopy::isCurrent))
-            .anyMatch(one -> claims.wasPlaced(one.claim()));
-    if (!ranOn && !outlivedRestore) {
-      return newest;
-    } else if (ranOn && descriptions.listsNone()) {
-      return Optional.empty();
-    }
-    throw new MalformedException(
-        "That store has a restore or a loss that these nodes have outlived, so there are two histories. If the other is a rehearsal's, stop that for good, and %s. To keep the other instead, use empty folders and 'recover cold-store'."
-            .formatted(descriptions.howToGiveUp()));
-  }
-
   private Layout layoutWith(RecordsNotice described) {
     return layout.fits(described.changes()) ? layout.upTo(described.changes()) : layout;
-  }
-
-  /** A copy of a generation that a record has ended. It ran on if it has committed a later time. */
-  private record EndedCopy(boolean isCurrent, boolean ranOn) {}
-
-  private static Stream<EndedCopy> copiesEndedBy(LossRecord record, List<Report> reports) {
-    return record.endings().stream()
-        .flatMap(ending -> reports.stream().flatMap(report -> copiesEndedBy(ending, report)));
-  }
-
-  /** Grace and holds keep the frontier back, so the events' times count too. */
-  private static Stream<EndedCopy> copiesEndedBy(LaneEnding ending, Report report) {
-    long term = LaneEnding.firstTerm(ending.lane(), ending.sinceMicros(), ending.holders().get(0));
-    var later = new Range(ending.sinceMicros(), Micros.NEVER);
-    Optional<Boundary> end = report.edgesOf(ending.lane()).stream().reduce((first, last) -> last);
-    boolean hasLaterEvent = end.filter(edge -> later.contains(edge.reachMicros())).isPresent();
-    return report.holdings().lanes().stream()
-        .filter(copy -> copy.lane() == ending.lane() && copy.last().term() < term)
-        .map(
-            copy ->
-                new EndedCopy(
-                    copy.isCurrent(), hasLaterEvent || later.contains(copy.frontierMicros())));
   }
 
   /** {@code changes} are those of the description, unless they are not this cluster's any more. */

@@ -1,5 +1,6 @@
 package io.tidemark.recovery.loss;
 
+import io.tidemark.host.SavedIdentity;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -16,6 +17,7 @@ import java.util.Set;
  * @param tails the lanes that have lost a majority, and so perhaps their newest entries
  * @param history older entries that no node which answered has, unless their loss was accepted
  * @param unfinished whether some node waits for the record of a loss
+ * @param keepsIdentity as {@link Remains#keepsIdentity}
  * @param blocker what keeps this word from making a record, in words for an operator
  * @param refusal why this run of the command will never make the one that is needed, likewise
  * @param accepted the losses that have been accepted so far
@@ -27,6 +29,7 @@ public record DiskLoss(
     List<Tail> tails,
     List<LostEntries> history,
     boolean unfinished,
+    boolean keepsIdentity,
     Optional<String> blocker,
     Optional<String> refusal,
     LossRecords accepted) {
@@ -51,8 +54,13 @@ public record DiskLoss(
    * @param run tells this word from an earlier one with the same names, or is 0. One run makes at
    *     most one record
    * @param back the named nodes that have answered since the word was first given
+   * @param identity as {@link Word#identity}
    */
-  public record Telling(boolean repeated, long run, Set<Integer> back) {}
+  public record Telling(boolean repeated, long run, Set<Integer> back, int identity) {
+    public Telling(boolean repeated, long run, Set<Integer> back) {
+      this(repeated, run, back, SavedIdentity.NONE);
+    }
+  }
 
   /** Whether only the record of a loss lets the cluster go on without those disks. */
   public boolean needsRecord() {

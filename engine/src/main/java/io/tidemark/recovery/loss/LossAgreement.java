@@ -1,9 +1,11 @@
 package io.tidemark.recovery.loss;
 
+import io.tidemark.history.Boundary;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.ReplacedException;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.fenced.StoredLane;
 import io.tidemark.survey.Holdings;
 import io.tidemark.survey.PartitionTimes;
@@ -16,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,8 +33,8 @@ public final class LossAgreement {
   private static final String REPLACED =
       "An operator has accepted the loss of this node's disk while it ran, so this process is no longer listened to.";
 
-  private static final String STILL_RUNS =
-      "The cluster still runs with this cold store, and a restore would shut it out of its own history. Nothing was restored. To rehearse, restart these nodes with cold set to a copy of the store. To restore, turn the old machines off. Then run the command again.";
+  private static final String TWO_CLUSTERS =
+      "%s has gone on from this cluster under the new identity %08x, and this node's folder is still of %08x. So they are two clusters, which ignore each other. To make this node one of the other, stop it, export its events with 'tidemark audit --given-up', move its folder away, and start it empty.";
 
   private final NodeParts node;
   private final Host host;
@@ -41,6 +44,9 @@ public final class LossAgreement {
 
   /** When each node last showed records that don't fit these. It does so as long as it runs. */
   private final Map<Integer, Long> conflictAtMicros = new TreeMap<>();
+
+  /** The last fork that this folder has heard of, and has not followed. */
+  private Optional<Fork> outlived = Optional.empty();
 
   private Optional<Attempt> attempt = Optional.empty();
   private int highestRound;
@@ -60,6 +66,11 @@ public final class LossAgreement {
       }
     }
     store.missed().ifPresent(notice -> host.loop().execute(() -> take(notice)));
+  }
+
+  /** As {@link NodeParts#identity}. */
+  public int identity() {
+    return node.identity().getAsInt();
   }
 
   public LossRecords records() {
@@ -119,8 +130,8 @@ public final class LossAgreement {
   public Optional<String> unfinished() {
     if (!store.isInstalling() && store.frozen().isEmpty()) {
       return Optional.empty();
-    } else if (attempt.filter(Attempt::isRefused).isPresent()) {
-      return Optional.of(STILL_RUNS);
+    } else if (attempt.flatMap(Attempt::refusal).isPresent()) {
+      return attempt.flatMap(Attempt::refusal);
     }
     List<String> awaited =
         attempt.stream()
@@ -141,9 +152,7 @@ public final class LossAgreement {
 
   /** Why that run of the command will make no record, in words for an operator. */
   public Optional<String> refusalOf(long run) {
-    return attempt
-        .filter(open -> open.isRefused() && open.ballot.claim() == run)
-        .map(refused -> STILL_RUNS);
+    return attempt.filter(open -> open.ballot.word().run() == run).flatMap(Attempt::refusal);
   }
 
   /** Names the running nodes that this one ignores for their records, in words for an operator. */
@@ -161,8 +170,12 @@ public final class LossAgreement {
   }
 
   private String describeConflictWith(List<Integer> others) {
+    String names = String.join(", ", others.stream().map(host.layout().cluster()::name).toList());
+    if (outlived.isPresent()) {
+      return TWO_CLUSTERS.formatted(names, outlived.get().identity(), identity());
+    }
     return "This node has accepted other losses than %s, so they ignore each other. Empty the folders that the cluster has gone on without."
-        .formatted(String.join(", ", others.stream().map(host.layout().cluster()::name).toList()));
+        .formatted(names);
   }
 
   /** Takes a message of {@link MessageTopic#LOSS}. */
@@ -178,8 +191,8 @@ public final class LossAgreement {
         attempt
             .filter(
                 open ->
-                    open.isRefused()
-                        ? open.ballot.claim() != word.run()
+                    open.refusal().isPresent()
+                        ? !open.ballot.word().equals(word)
                         : open.needsAnyOf(word.absent()))
             .ifPresent(Attempt::end);
         lead(word);
@@ -197,7 +210,7 @@ public final class LossAgreement {
                   .word());
         }
       }
-      case FREEZE, LIST_STORE, CLAIM_STORE, LEARN, GATHER, READ_OWNER, READ_LOG, SEARCH_LOG, SAVE ->
+      case FREEZE, LIST_STORE, LEARN, GATHER, READ_OWNER, READ_LOG, SEARCH_LOG, SAVE ->
           participant.onRequest(from, kind, id, in);
       case ANSWER -> calls.onAnswer(id, in);
       case REFUSAL -> {
@@ -239,11 +252,48 @@ public final class LossAgreement {
   /** Takes a message of {@link MessageTopic#LOSS_RECORDS}, from any epoch. */
   public void receiveRecords(int from, WireReader in) {
     RecordsNotice notice = RecordsNotice.read(in);
-    if (!records().fits(notice.records())
+    Optional<Fork> left = outlivedFork(notice.records());
+    outlived = left.or(() -> outlived);
+    if ((left.isPresent() || !records().fits(notice.records()))
         && conflictAtMicros.put(from, host.loop().nowMicros()) == null) {
       LOG.error("{}", describeConflictWith(List.of(from)));
     }
-    take(notice);
+    if (left.isEmpty()) {
+      take(notice);
+    }
+  }
+
+  /** The next change of identity in those records, if this folder must stay with the parent. */
+  private Optional<Fork> outlivedFork(LossRecords theirs) {
+    Optional<LossRecord> voted =
+        store.frozen().flatMap(LossState.Frozen::vote).map(Ballot.Vote::record);
+    int identity = identity();
+    return theirs.agreed().stream()
+        .filter(record -> !voted.equals(Optional.of(record)))
+        .flatMap(record -> record.fork().stream())
+        .filter(fork -> fork.parent() == identity && outlives(fork.joinsBeforeMicros()))
+        .findFirst();
+  }
+
+  /**
+   * Whether this folder is current, and knows that its cluster has committed an entry from that
+   * time or a later one. A closed lane's frontier shows no time.
+   */
+  public boolean outlives(long micros) {
+    return store.missed().isEmpty()
+        && node.lanes().hasCurrentCopy()
+        && IntStream.range(0, host.layout().cluster().size())
+                .mapToObj(this::committedTimesOf)
+                .flatMapToLong(times -> times)
+                .filter(time -> time < Micros.NEVER)
+                .reduce(Micros.BEGINNING, Math::max)
+            >= micros;
+  }
+
+  private LongStream committedTimesOf(int lane) {
+    return LongStream.concat(
+        node.lanes().evidence(lane).stream().mapToLong(CommitPoint::frontierMicros),
+        participant.edgesOf(lane).stream().mapToLong(Boundary::latestMicros));
   }
 
   private void take(RecordsNotice notice) {

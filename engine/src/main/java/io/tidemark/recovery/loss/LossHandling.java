@@ -100,6 +100,7 @@ public final class LossHandling {
                 .toList(),
             lostHistory,
             isUnfinished,
+            remains.keepsIdentity(),
             blocker(
                     telling,
                     named,
@@ -130,7 +131,11 @@ public final class LossHandling {
           && loss.blocker().isEmpty()
           && (loss.needsRecord() || !stranded.isEmpty())) {
         agreement.accept(
-            new Word(telling.run(), named.stream().sorted().toList(), List.copyOf(absent)));
+            new Word(
+                telling.run(),
+                named.stream().sorted().toList(),
+                List.copyOf(absent),
+                telling.identity()));
       }
     }
     return loss;

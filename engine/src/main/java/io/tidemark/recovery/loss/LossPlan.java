@@ -143,12 +143,17 @@ final class LossPlan {
     return searches;
   }
 
+  /** No lost disk has confirmed an event from this time on. */
+  long fenceMicros() {
+    return fenceMicros;
+  }
+
   List<Ending> endings() {
     return endings;
   }
 
   /** The record, once each of {@link #endings} has been gathered. */
-  LossRecord record(List<LaneEnding> gathered) {
+  LossRecord record(List<LaneEnding> gathered, Optional<Fork> fork) {
 
     Ranges unknown = Ranges.NONE;
     Ranges unstored = Ranges.NONE;
@@ -171,7 +176,8 @@ final class LossPlan {
         storedBeforeMicros,
         changes,
         lostStatements(),
-        cold);
+        cold,
+        fork);
   }
 
   /** From the first lost entry that no participant has searched for proposals. */

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  * One accepted loss. Every remaining member saves it before any acts on it.
  *
  * @param id a random number, which also names the files of its salvage
- * @param run as {@link Word#run}, plus {@link #OPEN_CLAIM} if that applies
+ * @param run as {@link Word#run}
  * @param participants the nodes from whose disks it was made, each with its {@link
  *     LossState.Frozen#disk}
  * @param endings the lanes that go on in a new generation
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
  *     back only as far as an owner needs that goes on from here
  * @param changes all that any participant knew of changes to the members
  * @param lostStatements as {@link io.tidemark.membership.LostStatements}
+ * @param fork present if the cluster goes on under a new identity
  */
 public record LossRecord(
     long id,
@@ -41,10 +43,10 @@ public record LossRecord(
     long storedBeforeMicros,
     KnownChanges changes,
     Ranges lostStatements,
-    ColdWindows cold) {
-
-  /** It marks a restore that may not have the cold store yet. No word's run comes near it. */
-  private static final long OPEN_CLAIM = 1L << 40;
+    ColdWindows cold,
+    Optional<Fork> fork) {
+  /** It stands where earlier records have their run, and no run has that value. */
+  private static final long HAS_FORK = Long.MIN_VALUE;
 
   static final LossRecord NOTHING = inherited(Stream.of(), Stream.of(), IncompleteWindows.NONE);
 
@@ -66,13 +68,17 @@ public record LossRecord(
         Micros.BEGINNING,
         KnownChanges.NONE,
         Ranges.NONE,
-        ColdWindows.NONE);
+        ColdWindows.NONE,
+        Optional.empty());
   }
 
   static LossRecord read(WireReader in) {
+    long id = in.int64();
+    long run = in.int64();
+    Optional<Fork> fork = run == HAS_FORK ? Optional.of(Fork.read(in)) : Optional.empty();
     return new LossRecord(
-        in.int64(),
-        in.int64(),
+        id,
+        fork.isPresent() ? in.int64() : run,
         readParticipants(in),
         in.list(LaneEnding::read),
         in.list(LostEntries::read),
@@ -81,7 +87,8 @@ public record LossRecord(
         Micros.read(in),
         KnownChanges.read(in),
         Ranges.read(in),
-        ColdWindows.read(in));
+        ColdWindows.read(in),
+        fork);
   }
 
   private static NavigableMap<Integer, Long> readParticipants(WireReader in) {
@@ -92,42 +99,14 @@ public record LossRecord(
     return disks;
   }
 
-  LossRecord withOpenClaim() {
-    return new LossRecord(
-        id,
-        runOfWord() + OPEN_CLAIM,
-        participants,
-        endings,
-        lost,
-        incomplete,
-        unknownFromMicros,
-        storedBeforeMicros,
-        changes,
-        lostStatements,
-        cold);
-  }
-
-  /** Whether it was made while the store took no writes, so that no cluster could refuse it. */
-  boolean hasOpenClaim() {
-    return run > OPEN_CLAIM / 2;
-  }
-
-  long runOfWord() {
-    return hasOpenClaim() ? run - OPEN_CLAIM : run;
-  }
-
-  /** As {@link Ballot#claim}. */
-  long claim() {
-    return runOfWord() != 0 ? runOfWord() : id;
-  }
-
   boolean wasMadeFrom(int node, long disk) {
     return Long.valueOf(disk).equals(participants.get(node));
   }
 
   WireWriter writeTo(WireWriter out) {
-    out.int64(id)
-        .int64(run)
+    out.int64(id);
+    fork.ifPresent(one -> one.writeTo(out.int64(HAS_FORK)));
+    out.int64(run)
         .list(participants.entrySet(), (to, one) -> to.varint(one.getKey()).int64(one.getValue()))
         .list(endings, (to, ending) -> ending.writeTo(to))
         .list(lost, (to, entries) -> entries.writeTo(to));

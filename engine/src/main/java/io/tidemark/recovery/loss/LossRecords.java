@@ -122,12 +122,31 @@ public record LossRecords(LossRecord inherited, List<LossRecord> agreed) {
 
   /** The record that one run of the operator's command has made. Run 0 is like no other. */
   public Optional<LossRecord> madeBy(long run) {
-    return agreed.stream().filter(record -> run != 0 && record.runOfWord() == run).findFirst();
+    return agreed.stream().filter(record -> run != 0 && record.run() == run).findFirst();
   }
 
-  /** Whether a record came of that {@link Ballot#claim}. */
-  boolean wasClaimedAs(long claim) {
-    return agreed.stream().anyMatch(record -> record.claim() == claim);
+  /** Oldest first. */
+  public List<Fork> forks() {
+    return agreed.stream().flatMap(record -> record.fork().stream()).toList();
+  }
+
+  public Optional<Fork> lastFork() {
+    return forks().stream().reduce((earlier, later) -> later);
+  }
+
+  /** The identity under these records, of the cluster that was founded with the other. */
+  public int identity(int founding) {
+    return lastFork().map(Fork::identity).orElse(founding);
+  }
+
+  /** The other way round. */
+  public int foundingIdentity(int identity) {
+    return forks().stream().findFirst().map(Fork::parent).orElse(identity);
+  }
+
+  /** Whether the cluster has had that identity, and has left it. */
+  public boolean descendsFrom(int identity) {
+    return forks().stream().anyMatch(fork -> fork.parent() == identity);
   }
 
   /** Leaves out those whose numbers a later generation has used again. */

@@ -8,6 +8,7 @@ import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.StateSaver;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.host.Worker;
@@ -16,6 +17,7 @@ import io.tidemark.lane.store.GivenUpEntries;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LogCut;
 import io.tidemark.recovery.folder.OpenFolder;
+import io.tidemark.recovery.folder.OuterFolders;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -38,6 +40,7 @@ public final class LossStore {
   private final StateSaver<LossState> saver;
   private final Worker staging;
   private final boolean isUpgrade;
+  private final int laterIdentity;
   private LossState state;
   private LossState saved;
 
@@ -55,6 +58,10 @@ public final class LossStore {
     }
     staging = host.worker("salvage", host.loop());
     records = state.records();
+    if (records.lastFork().isPresent()) {
+      OuterFolders.changeIdentity(host.disk(), records.lastFork().get().identity());
+    }
+    laterIdentity = SavedIdentity.readLater(host.disk());
     saver = new StateSaver<>(host, LossState.FILE, this::onSaved);
   }
 
@@ -83,6 +90,11 @@ public final class LossStore {
   /** Those with which this engine has started. */
   public LossRecords records() {
     return records;
+  }
+
+  /** The present identity of the cluster that was founded with that one. */
+  public int identity(int founding) {
+    return laterIdentity != SavedIdentity.NONE ? laterIdentity : founding;
   }
 
   /** With those that it is about to restart into. */

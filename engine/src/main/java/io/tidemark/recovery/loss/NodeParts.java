@@ -10,10 +10,12 @@ import io.tidemark.membership.ChangeLog;
 import io.tidemark.owner.Owner;
 import io.tidemark.wire.WireReader;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 
 /**
  * The parts of a node from which a record is made.
  *
+ * @param identity the cluster's, under the records that are in force
  * @param description decodes what the cold store says of the cluster
  */
 public record NodeParts(
@@ -25,4 +27,5 @@ public record NodeParts(
     ChangeLog changes,
     ClusterProgress progress,
     Owner owner,
+    IntSupplier identity,
     Function<WireReader, RecordsNotice> description) {}

@@ -3,7 +3,6 @@ package io.tidemark.recovery.loss;
 import io.tidemark.batch.SavedBatch;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.history.Boundary;
-import io.tidemark.history.cold.ColdClaims;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
@@ -105,8 +104,8 @@ final class Participant {
     } else if (kind == Calls.Kind.LEARN) {
       node.changes().learn(in.list(Proposal::read), Micros.BEGINNING);
       answer(caller, out -> {});
-    } else if (kind == Calls.Kind.LIST_STORE || kind == Calls.Kind.CLAIM_STORE) {
-      askStore(caller, kind, promise.get());
+    } else if (kind == Calls.Kind.LIST_STORE) {
+      listStore(caller, promise.get());
     } else if (kind == Calls.Kind.GATHER) {
       gather(caller, promise.get(), in);
     } else if (kind == Calls.Kind.READ_OWNER) {
@@ -185,6 +184,7 @@ final class Participant {
         new Report(
             promise.token,
             frozen.disk(),
+            node.identity().getAsInt(),
             frozen.vote(),
             holdings,
             IntStream.range(0, host.layout().cluster().size())
@@ -203,7 +203,7 @@ final class Participant {
             });
   }
 
-  private List<Boundary> edgesOf(int lane) {
+  List<Boundary> edgesOf(int lane) {
     boolean hasCopy = IntStream.of(node.journal().lanes()).anyMatch(written -> written == lane);
     return hasCopy ? node.journal().log(lane).reader().edges() : List.of();
   }
@@ -217,28 +217,17 @@ final class Participant {
     return node.owner().salvageable().map(PartitionTimes::new);
   }
 
-  private void askStore(Caller caller, Calls.Kind kind, Promise promise) {
-    if (!promise.atStore.add(caller)) {
-      return;
-    }
-    Consumer<Consumer<WireWriter>> reply =
-        body -> {
-          promise.atStore.remove(caller);
-          answer(caller, body);
-        };
-    Optional<ColdClaims> claims = node.history().coldStore().map(ColdClaims::new);
-    if (kind == Calls.Kind.LIST_STORE) {
-      ColdSight.take(node, promise.coldReads, sight -> reply.accept(sight::writeTo));
-    } else if (claims.isEmpty()) {
-      refuse(caller);
-    } else {
-      new ColdClaimant(
-              host.loop(),
-              promise.coldReads,
-              claims.get(),
-              promise.ballot.claim(),
-              outcome -> reply.accept(out -> out.varint(outcome.ordinal())))
-          .start();
+  private void listStore(Caller caller, Promise promise) {
+    if (promise.atStore.add(caller)) {
+      ColdSight.take(
+          node,
+          store.records(),
+          promise.ballot.word(),
+          promise.coldReads,
+          sight -> {
+            promise.atStore.remove(caller);
+            answer(caller, sight::writeTo);
+          });
     }
   }
 

@@ -1,15 +1,18 @@
 package io.tidemark.recovery.loss;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.history.Ranges;
 import io.tidemark.lane.fenced.StoredLane;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.IncompleteWindows.Windows;
+import io.tidemark.membership.LeaseQuorums;
 import io.tidemark.survey.Holdings;
 import io.tidemark.survey.PartitionTimes;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -26,6 +29,11 @@ public final class Remains {
   private final PartitionTimes archived;
   private final PartitionTimes cold;
 
+  /** The nodes that have a current copy of some lane. */
+  private final Set<Integer> current = new HashSet<>();
+
+  private final Set<Integer> named;
+
   /** {@code named} are the nodes whose disks an operator calls lost. */
   Remains(
       Layout layout,
@@ -35,6 +43,7 @@ public final class Remains {
       Set<Integer> named) {
     this.layout = layout;
     this.records = records;
+    this.named = named;
     cold = store.archives().windows();
     archived =
         PartitionTimes.union(
@@ -47,6 +56,9 @@ public final class Remains {
         (node, holdings) -> {
           for (StoredLane copy : holdings.lanes()) {
             byLane.computeIfAbsent(copy.lane(), first -> new HashMap<>()).put(node, copy);
+            if (copy.isCurrent()) {
+              current.add(node);
+            }
           }
         });
     for (int lane = 0; lane < layout.cluster().size(); lane++) {
@@ -57,6 +69,21 @@ public final class Remains {
                 layout, lane, copies, records.lastEnding(lane), byNode.keySet(), named));
       }
     }
+  }
+
+  /** Whether all disks are backups, or empty. The cluster's real disks may then be in use. */
+  boolean isRestore() {
+    return current.isEmpty();
+  }
+
+  /** Whether the other members could not go on without these, under the same identity. */
+  boolean keepsIdentity() {
+    boolean keepsALane =
+        lanes.stream()
+            .anyMatch(
+                lane -> layout.state(lane.lane()) == MemberState.ACTIVE && !lane.isStranded());
+    return LeaseQuorums.keepsIdentity(
+        layout, node -> current.contains(node) && !named.contains(node), keepsALane);
   }
 
   public List<LaneRemains> lanes() {

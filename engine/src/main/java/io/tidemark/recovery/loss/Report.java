@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param token must come with every later request of the attempt. A node that has restarted no
  *     longer knows it, since it may no longer have what it reported
  * @param disk as {@link LossState.Frozen#disk}
+ * @param identity its folder's. They differ only if one has lost its records
  * @param seen by lane, the committed entries that it knows of
  * @param edges by lane, where its committed entries begin and end. Their hashes show whether the
  *     cold store has the same entries
@@ -27,6 +28,7 @@ import java.util.Optional;
 record Report(
     long token,
     long disk,
+    int identity,
     Optional<Ballot.Vote> vote,
     Holdings holdings,
     List<List<CommitPoint>> seen,
@@ -40,6 +42,7 @@ record Report(
     return new Report(
         in.int64(),
         in.int64(),
+        in.int32(),
         Ballot.Vote.read(in),
         Holdings.read(in),
         in.list(ofLane -> ofLane.list(CommitPoint::read)),
@@ -51,7 +54,7 @@ record Report(
   }
 
   WireWriter writeTo(WireWriter out) {
-    holdings.writeTo(Ballot.Vote.write(out.int64(token).int64(disk), vote));
+    holdings.writeTo(Ballot.Vote.write(out.int64(token).int64(disk).int32(identity), vote));
     out.list(seen, (to, ofLane) -> to.list(ofLane, (one, entry) -> entry.writeTo(one)));
     out.list(edges, (to, ofLane) -> to.list(ofLane, (one, edge) -> edge.writeTo(one)));
     return changes.writeTo(owned.writeTo(out)).int64(storedBeforeMicros).int64(finalBeforeMicros);

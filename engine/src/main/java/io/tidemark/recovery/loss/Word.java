@@ -1,6 +1,7 @@
 package io.tidemark.recovery.loss;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.wire.Checksums;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -16,8 +17,13 @@ import java.util.stream.IntStream;
  * @param run tells one run of the command from another, or is 0. A run makes at most one record
  * @param named the nodes whose disks are lost
  * @param absent those of them that do not run. Every other member takes part
+ * @param identity the one whose history is to go on, or {@link SavedIdentity#NONE}. See {@link
+ *     IdentityChoice}
  */
-public record Word(long run, List<Integer> named, List<Integer> absent) {
+public record Word(long run, List<Integer> named, List<Integer> absent, int identity) {
+  /** It stands where earlier words have their run, and no run has that value. */
+  private static final long HAS_IDENTITY = Long.MIN_VALUE;
+
   /** A command's run has 32 bits. */
   private static final long UPGRADE = 1L << 32;
 
@@ -35,7 +41,7 @@ public record Word(long run, List<Integer> named, List<Integer> absent) {
    * that were lost earlier, and which no archive has.
    */
   public static Word ofUpgrade(List<Integer> absent) {
-    return new Word(UPGRADE, absent, absent);
+    return new Word(UPGRADE, absent, absent, SavedIdentity.NONE);
   }
 
   /** Whether the word that made the last record named just those nodes. */
@@ -59,10 +65,16 @@ public record Word(long run, List<Integer> named, List<Integer> absent) {
   }
 
   static Word read(WireReader in) {
-    return new Word(in.int64(), in.list(WireReader::natural), in.list(WireReader::natural));
+    long first = in.int64();
+    int identity = first == HAS_IDENTITY ? in.int32() : SavedIdentity.NONE;
+    long run = first == HAS_IDENTITY ? in.int64() : first;
+    return new Word(run, in.list(WireReader::natural), in.list(WireReader::natural), identity);
   }
 
   WireWriter writeTo(WireWriter out) {
+    if (identity != SavedIdentity.NONE) {
+      out.int64(HAS_IDENTITY).int32(identity);
+    }
     return out.int64(run)
         .list(named, (to, node) -> to.varint(node))
         .list(absent, (to, node) -> to.varint(node));

@@ -635,11 +635,11 @@ class FolderGuardTest {
   @ParameterizedTest
   @CsvSource({"60, NONE", "0, COPY"})
   void aFolderOfFormat8IsCurrentIfItHasEntriesFromAfterTheNote(
-      long laterSeconds, FolderFinding finding) {
+      long laterSeconds, FolderFinding finding) throws IOException {
     disk.addNoteDevice();
     disk.addMarkDevice();
     begin();
-    saveAnEntry(SealNote.writtenMicros(disk) + laterSeconds * SECOND);
+    saveAnEntry(SealNote.writtenMicros(OuterFolders.of(disk)) + laterSeconds * SECOND);
     machine.crash();
     disk.lose("lanes/seal");
 

@@ -10,6 +10,7 @@ import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.KnownChanges;
 import io.tidemark.time.Micros;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -71,7 +72,8 @@ class LossRecordsTest {
         Micros.BEGINNING,
         KnownChanges.NONE,
         Ranges.NONE,
-        ColdWindows.NONE);
+        ColdWindows.NONE,
+        Optional.empty());
   }
 
   private static IncompleteWindows window(int second) {

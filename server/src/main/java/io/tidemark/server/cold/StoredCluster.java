@@ -29,24 +29,47 @@ public record StoredCluster(
   private static final int READS_AT_ONCE = 16;
 
   /**
-   * Finds the cluster with that identity, or else the only one. It blocks.
+   * Finds the cluster with that identity, or else the only one that has not ended. It blocks.
    *
    * @throws SetupException if there is no such cluster
    * @throws IOException if its description is missing or damaged
    */
   public static StoredCluster find(ObjectStore objects, OptionalInt identity) throws IOException {
-    List<Integer> found = ColdStore.identitiesIn(objects);
-    if (identity.isEmpty() ? found.size() != 1 : !found.contains(identity.getAsInt())) {
-      throw new SetupException(
-          found.isEmpty()
-              ? "That cold store has no history. Give the URL as it stands in the setting cold."
-              : "That cold store has the clusters %s. Name one with --identity."
-                  .formatted(found.stream().map("%08x"::formatted).toList()));
-    }
-    int chosen = identity.orElse(found.get(0));
+    int chosen = choose(objects, identity);
     var descriptions = new ColdDescriptions(ClusterDescription.storeOf(objects, chosen));
     noteAll(descriptions);
     return newest(chosen, descriptions);
+  }
+
+  private static int choose(ObjectStore objects, OptionalInt identity) throws IOException {
+    List<Integer> found = ColdStore.identitiesIn(objects);
+    if (found.isEmpty()) {
+      throw new SetupException(
+          "That cold store has no history. Give the URL as it stands in the setting cold.");
+    }
+    List<Integer> fitting;
+    try {
+      fitting =
+          identity.isPresent() || found.size() == 1
+              ? found.stream().filter(one -> one == identity.orElse(one)).toList()
+              : StoredIdentity.allIn(objects).stream()
+                  .filter(one -> one.heir().isEmpty())
+                  .map(StoredIdentity::identity)
+                  .toList();
+    } catch (MalformedException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    if (fitting.size() != 1) {
+      throw new SetupException(
+          "That cold store has the identities %s. Name one with --identity. 'tidemark identities' says which is which."
+              .formatted(found.stream().map("%08x"::formatted).toList()));
+    }
+    return fitting.get(0);
+  }
+
+  /** The one that its nodes' folders have. */
+  public int foundingIdentity() {
+    return description.losses().foundingIdentity(identity);
   }
 
   /** With what a running cluster has described since. It blocks. */

@@ -261,7 +261,10 @@ record NodeIdentity(
         .or(() -> answer);
   }
 
-  /** That of the one cluster in the store that has this file's id and founders. */
+  /**
+   * The store may have several identities with this file's id and founders, and only the restore
+   * will say which goes on. So this has the changes that all share which fit the file's members.
+   */
   private static Optional<Layout> storedLayout(ObjectStore objects, ClusterFile file, String name) {
     try {
       List<Layout> layouts =
@@ -273,11 +276,27 @@ record NodeIdentity(
                           && one.objectionTo(file.cluster()).isEmpty())
               .map(ClusterDescription::layout)
               .toList();
-      return layouts.size() == 1 ? Optional.of(layouts.get(0)) : Optional.empty();
+      List<Layout> fitting = layouts.stream().filter(one -> hasChangesOf(file, one)).toList();
+      return (fitting.isEmpty() ? layouts : fitting).stream().reduce(NodeIdentity::sharedPart);
     } catch (ColdStoreException | MalformedException e) {
       LOG.info("{}: Nor can the cold store say who the members are. {}", name, e.getMessage());
       return Optional.empty();
     }
+  }
+
+  private static boolean hasChangesOf(ClusterFile file, Layout layout) {
+    return unknownTo(layout, file).isEmpty()
+        && file.removed().stream()
+            .map(layout.cluster()::numberOf)
+            .noneMatch(node -> node >= 0 && layout.isMember(node));
+  }
+
+  private static Layout sharedPart(Layout one, Layout other) {
+    int shared = Math.min(one.history().size(), other.history().size());
+    while (!one.history().subList(0, shared).equals(other.history().subList(0, shared))) {
+      shared--;
+    }
+    return new Layout(one.founding()).upTo(one.history().subList(0, shared));
   }
 
   /** The newest layout among the first few peers that answer; empty if none in the file does. */

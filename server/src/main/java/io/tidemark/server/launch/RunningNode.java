@@ -135,7 +135,7 @@ final class RunningNode implements NodeContext {
     network = new PeerNetwork(setup);
     network.greetAs(identity::cluster, identity::losses);
     network.greetWarily(peer -> mayRunElsewhere.test(peer));
-    network.showLayoutsTo(layout::adopt, () -> !identity.isFrozen());
+    network.showLayoutsTo(layout::adopt, any -> !identity.isFrozen());
     clients = new DefaultChannelGroup(thread);
     ClockSource clock = clock(entry.simulatedClock());
     faults =
@@ -266,7 +266,7 @@ final class RunningNode implements NodeContext {
     engine = null;
     network.deliverTo((from, message) -> {});
     network.reportLostConnectionsTo(peer -> {});
-    network.showLayoutsTo(setup.layout()::adopt, () -> true);
+    network.showLayoutsTo(setup.layout()::adopt, any -> true);
     network.tellDuplicates(peer -> List.of());
   }
 
@@ -360,10 +360,11 @@ final class RunningNode implements NodeContext {
       Node node = Node.open(host);
       network.deliverTo((from, message) -> host.network().receive(from, message, node::receive));
       network.reportLostConnectionsTo(node::connectionLost);
-      network.greetAs(node::identity, node::lossCount);
+      network.greetAs(node::foundingIdentity, node::lossCount);
+      network.greetWithDescent(node::descent);
       node.lossRecords().agreed().forEach(record -> network.greetWithLastLoss(record.id()));
       network.reportGreetingsTo(node::greetedBy);
-      network.showLayoutsTo(node::learn, node::takesChangesFromPeers);
+      network.showLayoutsTo(node::learn, node::takesChangesFrom);
       network.tellDuplicates(node::incarnationNotices);
       engine = node;
       FolderPlaces.add(entry.data());

@@ -40,7 +40,7 @@ public record OriginalFolder(Path path, boolean isLater) {
   }
 
   private static boolean isSameNode(Disk ours, Disk theirs) throws IOException {
-    if (SavedIdentity.read(ours).number() != SavedIdentity.read(theirs).number()) {
+    if (SavedIdentity.readPresent(ours) != SavedIdentity.readPresent(theirs)) {
       return false;
     }
     Optional<Integer> node = SavedCluster.read(ours).map(SavedCluster::node);

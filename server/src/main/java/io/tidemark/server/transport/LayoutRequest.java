@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.tidemark.cluster.Layout;
+import io.tidemark.recovery.identity.Descent;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.Sockets;
@@ -59,7 +60,8 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
             PeerHello.NO_PROCESS,
             Optional.empty(),
             false,
-            PeerHello.NO_LOSS);
+            PeerHello.NO_LOSS,
+            Descent.UNKNOWN);
   }
 
   /**

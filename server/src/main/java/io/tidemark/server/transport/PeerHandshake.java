@@ -117,7 +117,8 @@ final class PeerHandshake {
         process,
         metProcesses,
         !network.mayRunElsewhere(setup.cluster().numberOf(to)),
-        network.lastLoss());
+        network.lastLoss(),
+        network.descent());
   }
 
   /** Whether the sender is who it says, in this cluster, and so is to be answered. */

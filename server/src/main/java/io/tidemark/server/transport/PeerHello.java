@@ -9,6 +9,7 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.SavedIdentity;
+import io.tidemark.recovery.identity.Descent;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What each end of a connection says first.
  *
- * @param identity that of the sender's cluster, or {@link SavedIdentity#NONE}
+ * @param identity the one with which the sender's cluster was founded, or {@link
+ *     SavedIdentity#NONE}
  * @param losses how many accepted losses the sender knows of
  * @param terms all that nodes must agree on
  * @param settled whether the sender has found that its peers share its terms
@@ -61,7 +63,8 @@ public record PeerHello(
     long process,
     Optional<List<Long>> metProcesses,
     boolean current,
-    long lastLoss) {
+    long lastLoss,
+    Descent descent) {
   static final int MAX_BYTES = 8 << 10;
   static final int MAX_HISTORY_BYTES = Schema.MAX_SAVED_BYTES + (16 << 20);
 
@@ -136,6 +139,7 @@ public record PeerHello(
             : Optional.empty();
     boolean current = in.remaining() > 0 && in.bool();
     long lastLoss = in.remaining() > 0 ? in.int64() : NO_LOSS;
+    Descent descent = in.remaining() > 0 ? new Descent(in.int32(), in.int64()) : Descent.UNKNOWN;
     return new PeerHello(
         clusterId,
         identity,
@@ -154,7 +158,8 @@ public record PeerHello(
         process,
         metProcesses,
         current,
-        lastLoss);
+        lastLoss,
+        descent);
   }
 
   public byte[] encode() {
@@ -179,7 +184,8 @@ public record PeerHello(
         .int64(process)
         .bool(metProcesses.isPresent());
     metProcesses.ifPresent(met -> out.list(met, WireWriter::int64));
-    return out.bool(current).int64(lastLoss).toBytes();
+    out.bool(current).int64(lastLoss);
+    return out.int32(descent.identity()).int64(descent.joinsBeforeMicros()).toBytes();
   }
 
   /** Whether both ends belong to a cluster, and not to the same one. */

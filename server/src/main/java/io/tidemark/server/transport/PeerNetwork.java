@@ -11,6 +11,7 @@ import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Network;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.Timing;
+import io.tidemark.recovery.identity.Descent;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.Sockets;
@@ -26,7 +27,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -34,6 +34,8 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +63,8 @@ public final class PeerNetwork implements Network {
   private long nearLossAtMicros = Micros.BEGINNING;
   private IntConsumer onConnectionLost = peer -> {};
   private Consumer<Layout> learner;
-  private BooleanSupplier takesLayouts = () -> true;
+  private Predicate<Descent> takesLayouts = any -> true;
+  private Supplier<Descent> descent = () -> Descent.UNKNOWN;
   private IntSupplier losses = () -> 0;
   private long lastLoss = PeerHello.NO_LOSS;
   private IntSupplier identity = () -> SavedIdentity.NONE;
@@ -130,6 +133,14 @@ public final class PeerNetwork implements Network {
     lastLoss = id;
   }
 
+  public void greetWithDescent(Supplier<Descent> own) {
+    descent = own;
+  }
+
+  Descent descent() {
+    return descent.get();
+  }
+
   /** Names the peers that may run in the live cluster, while this node is in a rehearsal. */
   public void greetWarily(IntPredicate mayRunElsewhere) {
     this.mayRunElsewhere = mayRunElsewhere;
@@ -141,7 +152,7 @@ public final class PeerNetwork implements Network {
   }
 
   /** Who takes a newer layout that a peer shows. Until this is called, it is adopted directly. */
-  public void showLayoutsTo(Consumer<Layout> engine, BooleanSupplier onlyIf) {
+  public void showLayoutsTo(Consumer<Layout> engine, Predicate<Descent> onlyIf) {
     takesLayouts = onlyIf;
     learner = engine;
   }
@@ -314,7 +325,7 @@ public final class PeerNetwork implements Network {
 
   /** A disk from before an accepted loss may have a change that was lost with it. */
   void learn(PeerHello sender, byte[] history) {
-    if (sender.losses() < losses() || !takesLayouts.getAsBoolean()) {
+    if (sender.losses() < losses() || !takesLayouts.test(sender.descent())) {
       return;
     }
     Layout newer = PeerHello.withHistory(setup.layout().get(), history);

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.host.SavedIdentity;
+import io.tidemark.recovery.identity.Descent;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.limits.Resource;
 import io.tidemark.server.runtime.Caller;
@@ -165,7 +166,8 @@ class UnauthenticatedPeerTest {
             1,
             Optional.empty(),
             false,
-            PeerHello.NO_LOSS);
+            PeerHello.NO_LOSS,
+            Descent.UNKNOWN);
     ByteBuf frames = Unpooled.buffer();
     PeerFrameCodec.write(hello.encode(), frames);
     PeerFrameCodec.write("gossip".getBytes(StandardCharsets.US_ASCII), frames);

@@ -49,6 +49,8 @@ public enum Promise {
   KEPT_LONG_ENOUGH,
   /** No node counts on the cold store for what that has lost. */
   LEFT_ONLY_IF_STORED,
+  /** A rehearsal changes no object of its parent, and keeps the finals that the parent had then. */
+  REHEARSAL_APART,
   /** A fault that the cluster can tolerate holds finals for 2 s at most. */
   FINALS_GO_ON,
   /** A node whose disk hangs stops being ready, and gives up the lanes that it leads. */

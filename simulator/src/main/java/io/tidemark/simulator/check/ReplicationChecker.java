@@ -359,15 +359,18 @@ public final class ReplicationChecker {
     SimulatedStore copy = world.store().asWritten();
     SimulatedStore garbled = new SimulatedStore(0);
     garbled.objects().putAll(world.store().objects());
+    Ranges stored = Ranges.NONE;
+    long newestRank = -1;
     for (int identity : ColdStore.identitiesIn(copy)) {
       ColdStore store = new ColdStore(copy, new Counters(), 0).enter(identity);
       Optional<ClusterDescription> cluster = store.description(ClusterDescription::read);
-      if (cluster.isPresent()) {
+      if (cluster.isPresent() && cluster.get().rank() > newestRank) {
+        newestRank = cluster.get().rank();
         ColdStore asItIs = new ColdStore(garbled, new Counters(), 0).enter(identity);
-        return ColdCopy.of(asItIs, cluster.get(), SeriesId.lane(lane)).coverage().present();
+        stored = ColdCopy.of(asItIs, cluster.get(), SeriesId.lane(lane)).coverage().present();
       }
     }
-    return Ranges.NONE;
+    return stored;
   }
 
   /**

@@ -21,6 +21,7 @@ import io.tidemark.node.Node;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.query.HedgedReads;
 import io.tidemark.query.QuerySender;
+import io.tidemark.recovery.identity.Descent;
 import io.tidemark.recovery.loss.LossStore;
 import io.tidemark.testkit.oracle.Oracle;
 import io.tidemark.testkit.world.NodeProgram;
@@ -460,12 +461,14 @@ public final class SimulatedCluster {
    * A real connection begins with a greeting, by which a node learns of a caller that has joined.
    */
   private void greet(Node node, int caller) {
-    int theirs = nodes.containsKey(caller) ? process(caller).identity() : SavedIdentity.NONE;
+    int theirs =
+        nodes.containsKey(caller) ? process(caller).foundingIdentity() : SavedIdentity.NONE;
     node.greetedBy(world.layout().cluster().name(caller), theirs);
     int theirLosses = nodes.containsKey(caller) ? process(caller).lossCount() : 0;
-    if ((theirs == node.identity() || node.identity() == SavedIdentity.NONE)
+    if ((theirs == node.foundingIdentity() || node.foundingIdentity() == SavedIdentity.NONE)
         && theirLosses >= node.lossCount()
-        && node.takesChangesFromPeers()) {
+        && node.takesChangesFrom(
+            nodes.containsKey(caller) ? process(caller).descent() : Descent.UNKNOWN)) {
       node.learn(world.machine(caller).host().layout());
     }
   }

@@ -1,11 +1,16 @@
 package io.tidemark.simulator.fault;
 
+import io.tidemark.history.cold.ColdStore;
+import io.tidemark.host.SavedIdentity;
+import io.tidemark.recovery.identity.ClusterDescription;
 import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.simulator.check.Promise;
 import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.SimulatedStore;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,6 +34,7 @@ public final class GoneCommand implements Cancellable {
   private final Set<Integer> back = new TreeSet<>();
   private final Cancellable again;
   private boolean ended;
+  private int identity = SavedIdentity.NONE;
 
   /** Starts the command. */
   public GoneCommand(SimulatedCluster nodes, Set<Integer> named, DiskLoss.Declaration word) {
@@ -96,7 +102,7 @@ public final class GoneCommand implements Cancellable {
 
   private void tellAll() {
     named.stream().filter(this::isReached).forEach(back::add);
-    DiskLoss.Telling telling = new DiskLoss.Telling(true, run, new TreeSet<>(back));
+    DiskLoss.Telling telling = new DiskLoss.Telling(true, run, new TreeSet<>(back), identity);
     for (int node : IntStream.of(world.layout().members()).filter(this::isReached).toArray()) {
       nodes.call(
           node,
@@ -106,9 +112,25 @@ public final class GoneCommand implements Cancellable {
               // there too.
               service.declareGone(named);
             } else if (!ended) {
-              service.considerGone(named, word, telling, loss -> {});
+              service.considerGone(named, word, telling, this::nameIdentityIfAsked);
             }
           });
+    }
+  }
+
+  /** The operator knows that the store's newest identity is the real cluster. */
+  private void nameIdentityIfAsked(DiskLoss answer) {
+    if (answer.refusal().filter(why -> why.contains("--identity")).isPresent()) {
+      SimulatedStore store = world.store().asWritten();
+      identity =
+          ColdStore.identitiesIn(store).stream()
+              .max(
+                  Comparator.comparingLong(
+                      one ->
+                          ClusterDescription.in(store, one)
+                              .map(ClusterDescription::rank)
+                              .orElse(-1L)))
+              .orElseThrow();
     }
   }
 }

@@ -11,6 +11,7 @@ import io.tidemark.recovery.loss.ColdWindows;
 import io.tidemark.recovery.loss.LossRecord;
 import io.tidemark.survey.PartitionTimes;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +33,8 @@ class ChangeCheckerTest {
             0,
             new KnownChanges(List.of(), 10, List.of(seen)),
             Ranges.of(10, 20),
-            new ColdWindows(PartitionTimes.NONE, 0));
+            new ColdWindows(PartitionTimes.NONE, 0),
+            Optional.empty());
     var unseen = new Proposal(13, 2, END_OF_MOVE);
     var afterTheLoss = new Proposal(20, 3, END_OF_MOVE);
     var removal = new Proposal(14, 4, new MemberChange.Leave(List.of(3)));

@@ -38,7 +38,7 @@ public final class SimulatedStore implements ObjectStore {
   /** A job makes all its calls at one instant. A long one must not pay for trouble that is over. */
   private static final long MAX_OWED_MICROS = 10 * Micros.SECOND;
 
-  private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private final NavigableMap<String, byte[]> objects;
   private final SplittableRandom random;
   private Trouble trouble = Trouble.NONE;
   private Consumer<String> afterWrite = name -> {};
@@ -51,6 +51,11 @@ public final class SimulatedStore implements ObjectStore {
   private long requests;
 
   public SimulatedStore(long seed) {
+    this(seed, new TreeMap<>());
+  }
+
+  private SimulatedStore(long seed, NavigableMap<String, byte[]> objects) {
+    this.objects = objects;
     random = new SplittableRandom(seed);
   }
 
@@ -81,6 +86,11 @@ public final class SimulatedStore implements ObjectStore {
     copy.objects.putAll(objects);
     ungarbled.forEach(copy.objects::replace);
     return copy;
+  }
+
+  /** The very same objects, for a caller whom no trouble reaches, and whose calls don't count. */
+  public SimulatedStore withoutTroubles() {
+    return new SimulatedStore(0, objects);
   }
 
   public long requests() {

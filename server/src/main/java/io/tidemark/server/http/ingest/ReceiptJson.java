@@ -11,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +89,7 @@ public final class ReceiptJson {
       out.writeNumberField("earliest", saved.stamp().earliest());
       out.writeNumberField("latest", saved.stamp().latest());
       out.writeNumberField("window", saved.stamp().window(settings.windowMicros()));
+      out.writeStringField("identity", HexFormat.of().toHexDigits(saved.identity()));
     } else if (receipt instanceof Receipt.Refused refused) {
       out.writeStringField("status", "refused");
       out.writeStringField("code", refused.refusal().code());

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cluster.ColdUrl;
 import io.tidemark.event.Refusal;
 import io.tidemark.history.cold.ColdMarks;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.recovery.identity.FoundOutcome;
 import io.tidemark.recovery.identity.NamedStore;
 import io.tidemark.server.http.call.EngineGateway;
@@ -28,18 +29,23 @@ public final class FoundCall {
     if (!code.isTextual() || code.textValue().length() > MAX_CODE_LENGTH) {
       throw Problem.malformed("code", "'code' must be the code that a waiting node shows.");
     }
+    if (!body.has("identity")) {
+      return engine.found(code.textValue()).thenApply(FoundCall::reply);
+    }
+    var named =
+        new NamedStore(identityIn(body), urlIn(body.path("cold")), marksIn(body.path("reached")));
+    return engine.foundAgain(code.textValue(), named).thenApply(FoundCall::reply);
+  }
+
+  /** {@link SavedIdentity#NONE} if the body names none. */
+  static int identityIn(JsonNode body) {
     JsonNode identity = body.path("identity");
     if (identity.isMissingNode()) {
-      return engine.found(code.textValue()).thenApply(FoundCall::reply);
+      return SavedIdentity.NONE;
     } else if (!identity.isTextual() || !identity.textValue().matches("[0-9a-f]{8}")) {
       throw Problem.malformed("identity", "'identity' must be eight hexadecimal digits.");
     }
-    var named =
-        new NamedStore(
-            Integer.parseUnsignedInt(identity.textValue(), 16),
-            urlIn(body.path("cold")),
-            marksIn(body.path("reached")));
-    return engine.foundAgain(code.textValue(), named).thenApply(FoundCall::reply);
+    return Integer.parseUnsignedInt(identity.textValue(), 16);
   }
 
   private static Optional<ColdUrl> urlIn(JsonNode cold) {

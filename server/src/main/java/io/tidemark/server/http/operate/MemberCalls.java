@@ -120,7 +120,8 @@ public final class MemberCalls {
   /** Needs no lane, so that it works while finals are stalled. */
   public CompletableFuture<HttpReply> declareGone(HttpCall call) {
     JsonNode body =
-        bodyOf(call, NAMES_EXAMPLE, "dry_run", "accept_loss", "repeated", "run", "back");
+        bodyOf(
+            call, NAMES_EXAMPLE, "dry_run", "accept_loss", "repeated", "run", "back", "identity");
     Set<Integer> gone = numbersIn(body.get("nodes"));
     DiskLoss.Declaration meant =
         flag(body, "accept_loss") ? DiskLoss.Declaration.ACCEPT_LOSS : DiskLoss.Declaration.GONE;
@@ -156,12 +157,16 @@ public final class MemberCalls {
       throw Problem.malformed("back", "'back' must be an array of names.");
     }
     return new DiskLoss.Telling(
-        flag(body, "repeated"), body.path("run").intValue(), numbersIn(body.path("back")));
+        flag(body, "repeated"),
+        body.path("run").intValue(),
+        numbersIn(body.path("back")),
+        FoundCall.identityIn(body));
   }
 
   private ObjectNode toJson(DiskLoss loss) {
     ObjectNode json = Json.object();
     loss.unheard().stream().map(this::name).forEach(json.putArray("unheard")::add);
+    json.put("new_identity", loss.needsRecord() && !loss.keepsIdentity());
     ArrayNode lanes = json.putArray("lanes_without_majority");
     ArrayNode atRisk = json.putArray("at_risk");
     for (DiskLoss.Tail tail : loss.tails()) {

@@ -9,6 +9,7 @@ import io.tidemark.event.Refusal;
 import io.tidemark.gossip.Trouble;
 import io.tidemark.history.ScrubProgress;
 import io.tidemark.history.cold.ColdStatus;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.node.NodeService;
 import io.tidemark.node.NodeStatus;
 import io.tidemark.server.http.call.EngineGateway;
@@ -125,10 +126,16 @@ public final class StatusCalls {
         .thenApply(HttpReply::json);
   }
 
+  private static @Nullable String textOf(int identity) {
+    return identity == SavedIdentity.NONE ? null : "%08x".formatted(identity);
+  }
+
   private ObjectNode toJson(NodeStatus status) {
     ObjectNode json =
         Json.object()
             .put("node", status.node())
+            .put("identity", textOf(status.identity()))
+            .put("parent", textOf(status.parentIdentity()))
             .put("region", regionOf(node.host().self()))
             .put("zone", MembersReport.zoneOf(engine.layout(), engine.self()))
             .put("ready", status.ready())

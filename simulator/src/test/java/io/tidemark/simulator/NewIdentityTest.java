@@ -1,0 +1,523 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.history.cold.ColdStore;
+import io.tidemark.host.ForwardingHost;
+import io.tidemark.host.Host;
+import io.tidemark.host.ObjectStore;
+import io.tidemark.host.Tuning;
+import io.tidemark.node.Node;
+import io.tidemark.query.Answer;
+import io.tidemark.recovery.identity.ClusterDescription;
+import io.tidemark.recovery.identity.NamedStore;
+import io.tidemark.recovery.loss.DiskLoss;
+import io.tidemark.recovery.loss.Fork;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.SimulatedStore;
+import io.tidemark.testkit.world.World;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore, or a loss that too few nodes have survived, goes on under a new identity. */
+@Tag("slow")
+class NewIdentityTest extends LossStories {
+  /** So small that a short story closes files, and packs pages. */
+  private static final Tuning SMALL =
+      size ->
+          switch (size) {
+            case RECENT_HISTORY_MARGIN_SECONDS -> 1;
+            case ARCHIVE_SEGMENT_BYTES -> 256;
+            case COLD_PAGE_REFS -> 2;
+            default -> size.usual();
+          };
+
+  /** One cluster's machines. All worlds share the store, and the time. */
+  private record Site(World world, Node[] nodes) {}
+
+  private final SimulatedStore store = new SimulatedStore(1);
+  private int runs;
+
+  @Test
+  void aRehearsalChangesNothingOfAStoppedClusterNorOfItsNextRestore() {
+    found(Map.of());
+    long before = save(0, "before", 100);
+    uploadAll();
+    int parent = identity();
+    Site live = stop();
+    Map<String, ByteBuffer> objects = objectsOf(parent);
+
+    restore(parent, Map.of("keep", "20s"));
+    int drill = identity();
+    assertThat(drill).isNotEqualTo(parent);
+    assertThat(finalSum(before)).isEqualTo(100);
+    pay(60);
+    long rehearsed = save(0, "rehearsed", 777);
+    uploadAll();
+    assertThat(result(before)).isInstanceOf(Answer.Removed.class);
+    stop();
+    assertThat(objectsOf(parent)).isEqualTo(objects);
+
+    turnTo(live);
+    world.machines().forEach(SimulatedMachine::start);
+    awaitWhole();
+    long real = save(0, "real", 1200);
+    assertThatUploadsGoOn();
+    stop();
+
+    startEmpty(parent, Map.of());
+    assertThat(refusalOf(0)).contains("%08x".formatted(parent), "%08x".formatted(drill));
+    assertThat(records().list()).isEmpty();
+    runTheCommand(Set.of(), ++runs, parent);
+    awaitWhole();
+    assertThat(finalSum(before)).isEqualTo(100);
+    assertThat(finalSum(rehearsed)).isZero();
+    assertThat(finalSum(real)).isEqualTo(1200);
+  }
+
+  @Test
+  void aRehearsalBesideTheRunningClusterSeesNothingOfItsLaterHistory() {
+    found(Map.of());
+    long before = save(0, "before", 7);
+    uploadAll();
+    Site live = site();
+    restore(identity(), Map.of());
+    Site drill = site();
+
+    turnTo(live);
+    long later = save(0, "later", 5);
+    assertThatUploadsGoOn();
+    turnTo(drill);
+    assertThatUploadsGoOn();
+    assertThat(finalSum(before)).isEqualTo(7);
+    assertThat(finalSum(later)).isZero();
+    turnTo(live);
+    assertThatUploadsGoOn();
+    assertThat(finalSum(later)).isEqualTo(5);
+  }
+
+  @Test
+  void aRestoreThatCanNotWriteReadsItsParentAndUploadsOnceItCan() {
+    found(Map.of());
+    long before = save(0, "before", 7);
+    uploadAll();
+    int parent = identity();
+    stop();
+    store.suffer(SimulatedStore.Trouble.FULL);
+    restore(parent, Map.of());
+    IntStream.range(0, nodes.length).forEach(this::restart);
+    awaitWhole();
+    assertThat(finalSum(before)).isEqualTo(7);
+
+    store.suffer(SimulatedStore.Trouble.NONE);
+    world.runFor(20 * SECOND);
+    assertThatUploadsGoOn();
+  }
+
+  @Test
+  void eachGenerationReadsAllBeforeItAndCopiesNone() {
+    found(Map.of());
+    List<Long> windows = new ArrayList<>();
+    for (int generation = 0; generation < 3; generation++) {
+      windows.add(save(0, "of-" + generation, 7));
+      pay(30);
+      uploadAll();
+      int parent = identity();
+      stop();
+      Map<String, ByteBuffer> objects = objectsOf(parent);
+      restore(parent, Map.of());
+      uploadAll();
+      assertThat(objectsOf(parent)).isEqualTo(objects);
+      assertThat(dataBytesOf(identity())).isLessThan(dataBytesOf(parent));
+    }
+    assertThat(windows).map(this::finalSum).containsExactly(7L, 7L, 7L);
+    assertThat(records().forks()).hasSize(3).allMatch(Fork::isRestore);
+  }
+
+  @Test
+  void keepDeletesAParentsObjectsOnlyForItsHeirAndOthersSeeARemoval() {
+    found(Map.of());
+    long old = save(0, "old", 7);
+    pay(30);
+    uploadAll();
+    int parent = identity();
+    stop();
+    restore(parent, Map.of());
+    Site patient = site();
+    restore(parent, Map.of("keep", "20s"));
+    Site heir = site();
+    int heirs = identity();
+    restore(parent, Map.of("keep", "20s"));
+    long bytes = dataBytesOf(parent);
+
+    assertThat(ClusterDescription.storeOf(store, parent).end(heirs)).isEqualTo(heirs);
+    pay(90);
+    assertThat(result(old)).isInstanceOf(Answer.Removed.class);
+    assertThat(dataBytesOf(parent)).isEqualTo(bytes);
+    stop();
+
+    turnTo(heir);
+    pay(60);
+    assertThat(dataBytesOf(parent)).isZero();
+    assertThatUploadsGoOn();
+    turnTo(patient);
+    assertThatItHasLostNothing(old);
+  }
+
+  @Test
+  void whatALiveParentsKeepRemovesIsRemovedAndTheRestStays() {
+    found(Map.of("keep", "200s"));
+    long old = save(0, "old", 7);
+    pay(150);
+    long recent = save(0, "recent", 5);
+    pay(10);
+    uploadAll();
+    Site live = site();
+    restore(identity(), Map.of());
+    assertThat(finalSum(old)).isEqualTo(7);
+    long own = save(0, "own", 3);
+    uploadAll();
+    Site drill = site();
+
+    turnTo(live);
+    pay(60);
+    turnTo(drill);
+    assertThatItHasLostNothing(old);
+    assertThat(finalSum(recent)).isEqualTo(5);
+
+    turnTo(live);
+    pay(240);
+    turnTo(drill);
+    assertThatItHasLostNothing(recent);
+    assertThat(finalSum(own)).isEqualTo(3);
+  }
+
+  @Test
+  void backupsGoOnAsTheDescendantThatIsNamed() {
+    found(Map.of());
+    uploadAll();
+    int first = identity();
+    List<SimulatedDisk> backups = snapshots();
+    loseAndAccept(0, 1);
+    awaitEndOfLoss();
+    long since = save(0, "since", 900);
+    uploadAll();
+    int second = identity();
+    assertThat(second).isNotEqualTo(first);
+
+    startOnCopiesOf(backups);
+    assertThat(refusalOf(0)).contains("several identities");
+    assertThat(refusalOf(0x1234)).contains("can't go on as 00001234");
+    runTheCommand(Set.of(), ++runs, second);
+    awaitWhole();
+    assertThat(finalSum(since)).isEqualTo(900);
+    assertThat(nodes[0].status().parentIdentity()).isEqualTo(second);
+  }
+
+  @Test
+  void aRehearsalOnTheSameMachinesLeavesTheirMarksAndNotes() {
+    found(Map.of());
+    stop();
+    world.machines().forEach(machine -> machine.disk().addMarkDevice());
+    world.machines().forEach(machine -> machine.disk().addNoteDevice());
+    world.machines().forEach(SimulatedMachine::start);
+    awaitWhole();
+    long before = save(0, "before", 7);
+    uploadAll();
+    int parent = identity();
+    stop();
+    List<SimulatedDisk> real = snapshots();
+
+    startOnCopiesOf(real);
+    runTheCommand(Set.of(), ++runs);
+    awaitWhole();
+    assertThatNewEventsBecomeFinal(0);
+    IntStream.range(0, nodes.length).forEach(this::restart);
+    awaitWhole();
+
+    stop();
+    world.machines().forEach(one -> one.disk().rollBackTo(real.get(one.node())));
+    world.machines().forEach(SimulatedMachine::start);
+    awaitWhole();
+    assertThat(identity()).isEqualTo(parent);
+    assertThat(finalSum(before)).isEqualTo(7);
+  }
+
+  @Test
+  void aMajorityThatWasOnlyCutOffGoesOnAndKeepsWhatItHasConfirmed() {
+    boot(9, 4 << 10, SMALL, settings(Map.of()));
+    int parent = identity();
+    Set<Integer> most = setOf(3, 4, 5, 6, 7, 8);
+    List<Integer> few = new ArrayList<>();
+    world.network().drop((from, to, message) -> few.contains(from) != few.contains(to));
+    // One after another, so that every lane goes on without them.
+    for (int node = 0; node < 3; node++) {
+      few.add(node);
+      world.runFor(15 * SECOND);
+    }
+    for (int turn = 0; turn < 20; turn++) {
+      acceptTheLossOf(most, 9, Set.of());
+      world.runFor(SECOND);
+    }
+    int child = nodes[0].identity();
+    assertThat(child).as("%s", told).isNotEqualTo(parent);
+    long confirmed = save(3, "of the parent", 1200);
+
+    world.network().heal();
+    world.runFor(30 * SECOND);
+
+    assertThat(few).map(node -> nodes[node].identity()).containsOnly(child);
+    assertThat(most).map(node -> nodes[node].identity()).containsOnly(parent);
+    int owner = IntStream.of(ownersOfKey()).filter(most::contains).findFirst().orElseThrow();
+    assertThat(finalSum(confirmed, owner)).isEqualTo(1200);
+    assertThat(finalSum(save(3, "later", 5), owner)).isEqualTo(5);
+    for (int node : List.of(0, 3)) {
+      List<Receipts> receipts = new ArrayList<>();
+      var events = new EventWriter(64);
+      events.add(Event.signal("last", KEY).withSent(world.nowMicros()));
+      nodes[node].submit(events.batch(), receipts::add);
+      world.runFor(SECOND);
+      assertThat(((Receipt.Saved) receipts.get(0).get(0)).identity())
+          .isEqualTo(node == 0 ? child : parent);
+    }
+  }
+
+  @Test
+  void aFolderOfTheParentThatComesBackJoinsAChangeInPlaceButNoRestore() {
+    found(Map.of());
+    uploadAll();
+    int first = identity();
+    stop();
+    List<SimulatedDisk> originals = snapshots();
+    world.machine(2).start();
+    loseAndAccept(0, 1);
+    int second = identity();
+    putBack(0, originals);
+    awaitWhole();
+    assertThat(identity()).isEqualTo(second).isNotEqualTo(first);
+
+    uploadAll();
+    stop();
+    originals = snapshots();
+    startOnCopiesOf(originals);
+    runTheCommand(Set.of(), ++runs);
+    awaitWhole();
+    putBack(0, originals);
+    world.runFor(20 * SECOND);
+    assertThat(nodes[0].identity()).isEqualTo(second).isNotEqualTo(nodes[1].identity());
+    assertThat(nodes[0].status().notReady()).anyMatch(why -> why.contains("two clusters"));
+    empty(0);
+    awaitWhole();
+    assertThatNewEventsBecomeFinal(0);
+  }
+
+  /** The crashes fall on each step, since the whole takes under a second. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 60, 120, 200, 300, 400, 550, 700, 900})
+  void anInterruptedChangeEndsWithOneIdentityAndAllThatTheSurvivorHad(int afterMillis) {
+    found(Map.of());
+    world.machines().forEach(machine -> machine.disk().addMarkDevice());
+    IntStream.range(0, nodes.length).forEach(this::restart);
+    awaitWhole();
+    int parent = identity();
+    long window = save(0, "saved", 7);
+    world.runFor(SECOND);
+    List.of(0, 1).forEach(this::empty);
+    world.runFor(5 * SECOND);
+    var telling = new DiskLoss.Telling(false, 9, Set.of(0, 1));
+    nodes[2].considerGone(Set.of(0, 1), DiskLoss.Declaration.ACCEPT_LOSS, telling, any -> {});
+    world.runFor(afterMillis * MILLI);
+    IntStream.range(0, nodes.length).forEach(this::restart);
+    runTheCommand(Set.of(0, 1), 9);
+    awaitWhole();
+
+    assertThat(records().forks()).singleElement().matches(fork -> fork.parent() == parent);
+    assertThat(identity()).isEqualTo(records().forks().get(0).identity());
+    assertThat(settledSum(window, 2)).isEqualTo(7);
+    assertThatUploadsGoOn();
+  }
+
+  @Test
+  void aFolderThatHasLostItsRecordsStaysOutOfItsParentsObjects() {
+    found(Map.of());
+    uploadAll();
+    int parent = identity();
+    loseAndAccept(0, 1);
+    assertThatNewEventsBecomeFinal(0);
+    int child = identity();
+    Map<String, ByteBuffer> objects = objectsOf(parent);
+
+    stop();
+    for (int node : List.of(0, 1)) {
+      world.machine(node).disk().lose("losses/");
+      world.machine(node).start();
+    }
+    world.runFor(30 * SECOND);
+    world.machine(2).start();
+    awaitWhole();
+    assertThat(identity()).isEqualTo(child);
+    assertThatUploadsGoOn();
+    assertThat(objectsOf(parent)).isEqualTo(objects);
+  }
+
+  @Test
+  void aLastSurvivorThatHasLostItsRecordsTakesThemFromTheStore() {
+    found(Map.of());
+    long before = save(0, "before", 7);
+    uploadAll();
+    loseAndAccept(0, 1);
+    assertThatNewEventsBecomeFinal(0);
+    uploadAll();
+    Fork first = records().forks().get(0);
+
+    stop();
+    world.machine(2).disk().lose("losses/");
+    world.machine(2).start();
+    List.of(0, 1).forEach(this::empty);
+    world.runFor(10 * SECOND);
+    runTheCommand(Set.of(0, 1), 9);
+    awaitWhole();
+
+    assertThat(records().forks()).hasSize(2).startsWith(first);
+    assertThat(finalSum(before)).isEqualTo(7);
+  }
+
+  private void assertThatItHasLostNothing(long removedWindow) {
+    assertThatUploadsGoOn();
+    awaitWhole();
+    assertThat(result(removedWindow)).isInstanceOf(Answer.Removed.class);
+    assertThat(consider(0, Set.of(), DiskLoss.Declaration.DRY_RUN).history()).isEmpty();
+  }
+
+  private static Map<String, String> settings(Map<String, String> more) {
+    Map<String, String> all = new HashMap<>(more);
+    all.putAll(
+        Map.of("horizon", "1s", "partitions", "2", "cold", "file:/simulated", "keep_local", "0"));
+    return all;
+  }
+
+  private void found(Map<String, String> more) {
+    hostOf = host -> new HostWithStore(host, Optional.of(store));
+    boot(3, 4 << 10, SMALL, settings(more));
+  }
+
+  private record HostWithStore(Host real, Optional<ObjectStore> coldStore)
+      implements ForwardingHost {}
+
+  /** From here on the story is about a new world, whose empty nodes wait for a record. */
+  private void startEmpty(int identity, Map<String, String> more) {
+    long nowMicros = world.nowMicros();
+    hostOf = host -> host;
+    seed++;
+    boot(3, 4 << 10, SMALL, settings(more));
+    stop();
+    world.runFor(nowMicros - world.nowMicros());
+    hostOf = host -> new HostWithStore(host, Optional.of(store));
+    IntStream.range(0, nodes.length).forEach(this::empty);
+    world.runFor(3 * SECOND);
+    nodes[1].foundAgain(nodes[2].status().foundCode(), NamedStore.anyWith(identity), any -> {});
+    world.runFor(3 * SECOND);
+  }
+
+  private void restore(int identity, Map<String, String> more) {
+    startEmpty(identity, more);
+    runTheCommand(Set.of(), ++runs, identity);
+    awaitWhole();
+    awaitEndOfLoss();
+    assertThat(nodes[0].status().parentIdentity()).isEqualTo(identity);
+  }
+
+  private void startOnCopiesOf(List<SimulatedDisk> backups) {
+    stop();
+    world.machines().forEach(one -> one.disk().restoreFiles(backups.get(one.node())));
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(5 * SECOND);
+  }
+
+  private String refusalOf(int identity) {
+    runTheCommand(Set.of(), ++runs, identity);
+    List<DiskLoss> answers = new ArrayList<>();
+    var telling = new DiskLoss.Telling(true, runs, Set.of(), identity);
+    nodes[0].considerGone(Set.of(), DiskLoss.Declaration.ACCEPT_LOSS, telling, answers::add);
+    world.runFor(SECOND);
+    return answers.get(0).refusal().orElseThrow();
+  }
+
+  private void pay(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      world.runFor(SECOND);
+      save(second % nodes.length, "at-" + world.nowMicros(), 1);
+    }
+    world.runFor(2 * SECOND);
+  }
+
+  private Site site() {
+    return new Site(world, nodes);
+  }
+
+  private Site stop() {
+    world.machines().forEach(SimulatedMachine::crash);
+    return site();
+  }
+
+  /** Its world catches up with the time. */
+  private void turnTo(Site site) {
+    long nowMicros = world.nowMicros();
+    world = site.world();
+    nodes = site.nodes();
+    world.runFor(Math.max(0, nowMicros - world.nowMicros()));
+  }
+
+  private void putBack(int node, List<SimulatedDisk> disks) {
+    world.machine(node).crash();
+    world.machine(node).disk().rollBackTo(disks.get(node));
+    world.machine(node).start();
+  }
+
+  private void restart(int node) {
+    world.machine(node).crash();
+    world.machine(node).start();
+  }
+
+  private List<SimulatedDisk> snapshots() {
+    return world.machines().stream().map(one -> one.disk().snapshot()).toList();
+  }
+
+  private int identity() {
+    assertThat(Arrays.stream(nodes).map(Node::identity).distinct()).hasSize(1);
+    return nodes[0].identity();
+  }
+
+  private Map<String, ByteBuffer> objectsOf(int identity) {
+    Map<String, ByteBuffer> found = new TreeMap<>();
+    store.objects().forEach((name, bytes) -> found.put(name, ByteBuffer.wrap(bytes.clone())));
+    found.keySet().removeIf(name -> !name.startsWith(ColdStore.folderOf(identity)));
+    return found;
+  }
+
+  private long dataBytesOf(int identity) {
+    return objectsOf(identity).entrySet().stream()
+        .filter(object -> object.getKey().contains("/data/"))
+        .mapToLong(object -> object.getValue().remaining())
+        .sum();
+  }
+}
