@@ -49,3 +49,20 @@ Three of the old checks sent private requests to chosen brokers. The faults of t
 
 The last is [weaker than before](bugs/unreplicated-record-goes-unnoticed.md). `describeProducers` would see only idempotent producers, and `describeLogDirs` needs a right on the whole cluster. Neither was tried.
 Whether each partition has a task is no longer asked of the group: that each has a hold was checked already, and says more.
+
+## Measured
+
+`IntakeBenchmark` ran the plugin of 0.3.0 and this one in turn, each with one task on a new broker, worker of 4.4.0 and node. All shared five cores, **and the machine was busy:** its load average was about 100, on 32 cores. Every key's sum was checked.
+
+```sh
+mvn -B test -Pslow -pl connect -am -Dquick -Dtest=IntakeBenchmark -Dsurefire.failIfNoSpecifiedTests=false -Dold.plugin=OLD/connect/target/plugin/tidemark
+```
+
+| Run | Records of a backlog for each CPU second of the worker: old, new | Finals at 2,000 records a second, median ms: old, new | Worst of 15 windows: old, new |
+|---|---|---|---|
+| 1 | 111,111; 165,016 | 5,211; 5,169 | 5,290; 5,282 |
+| 2 | 155,763; 241,545 | 5,196; 5,247 | 5,305; 5,297 |
+| 3 | 99,009; 246,305 | 5,192; 5,219 | 5,313; 5,313 |
+
+The slowest new run beat the fastest old one. The intake polls up to 4,000 records where the sink had Kafka's 500, and parses each once. What each of those gains by itself was not measured.
+The new median was later in two runs, by 51 and 27 ms, and earlier in one. Holds move every 100 ms in both, so these runs can't tell the two apart. No worst window was later.

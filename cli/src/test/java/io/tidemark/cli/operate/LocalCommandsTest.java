@@ -10,8 +10,11 @@ import io.tidemark.cli.operate.OperatorCalls.Outcome;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.local.Ports;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -129,6 +132,25 @@ class LocalCommandsTest {
     assertThat(tidemark("up", "--dir", dir, "--nodes", 3, "--set", "replicas=2").err())
         .contains("replicas must be 3 or 5");
     assertThat(dir.resolve("cluster.toml")).doesNotExist();
+  }
+
+  @Test
+  void initOffersAHorizonForKafkaUnlessOneIsChosen() {
+    assertThat(saidByInit("a", "within=20ms"))
+        .contains("horizon is 30s", "Kafka", "--set horizon=10m");
+    assertThat(saidByInit("b", "horizon=1m")).contains("Wrote").doesNotContain("Kafka");
+  }
+
+  private String saidByInit(String folder, String setting) {
+    PrintStream before = System.err;
+    var said = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(said, true, StandardCharsets.UTF_8));
+    try {
+      succeed("init", "--dir", dir.resolve(folder), "--insecure", "--set", setting);
+    } finally {
+      System.setErr(before);
+    }
+    return said.toString(StandardCharsets.UTF_8);
   }
 
   @Test
