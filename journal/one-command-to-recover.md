@@ -32,6 +32,7 @@ A code is no secret, and a script can read it from `--json`. It only ensures tha
 - `members remove --gone` stays. It loses nothing, and refuses if it would.
 - The HTTP calls stay. They are the steps that each node takes, and the command is what ties them together.
 - `reverted` marks a folder as an *old* copy. `touch` made it a plain copy, for which the next listing would have offered `moved`.
+- For running nodes, `reverted` at first fitted only a lane that had gone back. Clause 110 of `check/run` then failed: its two holders had noticed the revert by their notes, and waited as copies. It now fits those too.
 - A finding of its own for that mark was written first. It changed the seal's released format only to change a sentence, and was taken out.
 - The listing offers `lost` only for nodes that the diagnosis blames. So it offers none from the small side of a cut, and none for more than eight nodes. Naming them still works.
 - Looking at a stopped folder takes its lock. So the command passes over a local node whose process exists, which may be just about to take that lock.

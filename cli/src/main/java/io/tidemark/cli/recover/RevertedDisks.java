@@ -12,8 +12,8 @@ import java.util.SortedMap;
 
 /**
  * The plan {@code reverted}. A disk that was reverted in place looks current, so a stopped folder
- * gets a mark that says otherwise. If nodes have run on such disks, and a lane is known to have
- * gone back, it is an accepted loss.
+ * gets a mark that says otherwise. If nodes have run on such disks, and a lane waits for that, it
+ * is an accepted loss.
  */
 final class RevertedDisks {
   private static final String GONE_BACK = "lane-gone-back";
@@ -37,13 +37,22 @@ final class RevertedDisks {
     folders.keySet().retainAll(nodes);
     if (!nodes.isEmpty() && folders.size() == nodes.size()) {
       return ofStopped(situation, folders);
-    } else if (situation.incident(GONE_BACK).isPresent()) {
+    } else if (situation.incident(GONE_BACK).isPresent() || waitOnCopies(situation, nodes)) {
       return LostDisks.plan(situation, PlanKind.REVERTED, nodes);
     }
     List<String> others = nodes.stream().filter(name -> !folders.containsKey(name)).toList();
     throw new SetupException(
         "No lane is known to have gone back, and this machine has no stopped folder %s. Stop each node whose disk was reverted, and run this on its machine, with --dir."
             .formatted(nodes.isEmpty() ? "that looks current" : "of " + String.join(", ", others)));
+  }
+
+  /** Nodes may have noticed it by themselves, as by their notes outside the folder. */
+  private static boolean waitOnCopies(Situation situation, List<String> nodes) {
+    return !nodes.isEmpty()
+        && situation
+            .incident("copied-folders")
+            .filter(waiting -> waiting.containsAll(nodes))
+            .isPresent();
   }
 
   private static Plan ofStopped(Situation situation, SortedMap<String, StoppedFolder> folders) {
