@@ -1,6 +1,6 @@
 # After a revert and an accepted loss, a lane's holders may never become whole
 
-**Open.** It was seen in simulation only.
+**Fixed.** It was seen in simulation only.
 
 **How it showed.** A node was removed, so its lane got a new holder. The three earlier holders were reverted with their whole machines, without `mark_dir`, and ran on without the new one. When that returned, the lane stopped, and the loss was accepted.
 Finals flowed again, and the windows of the reverted payments were incomplete. But a minute later the new holder still said that its copy "lacks entry 377, and is looking for a node that has them".
@@ -27,7 +27,9 @@ By reading, this needs no removal. It needs a surviving copy, and a snapshot wit
 | Confirm such an end by reading the next entry | Not built, and the most promising. It adds reads to the report, and does not cover the cold store's copy or a node that takes no part |
 | Let each copy drop what differs when it installs the record | Not built. It deletes committed entries that nothing has salvaged |
 
-**A way out.** In both cases all nodes became whole once each holder that lacked entries got an empty disk, one at a time. Keep the old folders, since each has an entry that the lane lacks.
+**Fix.** Every copy is searched against [the witnesses' trails](../cutting-a-rollback.md), and the lane is cut at the earliest outcome. The new holder has witnessed no entry 376 of that term, so the cut lies before it, and both entries are salvaged.
+
+**The way out before that.** In both cases all nodes became whole once each holder that lacked entries got an empty disk, one at a time. Keep the old folders, since each has an entry that the lane lacks.
 A node's incomplete results may change by it. The new holder had shown the payments, and with an empty disk it showed 0. So did the reverted owners, which had finished those windows while they ran alone.
 
-**Test.** `RevertedRemovalTest.holdersWhoseLastSoundTermEndsDifferentlyShouldBecomeWhole` is expected to fail, in both cases.
+**Test.** `RevertedRemovalTest.holdersWhoseLastSoundTermEndsDifferentlyBecomeWhole` failed in both cases.

@@ -61,7 +61,7 @@ public record LaneEntry(byte[] array, int offset, int sizeBytes) {
 
   /**
    * A time that had passed when the entry was written, by the leader's clock. That may be wrong, so
-   * it decides nothing but how much of a term a rollback costs.
+   * it decides no result. It is also the entry's {@linkplain Sighting fingerprint}.
    */
   public long writtenAfterMicros() {
     WireReader in = new WireReader(array, offset, sizeBytes);

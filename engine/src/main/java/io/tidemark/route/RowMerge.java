@@ -10,6 +10,7 @@ import io.tidemark.lane.Frontier;
 import io.tidemark.lane.FrontierSteps;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.PartitionSections;
+import io.tidemark.lane.Sighting;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamMark;
 import io.tidemark.route.stream.StreamRequest;
@@ -207,6 +208,7 @@ final class RowMerge {
         barrier,
         0,
         Lane.NO_TERM,
+        Sighting.NO_FINGERPRINT,
         Micros.BEGINNING,
         removedBeforeMicros,
         false,
@@ -378,7 +380,9 @@ final class RowMerge {
       Frontier sound = mark.frontier().min(new Frontier(mark.soundUntilMicros()));
       boolean stepped = FrontierSteps.passes(host.layout(), frontier.micros(), sound.micros());
       position = mark.position();
-      LaneFeed.entryOf(mark).ifPresent(entry -> context.progress().noteRead(lane, entry));
+      LaneFeed.entryOf(mark)
+          .ifPresent(
+              entry -> context.progress().noteRead(lane, new Sighting(entry, mark.fingerprint())));
       frontier = frontier.max(sound);
       // A lane in doubt may lack saved events, and may hide that a new lane has been activated.
       boolean passesBarrier = mark.barrier() > barrier && mark.soundUntilMicros() == Micros.NEVER;

@@ -8,6 +8,8 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.SeenEntries;
+import io.tidemark.lane.Sighting;
+import io.tidemark.lane.Trails;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
@@ -28,7 +30,10 @@ class NewsOfLanesTest {
   void inCalmItReachesEveryNodeOfALargeClusterWithoutGaps() {
     Layout layout = new Layout(Cluster.standard(NODES, Settings.DEFAULTS));
     List<ClusterProgress> nodes =
-        Stream.generate(() -> new ClusterProgress(() -> layout, new SeenEntries(), () -> nowMicros))
+        Stream.generate(
+                () ->
+                    new ClusterProgress(
+                        () -> layout, new SeenEntries(), new Trails(), () -> nowMicros))
             .limit(NODES)
             .toList();
     SplittableRandom random = new SplittableRandom(1);
@@ -39,7 +44,7 @@ class NewsOfLanesTest {
         for (int relay = 0; relay < RELAYS_PER_LANE; relay++) {
           nodes
               .get(layout.rowOf(node) * RELAYS_PER_LANE + relay)
-              .noteRead(node, new CommitPoint(0, round, 1, nowMicros));
+              .noteRead(node, new Sighting(new CommitPoint(0, round, 1, nowMicros), nowMicros));
         }
         ClusterProgress peer = nodes.get(random.nextInt(NODES));
         tell(nodes.get(node), peer);

@@ -54,7 +54,7 @@ class UnconfirmedEntriesTest {
     seen.note(0, newestOf(lane, 0), 2 * SECOND, SECOND);
     assertThat(seen.unconfirmedLanes()).containsExactly(0);
 
-    fixture.lanes(5).holdAgainst(seen);
+    fixture.lanes(5).holdAgainst(seen, new Trails());
     world.runFor(2 * SECOND);
 
     assertThat(lane.stranded()).isEqualTo(wentBack);

@@ -16,7 +16,7 @@ public enum Format {
   LANES_FILE(Scope.STORED, 8, 9),
   GONE_FILE(Scope.STORED, 8, 8),
   LOST_HISTORY_FILE(Scope.RETIRED, 8, 8),
-  PROGRESS_FILE(Scope.STORED, 8, 9),
+  PROGRESS_FILE(Scope.STORED, 8, 10),
   AGES_FILE(Scope.STORED, 8, 8),
   REMOVAL_FILE(Scope.STORED, 1, 1),
   HOLDS_FILE(Scope.STORED, 8, 8),

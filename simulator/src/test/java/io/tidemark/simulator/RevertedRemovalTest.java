@@ -11,7 +11,6 @@ import io.tidemark.event.Receipt;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.recovery.loss.DiskLoss;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
@@ -58,7 +57,7 @@ class RevertedRemovalTest {
   /** A snapshot has an entry that the lane had dropped, and that the reverted holders commit. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void holdersWhoseLastSoundTermEndsDifferentlyShouldBecomeWhole(boolean runsTwice) {
+  void holdersWhoseLastSoundTermEndsDifferentlyBecomeWhole(boolean runsTwice) {
     revertAfterRemoval(3 * SECOND);
     runWithoutNewHolder(15 * SECOND);
     if (runsTwice) {
@@ -69,7 +68,7 @@ class RevertedRemovalTest {
     acceptLoss();
 
     cluster.await("finals", cluster::finalsFlow);
-    KnownBug.expectFailure("rollback-keeps-entries-in-which-copies-differ", cluster::awaitWhole);
+    cluster.awaitWhole();
     assertThat(windows).map(window -> read(newHolder, window)).containsOnly("INCOMPLETE 1200");
   }
 

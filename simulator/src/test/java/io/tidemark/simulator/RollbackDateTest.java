@@ -10,7 +10,6 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.recovery.loss.DiskLoss;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -97,18 +96,15 @@ class RollbackDateTest {
   }
 
   @Test
-  void butIfAllClocksDidALaterTermShouldNotLookSound() {
+  void norDoesALaterTermLookSoundIfAllClocksWentBack() {
     runOnWithClocksOfTheSnapshots(reverted);
-    long fromMicros = lostFromMicros();
 
-    KnownBug.expectFailure(
-        "rollback-under-a-hold-is-dated-too-late",
-        () -> assertThat(fromMicros).isLessThanOrEqualTo(snapshotMicros));
+    assertThatTheLaneHasStoppedBeforeTheSnapshots();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void theEntryThatClosedALaneHasNoTimeButThatOfTheRemoval(boolean isRemovalKnown) {
+  void anEntryAloneStopsTheLaneAndItsWitnessThenDatesTheLoss(boolean isRemovalKnown) {
     changeLeadersAfterSnapshots();
     CommitPoint closing = closeLane();
     Layout removed = world.layout();
@@ -116,7 +112,8 @@ class RollbackDateTest {
     runWithoutWitness(15 * SECOND);
     runWithoutWitness(60 * SECOND);
 
-    // The witness has become a holder here. In a larger cluster, it has only this to tell.
+    // The witness has become a holder here. In a larger cluster, this may be all that gossip
+    // brings.
     for (int holder : reverted) {
       cluster.on(
           holder,
@@ -125,7 +122,49 @@ class RollbackDateTest {
     }
     world.runFor(5 * SECOND);
 
-    assertThat(lostFromMicros()).isBetween(isRemovalKnown ? soundMicros : 0, snapshotMicros);
+    assertThat(lostFromMicros()).isEqualTo(Micros.BEGINNING);
+
+    world.machine(witness).start();
+    world.runFor(15 * SECOND);
+
+    assertThat(lostFromMicros()).isBetween(soundMicros, snapshotMicros);
+  }
+
+  /** The holders have seen the lane run on, and so must not take the old entry for its sequel. */
+  @Test
+  void aWitnessThatOnlyGossipsAndIsThenLostLeavesNoLostWindowFinal() {
+    runOnShortOfTheWitness();
+    world
+        .network()
+        .drop((from, to, message) -> from == witness && message[0] != MessageTopic.GOSSIP.code());
+    world.machine(witness).start();
+    world.runFor(5 * SECOND);
+    world.machine(witness).crash();
+    world.runFor(20 * SECOND);
+
+    cluster.tellAll(Set.of(0, 1, 2, 3), DiskLoss.Declaration.ACCEPT_LOSS);
+    cluster.await("a record", () -> !cluster.node(0).lossRecords().agreed().isEmpty());
+
+    assertThat(cluster.node(0).lossRecords().endingsOf(0))
+        .singleElement()
+        .satisfies(ending -> assertThat(ending.kept()).isLessThanOrEqualTo(committedInSnapshots()));
+  }
+
+  /** Both runs begin the same term at the same entry, with the same bytes. */
+  @Test
+  void snapshotsOfAStoppedClusterAreDatedToo() {
+    runLongTerm();
+    world.machines().forEach(SimulatedMachine::crash);
+    takeSnapshots();
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(60 * SECOND);
+    revert();
+    runWithoutWitness(30 * SECOND);
+    runWithoutWitness(60 * SECOND);
+    world.machine(witness).start();
+    world.runFor(15 * SECOND);
+
+    assertThat(lostFromMicros()).isBetween(soundMicros - 10 * SECOND, snapshotMicros);
   }
 
   @Test

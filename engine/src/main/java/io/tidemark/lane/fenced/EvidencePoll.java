@@ -90,10 +90,13 @@ final class EvidencePoll {
         && ageMicros() < LEAST_WAIT_MICROS;
   }
 
-  void take(int sender, NamedEntries answer) {
-    if (answer.nonce() == nonce) {
+  /** Returns whether that is the sender's first answer to this poll. */
+  boolean take(int sender, NamedEntries answer) {
+    boolean isFirst = answer.nonce() == nonce && !answered.get(sender);
+    if (isFirst) {
       answered.set(sender);
     }
+    return isFirst;
   }
 
   /** The members that it still waits for. */

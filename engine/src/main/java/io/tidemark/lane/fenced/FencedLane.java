@@ -9,6 +9,7 @@ import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.Trail;
 import io.tidemark.lane.fenced.VoterRecovery.Phase;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -50,7 +52,8 @@ final class FencedLane implements Lane {
       MembershipPolls polls,
       LaneDirectory directory,
       LongSupplier archivedBeforeMicros,
-      Supplier<Optional<ColdWitness>> coldWitness) {
+      Supplier<Optional<ColdWitness>> coldWitness,
+      IntFunction<Trail> trail) {
 
     LaneHello.Copy blankCopy() {
       if (directory.wasDamaged()) {

@@ -11,6 +11,8 @@ import io.tidemark.host.Timing;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.SeenEntries;
+import io.tidemark.lane.Trail;
+import io.tidemark.lane.Trails;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.lane.store.Standing;
@@ -53,6 +55,7 @@ public final class FencedLanes {
   private boolean replicaDiskFull;
   private boolean stopping;
   private SeenEntries seen = new SeenEntries();
+  private Trails trails = new Trails();
   private Map<Integer, CommitPoint> seenBeforeStart = Map.of();
   private int lastToldLane = -1;
   private IntPredicate stillGone = declaredGone::contains;
@@ -97,7 +100,8 @@ public final class FencedLanes {
             polls,
             directory,
             () -> archivedBeforeMicros.getAsLong(),
-            () -> coldWitness);
+            () -> coldWitness,
+            this::trail);
     home = open(host.self());
     followLayout();
     host.loop().every(Timing.TICK_MICROS, this::tick);
@@ -119,11 +123,26 @@ public final class FencedLanes {
     coldWitness = Optional.of(witness);
   }
 
-  /** From now on, a lane is stopped if it lacks one of those entries. */
-  public void holdAgainst(SeenEntries seen) {
+  /**
+   * From now on, a lane is stopped if it lacks one of those entries. The trails show where it is
+   * cut.
+   */
+  public void holdAgainst(SeenEntries seen, Trails trails) {
+    this.trails = trails;
+    byNumber.values().forEach(this::witnessOwnCopy);
     this.seen = seen;
     seenBeforeStart = new TreeMap<>();
     seen.lanes().forEach(lane -> seenBeforeStart.put(lane, seen.newest(lane).orElseThrow()));
+  }
+
+  /** What this node has witnessed of a lane. */
+  public Trail trail(int lane) {
+    return trails.of(lane);
+  }
+
+  /** A copy may have entries that no relay has read. */
+  private void witnessOwnCopy(FencedLane lane) {
+    lane.replica.sightNewest().ifPresent(sighting -> trails.add(lane.id(), sighting));
   }
 
   /** Stops the lane if this node votes in it, and its copy rules out that committed entry. */
@@ -201,7 +220,8 @@ public final class FencedLanes {
       case EVIDENCE_REQUEST -> {
         long nonce = NamedEntries.read(message).nonce();
         var answer =
-            new NamedEntries(nonce, evidence(lane), List.of(), archivedBeforeMicros.getAsLong());
+            new NamedEntries(
+                nonce, evidence(lane), List.of(), archivedBeforeMicros.getAsLong(), trail(lane));
         host.network().send(from, answer.toBytes(lane, LaneMessageHeader.Kind.EVIDENCE), 0);
       }
       case EVIDENCE -> {
@@ -233,7 +253,8 @@ public final class FencedLanes {
 
   private void tellHolders(int lane) {
     Layout layout = host.layout();
-    var named = new NamedEntries(0, seen.all(lane), seen.exact(lane), Micros.BEGINNING);
+    var named =
+        new NamedEntries(0, seen.all(lane), seen.exact(lane), Micros.BEGINNING, Trail.empty());
     Runnable confirm = () -> seen.confirm(lane, named.entries());
     find(lane).ifPresent(open -> open.rollbackCheck.verify(named, confirm));
     byte[] message = named.toBytes(lane, LaneMessageHeader.Kind.EVIDENCE);
@@ -474,6 +495,7 @@ public final class FencedLanes {
         store.log(lane.id()).heldBy(new int[0]);
 
       } else if (!lane.isAheadOfLayout()) {
+        witnessOwnCopy(lane);
         seen.all(lane.id()).forEach(lane::check);
         lane.tick();
       }

@@ -2,6 +2,7 @@ package io.tidemark.lane.fenced;
 
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.Sighting;
 import io.tidemark.lane.store.IncarnationNotes.Note;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.lane.store.LaneLog;
@@ -86,6 +87,12 @@ final class LaneReplica {
         ? Optional.empty()
         : Optional.of(
             new CommitPoint(generation, number, log.termAt(number), log.frontierAt(number)));
+  }
+
+  /** The same, with its fingerprint if the entry is in memory. */
+  Optional<Sighting> sightNewest() {
+    return newestCommitted()
+        .map(entry -> new Sighting(entry, log.reader().fingerprintInMemory(entry.number())));
   }
 
   /** The frontier after the last entry, which may not be committed. */

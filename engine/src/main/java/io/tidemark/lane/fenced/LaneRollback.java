@@ -10,16 +10,22 @@ import io.tidemark.wire.WireWriter;
  * together. It is part of the membership, and stops the lane until an operator accepts the loss.
  *
  * @param generation that of the configuration which it stops
- * @param keptEntries up to this number, the lane has the entries that it always had
+ * @param keptEntries up to this number, the lane has the entries that it always had. It is 0 until
+ *     a witness has shown any
  * @param fromMicros no lost event has an {@code earliest} before this
  */
 public record LaneRollback(int generation, long keptEntries, long fromMicros) {
   static final LaneRollback NONE = new LaneRollback(-1, 0, Micros.NEVER);
 
+  /** For a lane that lacks an entry, before anybody knows where it went another way. */
+  public static LaneRollback undated(int generation) {
+    return new LaneRollback(generation, 0, Micros.BEGINNING);
+  }
+
   /**
-   * For a lane that has its usual entries up to one with that frontier. The last of those may be a
-   * leader's that was cut off, which took the place of lost ones. Such a leader gives up within
-   * seconds, so the loss may begin that much earlier.
+   * For a lane that has its usual entries up to one with that frontier. The loss is taken to begin
+   * a little earlier, since the entries before a {@link ForgottenEnding} may be those of a leader
+   * that was cut off, and gave up within seconds.
    */
   public static LaneRollback after(
       int generation, long kept, long frontierMicros, LaneDoubt doubt) {
@@ -27,6 +33,10 @@ public record LaneRollback(int generation, long keptEntries, long fromMicros) {
     long fromMicros = Math.max(Micros.BEGINNING, soundMicros - Timing.GIVE_UP_MICROS);
     return new LaneRollback(
         generation, Math.min(kept, Math.max(1, doubt.soundEntries())), fromMicros);
+  }
+
+  public boolean isDated() {
+    return keptEntries > 0;
   }
 
   static LaneRollback read(WireReader in) {
@@ -45,6 +55,9 @@ public record LaneRollback(int generation, long keptEntries, long fromMicros) {
   LaneRollback merge(LaneRollback other) {
     if (generation != other.generation) {
       return generation > other.generation ? this : other;
+    }
+    if (!isDated() || !other.isDated()) {
+      return isDated() ? this : other;
     }
     return new LaneRollback(
         generation,

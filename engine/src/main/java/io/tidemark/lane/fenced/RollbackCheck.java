@@ -3,13 +3,12 @@ package io.tidemark.lane.fenced;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.Lane;
-import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.Trail;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /**
  * Holds a lane's committed entries against what others have seen of them. If most of its disks go
@@ -38,8 +37,8 @@ final class RollbackCheck {
   /** This voter has seen that the lane has not gone back since this time. */
   private long soundSinceMicros = Micros.NEVER;
 
-  /** The {@link RollbackSearch searches} that are under way. Each ends by stopping the lane. */
-  private int searches;
+  /** Once the lane has stopped, this asks every member for its trail. */
+  private Optional<EvidencePoll> trailPoll = Optional.empty();
 
   RollbackCheck(FencedLane lane) {
     this.lane = lane;
@@ -68,6 +67,7 @@ final class RollbackCheck {
   }
 
   void tick() {
+    askForTrails();
     long passedMicros = lane.shared.passedMicros().getAsLong();
     if (!lane.caughtUp() || mayHaveGoneBack()) {
       soundSinceMicros = Micros.NEVER;
@@ -85,6 +85,9 @@ final class RollbackCheck {
       named.entries().forEach(lane::check);
       noteFinalsBefore(named.archivedBeforeMicros());
       poll.ifPresent(open -> open.take(sender, named));
+      if (trailPoll.filter(open -> open.take(sender, named)).isPresent()) {
+        search(named.trail());
+      }
       lane.settle();
     }
   }
@@ -225,9 +228,8 @@ final class RollbackCheck {
    * lost.
    */
   void stopIfStillElected(HolderReport own) {
-    if (searches == 0 && lane.holders.elect(own, peer -> peer.hasReportedSince(toldAtMicros))) {
-      stopBefore(
-          lacking().map(CommitPoint::frontierMicros).orElse(finalBeforeMicros), log.committed());
+    if (lane.holders.elect(own, peer -> peer.hasReportedSince(toldAtMicros))) {
+      stop(LaneRollback.undated(lane.generation()));
     }
   }
 
@@ -264,91 +266,68 @@ final class RollbackCheck {
         : term > entry.term() || log.frontierAt(committed) > entry.frontierMicros();
   }
 
-  /**
-   * The term that this copy has in that entry's place is not the entry's, or is used a second time.
-   * So the lane has gone another way no later than where that term, or any above the entry's,
-   * begins.
-   */
+  /** The entry shows that the lane has gone back, but only trails show how far. */
   void stopForLackOf(CommitPoint entry) {
+    int generation = lane.generation();
     var leap = ForgottenEnding.leapBeyond(log, lane.holders.configuration());
     if (!isSinceLastLoss(entry)
         && leap.filter(
                 one -> one.toTerm() <= entry.term() && log.termAt(log.committed()) >= entry.term())
             .isPresent()) {
       // This copy has entries from after that loss itself.
-      stopAfter(Math.max(1, leap.get().kept()));
-      return;
+      long kept = Math.max(1, leap.get().kept());
+      log.reader()
+          .read(
+              kept - 1,
+              kept,
+              1,
+              last -> {
+                long frontierMicros = last.isEmpty() ? Micros.BEGINNING : last.get(0).frontier();
+                stopAfter(generation, new SoundEntry(kept, frontierMicros));
+              });
+    } else {
+      stop(LaneRollback.undated(generation));
     }
-    long place = Math.min(log.committed(), entry.number());
-    // An entry from after a loss that this copy has forgotten does not show where they parted.
-    long term = isSinceLastLoss(entry) ? Math.min(lane.termAt(place), entry.term() + 1) : 0;
-    long kept = RollbackSearch.lastEntryBelow(log, term, place);
-    if (term <= 0 || term >= Math.min(entry.term(), lane.termAt(log.committed()))) {
-      stopBefore(entry.frontierMicros(), kept);
-      return;
-    }
-    // A term that ran long before the entry was written is not from after the rollback. Only its
-    // end differs, which its leader wrote while it was cut off.
-    long longBeforeMicros =
-        entry.frontierMicros()
-            - Timing.GIVE_UP_MICROS
-            - lane.shared.host().layout().settings().maxUncertaintyMicros();
-    read(
-        (kept + place + 1) / 2,
-        middle -> {
-          boolean isOlder =
-              middle
-                  .map(LaneEntry::writtenAfterMicros)
-                  .filter(time -> time > 0 && time < longBeforeMicros)
-                  .isPresent();
-          stopBefore(
-              entry.frontierMicros(),
-              isOlder && entry.frontierMicros() < Micros.NEVER ? place - 1 : kept);
-        });
   }
 
-  /** The lane may have had several terms since it went back from that frontier. */
-  private void stopBefore(long reachedMicros, long atMost) {
-    int generation = lane.holders.configuration().generation();
-    searches++;
+  /** It waits for a quorum's reports, which tell whether this log merely lags. */
+  private void askForTrails() {
+    LaneHolders holders = lane.holders;
+    if (!holders.isRolledBack() || !holders.isVoter()) {
+      return;
+    }
+    if (trailPoll.isEmpty() && holders.configuration().isQuorum(this::hasReported)) {
+      trailPoll = Optional.of(new EvidencePoll(lane.shared, holders, List.of(), frontier -> {}));
+      search(lane.shared.trail().apply(lane.id()));
+    }
+    trailPoll.ifPresent(EvidencePoll::ask);
+  }
+
+  private boolean hasReported(int voter) {
+    return voter == lane.holders.self || lane.holders.peer(voter).hasReported();
+  }
+
+  private void search(Trail trail) {
+    int generation = lane.generation();
+    LogPosition end = lane.replica.end();
+    boolean isLongest =
+        lane.holders.otherVoters().stream().allMatch(peer -> end.covers(peer.lastKnown().end()));
     new RollbackSearch(
+            lane.shared.host(),
             lane.id(),
             log,
-            lane.shared.host().layout(),
-            reachedMicros,
-            sound -> {
-              searches--;
-              stop(generation, sound.number(), sound.frontierMicros());
-            })
-        .startAt(atMost);
+            isLongest,
+            trail,
+            found -> found.ifPresent(sound -> stopAfter(generation, sound)))
+        .start();
   }
 
-  private void stopAfter(long kept) {
-    read(kept, last -> stop(lane.holders.configuration().generation(), kept, frontierOf(last)));
-  }
-
-  private static long frontierOf(Optional<LaneEntry> entry) {
-    return entry.map(LaneEntry::frontier).orElse(Micros.BEGINNING);
-  }
-
-  /** It does not call back once the lane has another generation. */
-  private void read(long number, Consumer<Optional<LaneEntry>> done) {
-    int generation = lane.holders.configuration().generation();
-    log.reader()
-        .read(
-            number - 1,
-            number,
-            1,
-            entries -> {
-              if (generation == lane.holders.configuration().generation()) {
-                done.accept(entries.stream().findFirst());
-              }
-            });
-  }
-
-  private void stop(int generation, long kept, long frontierMicros) {
+  private void stopAfter(int generation, SoundEntry sound) {
     LaneDoubt doubt = lane.holders.configuration().doubt();
-    lane.inbox.learn(
-        LaneMembership.NONE.with(LaneRollback.after(generation, kept, frontierMicros, doubt)));
+    stop(LaneRollback.after(generation, sound.number(), sound.frontierMicros(), doubt));
+  }
+
+  private void stop(LaneRollback finding) {
+    lane.inbox.learn(LaneMembership.NONE.with(finding));
   }
 }

@@ -1,122 +1,130 @@
 package io.tidemark.lane.fenced;
 
-import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.MemberChange;
-import io.tidemark.cluster.Proposal;
-import io.tidemark.host.Timing;
-import io.tidemark.lane.Lane;
+import io.tidemark.host.Host;
+import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.LaneEntry;
+import io.tidemark.lane.Sighting;
+import io.tidemark.lane.Trail;
 import io.tidemark.lane.store.LaneLog;
 import io.tidemark.time.Micros;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Finds the {@link SoundEntry} in a copy of a lane that has gone back, and may have run on since.
- *
- * <p>Disks go back only while their nodes are down, so all later entries are of later terms. Those
- * terms began after the lost entries were written, and so after every frontier that those had. The
- * search steps back over each term that has no entry from before that time, by its leader's clock.
- * Frontiers can't show when a term ran, since a hold keeps them back.
+ * Holds one copy of a lane that has gone back against one witness's {@link Trail}. It finds the
+ * last entry that both have, before the first that the copy lacks. There is none if the copy lacks
+ * nothing of the trail, or if they share nothing before that.
  */
 public final class RollbackSearch {
+  private final Host host;
   private final LaneLog log;
-  private final long reachedMicros;
-  private final long writtenBeforeMicros;
-  private final Consumer<SoundEntry> done;
+  private final boolean isLongest;
+  private final boolean isShortOfFinals;
+  private final Iterator<Sighting> sightings;
+  private final Consumer<Optional<SoundEntry>> done;
+  private Optional<CommitPoint> shared = Optional.empty();
 
-  /** {@code frontierMicros} is a frontier that the lane had reached before it went back. */
+  /**
+   * @param isLongest whether no voter's log is ahead of this one. Any other may merely lag, or end
+   *     in entries that were never committed
+   */
   public RollbackSearch(
-      int lane, LaneLog log, Layout layout, long frontierMicros, Consumer<SoundEntry> done) {
+      Host host,
+      int lane,
+      LaneLog log,
+      boolean isLongest,
+      Trail trail,
+      Consumer<Optional<SoundEntry>> done) {
+    this.host = host;
     this.log = log;
+    this.isLongest = isLongest;
     this.done = done;
-    reachedMicros =
-        frontierMicros < Micros.NEVER ? frontierMicros : closedAfterMicros(lane, log, layout);
-    writtenBeforeMicros =
-        reachedMicros - 2 * layout.settings().maxUncertaintyMicros() - Timing.REFRESH_MICROS;
+    isShortOfFinals =
+        trail.reachedMicros()
+            > Math.max(log.frontierAt(log.last()), host.layout().countedFrom(lane));
+    // An accepted loss has given up some entries of each earlier generation.
+    int generation = LaneMembership.savedIn(log).configuration().generation();
+    sightings =
+        trail.sightings().stream().filter(one -> one.entry().generation() >= generation).iterator();
+  }
+
+  public void start() {
+    host.loop().execute(this::compareNext);
+  }
+
+  private void compareNext() {
+    if (!sightings.hasNext()) {
+      done.accept(isLongest && isShortOfFinals ? lastShared() : Optional.empty());
+      return;
+    }
+    Sighting sighting = sightings.next();
+    CommitPoint entry = sighting.entry();
+    if (!isLongest && entry.number() > log.committed()) {
+      done.accept(Optional.empty());
+    } else if (entry.number() > log.last()
+        || (log.knowsTermAt(entry.number()) && log.termAt(entry.number()) != entry.term())) {
+      endBefore(entry);
+    } else {
+      read(entry.number(), found -> compare(sighting, found));
+    }
+  }
+
+  /** An entry that was removed, or can't be read, shows nothing. */
+  private void compare(Sighting sighting, Optional<LaneEntry> found) {
+    if (found.filter(sighting::differsFrom).isPresent()) {
+      done.accept(lastShared());
+      return;
+    }
+    if (found.filter(sighting::identifies).isPresent()) {
+      shared = Optional.of(sighting.entry());
+    }
+    compareNext();
   }
 
   /**
-   * The frontier that closes a lane is no time, but the lane had passed that of its node's removal.
-   * If this copy is closed too, the removal that is known here may be a second one.
+   * One process writes all entries of a term, and a disk goes back only while its node is down. So
+   * if the witness saw a shared term go on beyond the copy's end of it, they share that end too.
    */
-  private static long closedAfterMicros(int lane, LaneLog log, Layout layout) {
-    if (log.frontierAt(log.last()) == Micros.NEVER) {
-      return Micros.BEGINNING;
+  private void endBefore(CommitPoint lacking) {
+    if (shared.filter(one -> one.term() == lacking.term()).isEmpty()) {
+      done.accept(lastShared());
+      return;
     }
-    return layout.history().stream()
-        .filter(
-            one -> one.change() instanceof MemberChange.Leave leave && leave.nodes().contains(lane))
-        .mapToLong(Proposal::timeMicros)
-        .min()
-        .orElse(Micros.BEGINNING);
-  }
-
-  /** Calls back with that committed entry, or an earlier one. */
-  public void startAt(long atMost) {
-    // A lane's first entry has no events, and none at all would mean that its whole past is lost.
-    long number = log.knowsTermAt(atMost) ? Math.max(1, atMost) : 1;
-    if (number == log.committed()) {
-      judge(new SoundEntry(number, log.frontierAt(number)));
-    } else {
-      read(
-          number,
-          entry ->
-              judge(
-                  new SoundEntry(number, entry.map(LaneEntry::frontier).orElse(Micros.BEGINNING))));
+    long end = lastEntryBelow(lacking.term() + 1, Math.min(log.last(), lacking.number()));
+    if (!log.knowsTermAt(end) || log.termAt(end) != lacking.term()) {
+      done.accept(lastShared());
+      return;
     }
-  }
-
-  private void judge(SoundEntry last) {
-    if (last.number() == 1) {
-      done.accept(last);
-    } else if (!log.knowsTermAt(last.number()) || reachedMicros == Micros.BEGINNING) {
-      startAt(1);
-    } else {
-      long term = log.termAt(last.number());
-      long beforeTerm = lastEntryBelow(log, term, last.number());
-      if (last.frontierMicros() - Timing.GIVE_UP_MICROS > reachedMicros) {
-        startAt(beforeTerm);
-      } else if (isOfLastRecord(term)) {
-        done.accept(last);
-      } else {
-        seekOldEntry(last, beforeTerm, 0);
-      }
-    }
-  }
-
-  /** The entries that begin a generation have no clock's time, and every later disk has them. */
-  private boolean isOfLastRecord(long term) {
-    LaneConfiguration known = LaneMembership.savedIn(log).configuration();
-    return known.generation() > 0 && Terms.isFirstRoundAt(term, known.sinceMicros());
-  }
-
-  /** Looks ever further back in one term, since recent entries are the cheapest to read. */
-  private void seekOldEntry(SoundEntry last, long beforeTerm, long distance) {
-    long number = Math.max(beforeTerm + 1, last.number() - distance);
     read(
-        number,
-        entry -> {
-          // A leader whose clock is not yet checked notes no time.
-          if (entry
-              .map(LaneEntry::writtenAfterMicros)
-              .filter(time -> time > 0 && time < writtenBeforeMicros)
-              .isPresent()) {
-            done.accept(last);
-          } else if (number == beforeTerm + 1) {
-            startAt(beforeTerm);
-          } else {
-            seekOldEntry(last, beforeTerm, 2 * distance + 1);
-          }
-        });
+        end,
+        found ->
+            done.accept(
+                found
+                    .filter(entry -> entry.frontier() <= lacking.frontierMicros())
+                    .map(entry -> committedUpTo(end, entry.frontier()))
+                    .or(this::lastShared)));
+  }
+
+  private Optional<SoundEntry> lastShared() {
+    return shared.map(entry -> committedUpTo(entry.number(), entry.frontierMicros()));
+  }
+
+  /** Only committed entries stay in the lane. The others are salvaged. */
+  private SoundEntry committedUpTo(long number, long frontierMicros) {
+    long committed = log.committed();
+    return number <= committed
+        ? new SoundEntry(number, frontierMicros)
+        : new SoundEntry(
+            Math.max(1, committed), committed == 0 ? Micros.BEGINNING : log.frontierAt(committed));
   }
 
   /** An entry whose term is forgotten counts as below. */
-  static long lastEntryBelow(LaneLog log, long term, long atMost) {
+  private long lastEntryBelow(long term, long atMost) {
     long low = 0;
     for (long high = atMost; low < high; ) {
       long middle = (low + high + 1) >>> 1;
-      if ((log.knowsTermAt(middle) ? log.termAt(middle) : Lane.NO_TERM) < term) {
+      if (!log.knowsTermAt(middle) || log.termAt(middle) < term) {
         low = middle;
       } else {
         high = middle - 1;
@@ -126,6 +134,10 @@ public final class RollbackSearch {
   }
 
   private void read(long number, Consumer<Optional<LaneEntry>> found) {
-    log.reader().read(number - 1, number, 1, entries -> found.accept(entries.stream().findFirst()));
+    if (number <= log.removed()) {
+      found.accept(Optional.empty());
+    } else {
+      log.reader().read(number - 1, number, 1, read -> found.accept(read.stream().findFirst()));
+    }
   }
 }

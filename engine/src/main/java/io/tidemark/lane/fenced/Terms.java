@@ -28,11 +28,6 @@ public final class Terms {
     return Math.min(round, ROUNDS / 2) * OWNERS;
   }
 
-  /** Whether a generation that began at that time began with this term's round. */
-  static boolean isFirstRoundAt(long term, long sinceMicros) {
-    return term / OWNERS == baseAt(sinceMicros) / OWNERS + 1;
-  }
-
   /** A time whose {@link #baseAt} is above that term. */
   public static long timeAbove(long term) {
     return (term / OWNERS + 1) * Timing.HEARTBEAT_MICROS;

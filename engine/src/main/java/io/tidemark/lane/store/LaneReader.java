@@ -8,6 +8,7 @@ import io.tidemark.history.Span;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.Sighting;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,13 @@ public final class LaneReader {
     } else {
       done.accept(List.of());
     }
+  }
+
+  /** As in {@link Sighting}, for an entry up to the last. An entry on disk gives none. */
+  public long fingerprintInMemory(long number) {
+    return number > state.start().position()
+        ? state.entry(number).entry().writtenAfterMicros()
+        : Sighting.NO_FINGERPRINT;
   }
 
   /** As {@link Lane#oldest}. */

@@ -325,7 +325,7 @@ final class Attempt {
       survey.start(
           reports.values(), described -> planWith(survey, described, version, passedMicros));
     } else {
-      plan(ColdReport.NONE, passedMicros, new TreeMap<>());
+      plan(ColdReport.NONE, passedMicros);
     }
   }
 
@@ -357,7 +357,7 @@ final class Attempt {
     current.ifPresent(notice -> node.changes().learn(notice.changes(), Micros.BEGINNING));
     if (host.layout().version() == version) {
       ColdReport cold = survey.report(current.map(RecordsNotice::changes));
-      plan(cold, passedMicros, new TreeMap<>());
+      plan(cold, passedMicros);
     } else {
       step = Step.FREEZING;
       start();
@@ -390,26 +390,18 @@ final class Attempt {
   }
 
   /** The reports may show that a lane has gone back, but only its entries show how far. */
-  private void plan(ColdReport cold, long passedMicros, Map<Integer, SoundEntry> sound) {
-    var plan = new LossPlan(host.layout(), records, ballot, reports, cold, passedMicros, sound);
-    if (plan.searches().isEmpty()) {
-      gather(plan, forkFor(plan, cold));
-      return;
-    }
-    LaneRemains.Search search = plan.searches().get(0);
-    calls.ask(
-        search.node(),
-        Calls.Kind.SEARCH_LOG,
-        out ->
-            token(out, search.node())
-                .varint(search.lane())
-                .varint(search.atMost())
-                .int64(search.reachedMicros()),
-        SoundEntry::read,
-        found -> {
-          sound.put(search.lane(), found);
-          plan(cold, passedMicros, sound);
-        });
+  private void plan(ColdReport cold, long passedMicros) {
+    Layout layout = host.layout();
+    Function<Map<Integer, List<SoundEntry>>, LossPlan> planner =
+        sound -> new LossPlan(layout, records, ballot, reports, cold, passedMicros, sound);
+    new RollbackCuts(
+            calls,
+            reports,
+            sound -> {
+              LossPlan plan = planner.apply(sound);
+              gather(plan, forkFor(plan, cold));
+            })
+        .start(planner.apply(Map.of()).rolledBack());
   }
 
   /** Each node must first know every lane and member that the plan names. */

@@ -40,7 +40,9 @@ final class Calls {
     /** Asks what a node sees of the cold store. */
     LIST_STORE,
     /** Asks where a lane that has gone back is to be cut. */
-    SEARCH_LOG;
+    SEARCH_LOG,
+    /** Asks what a node has witnessed of such a lane. */
+    READ_TRAIL;
 
     WireWriter message(long id) {
       return MessageTopic.LOSS.message().varint(ordinal()).int64(id);

@@ -17,18 +17,15 @@ import io.tidemark.lane.fenced.Terms;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** What is left of one lane on the nodes that have answered, and whether it can go on with that. */
@@ -49,15 +46,13 @@ public final class LaneRemains {
   /** Entries beyond a cut that one node has, from {@code after + 1} to {@code upTo}. */
   public record Leftover(int node, long after, long upTo, boolean isCommitted) {}
 
-  /** A {@link RollbackSearch} that one node is to make in its copy. */
-  public record Search(int lane, int node, long atMost, long reachedMicros) {}
-
   private final Layout layout;
   private final int lane;
   private final NavigableMap<Integer, StoredLane> copies;
   private final Set<Integer> heard;
   private final Set<Integer> named;
   private final LaneConfiguration configuration;
+  private final Optional<LaneEnding> last;
   private LaneMembership membership;
 
   /** A backup may know of entries from after a loss of which it has no record. */
@@ -81,6 +76,7 @@ public final class LaneRemains {
     this.copies = new TreeMap<>(copies);
     this.heard = heard;
     this.named = named;
+    this.last = last;
     membership =
         copies.values().stream()
             .map(StoredLane::membership)
@@ -93,41 +89,59 @@ public final class LaneRemains {
    * Finds now what the lane's next election would find: that it lacks an entry which some node has
    * seen committed. Only for the copies of frozen nodes, since any other may merely lag.
    *
-   * @param sound the outcome of the search that an earlier call has asked for
-   * @return that search, if the lane has gone back and this call had no outcome of it
+   * @param sound what {@link RollbackCuts} has found
    */
-  public Optional<Search> holdAgainst(Collection<CommitPoint> seen, Optional<SoundEntry> sound) {
+  public void holdAgainst(Collection<CommitPoint> seen, List<SoundEntry> sound) {
     seen.forEach(entry -> seenGeneration = Math.max(seenGeneration, entry.generation()));
     LogPosition best = bestOfVoters();
-    OptionalLong reachedMicros =
-        LongStream.concat(
-                seen.stream()
-                    .filter(entry -> entry.generation() == configuration.generation())
-                    .filter(entry -> !best.covers(new LogPosition(entry.term(), entry.number())))
-                    .mapToLong(CommitPoint::frontierMicros),
-                Stream.of(copy(COLD_STORE))
-                    .filter(store -> best.number() < store.committed())
-                    .mapToLong(StoredLane::frontierMicros))
-            .min();
-    if (reachedMicros.isEmpty() || !membership.configuration().exists() || isStranded()) {
-      return Optional.empty();
+    boolean lacksEntry =
+        best.number() < copy(COLD_STORE).committed()
+            || seen.stream()
+                .filter(entry -> entry.generation() == configuration.generation())
+                .anyMatch(entry -> !best.covers(new LogPosition(entry.term(), entry.number())));
+    if (lacksEntry && membership.configuration().exists() && !isStranded()) {
+      membership = membership.with(LaneRollback.undated(configuration.generation()));
     }
-    int furthest =
-        Collections.max(
-            configuration.voters(), Comparator.comparingLong(node -> copy(node).committed()));
-    long committed = copy(furthest).committed();
-    if (committed > 0 && sound.isEmpty()) {
-      return Optional.of(new Search(lane, furthest, committed, reachedMicros.getAsLong()));
+    if (membership.isRolledBack()) {
+      Stream.concat(sound.stream(), sharedWithStore().stream()).forEach(this::keepNoMoreThan);
     }
-    SoundEntry kept = sound.orElse(new SoundEntry(1, Micros.BEGINNING));
+  }
+
+  private void keepNoMoreThan(SoundEntry sound) {
     membership =
         membership.with(
             LaneRollback.after(
                 configuration.generation(),
-                kept.number(),
-                kept.frontierMicros(),
+                sound.number(),
+                sound.frontierMicros(),
                 configuration.doubt()));
-    return Optional.empty();
+  }
+
+  /** The store goes on beyond the longest copy only if it has the same hash at that one's end. */
+  private Optional<SoundEntry> sharedWithStore() {
+    StoredLane store = copy(COLD_STORE);
+    return copiesWithEntries().stream()
+        .max(
+            Comparator.comparingLong((Integer node) -> copy(node).committed())
+                .thenComparing(configuration::hasVoter))
+        .filter(configuration::hasVoter)
+        .map(this::copy)
+        .filter(copy -> copy.committed() < store.committed())
+        .filter(copy -> copy.committed() > store.removed())
+        .filter(copy -> store.present().contains(copy.committed() - 1))
+        .map(copy -> new SoundEntry(copy.committed(), copy.frontierMicros()));
+  }
+
+  /** The nodes that have committed entries of it. */
+  List<Integer> copiesWithEntries() {
+    return copies.keySet().stream()
+        .filter(node -> node != COLD_STORE && copy(node).committed() > 0)
+        .toList();
+  }
+
+  /** Whether that node votes, and no voter's log is ahead of its own. */
+  boolean isLongest(int node) {
+    return configuration.hasVoter(node) && copy(node).last().covers(bestOfVoters());
   }
 
   public int lane() {
@@ -179,8 +193,9 @@ public final class LaneRemains {
     long limit = mostCommitted();
     long fromMicros = Micros.NEVER;
     if (isRolledBack()) {
-      limit = Math.min(limit, membership.rollback().keptEntries());
-      fromMicros = membership.rollback().fromMicros();
+      LaneRollback rollback = datedRollback();
+      limit = Math.min(limit, rollback.keptEntries());
+      fromMicros = rollback.fromMicros();
     }
     long removed = copies.values().stream().mapToLong(StoredLane::removed).max().orElse(0);
     long kept = Math.max(removed, present().within(0, Math.min(atMost, limit)).end());
@@ -204,6 +219,21 @@ public final class LaneRemains {
         source == COLD_STORE ? OptionalInt.empty() : OptionalInt.of(source),
         fromMicros,
         isExact);
+  }
+
+  /** If no witness shows more, only the entries that began the generation are surely the same. */
+  private LaneRollback datedRollback() {
+    LaneRollback found = membership.rollback();
+    if (found.isDated()) {
+      return found;
+    }
+    // A lane's first entry has no events, and none at all would mean that its whole past is lost.
+    return last.filter(ending -> ending.generation() == found.generation())
+        .filter(ending -> !ending.holders().isEmpty())
+        .map(ending -> ending.start().boundary())
+        .map(
+            start -> new LaneRollback(found.generation(), start.position(), start.frontierMicros()))
+        .orElse(new LaneRollback(found.generation(), 1, Micros.BEGINNING));
   }
 
   /** Whatever the copies have beyond a cut. An entry in which they agree is named only once. */

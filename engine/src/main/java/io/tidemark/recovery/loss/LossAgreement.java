@@ -210,7 +210,7 @@ public final class LossAgreement {
                   .word());
         }
       }
-      case FREEZE, LIST_STORE, LEARN, GATHER, READ_OWNER, READ_LOG, SEARCH_LOG, SAVE ->
+      case FREEZE, LIST_STORE, LEARN, GATHER, READ_OWNER, READ_LOG, SEARCH_LOG, READ_TRAIL, SAVE ->
           participant.onRequest(from, kind, id, in);
       case ANSWER -> calls.onAnswer(id, in);
       case REFUSAL -> {

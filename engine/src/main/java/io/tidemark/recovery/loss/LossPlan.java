@@ -76,11 +76,10 @@ final class LossPlan {
   private final List<LostEntries> lost = new ArrayList<>();
   private final List<LostEntries> lostEarlier;
   private final List<Ending> endings = new ArrayList<>();
-  private final List<LaneRemains.Search> searches = new ArrayList<>();
 
   /**
    * @param passedMicros a time that had passed once all the nodes were frozen
-   * @param sound by lane, the outcomes of the searches that earlier plans have asked for
+   * @param sound by lane, what {@link RollbackCuts} has found
    */
   LossPlan(
       Layout layout,
@@ -89,7 +88,7 @@ final class LossPlan {
       NavigableMap<Integer, Report> reports,
       ColdReport cold,
       long passedMicros,
-      Map<Integer, SoundEntry> sound) {
+      Map<Integer, List<SoundEntry>> sound) {
     this.cold = cold.archives();
     this.layout = layout;
     this.ballot = ballot;
@@ -99,12 +98,11 @@ final class LossPlan {
     remains = new Remains(layout, records, holdings, cold, Set.copyOf(ballot.word().named()));
     for (LaneRemains lane : remains.lanes()) {
       lane.holdAgainst(
-              reports.values().stream()
-                  .filter(report -> lane.lane() < report.seen().size())
-                  .flatMap(report -> report.seen().get(lane.lane()).stream())
-                  .toList(),
-              Optional.ofNullable(sound.get(lane.lane())))
-          .ifPresent(searches::add);
+          reports.values().stream()
+              .filter(report -> lane.lane() < report.seen().size())
+              .flatMap(report -> report.seen().get(lane.lane()).stream())
+              .toList(),
+          sound.getOrDefault(lane.lane(), List.of()));
     }
     lostEarlier = records.lostEntries();
     owned = PartitionTimes.union(reports.values().stream().map(Report::owned));
@@ -138,9 +136,9 @@ final class LossPlan {
     planSalvage();
   }
 
-  /** Unless there are none, the plan must be made again with their outcomes. */
-  List<LaneRemains.Search> searches() {
-    return searches;
+  /** The plan must be made again with what {@link RollbackCuts} finds in these. */
+  List<LaneRemains> rolledBack() {
+    return remains.lanes().stream().filter(LaneRemains::isRolledBack).toList();
   }
 
   /** No lost disk has confirmed an event from this time on. */

@@ -6,6 +6,7 @@ import io.tidemark.history.Boundary;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.Trail;
 import io.tidemark.lane.fenced.ForgottenEnding;
 import io.tidemark.lane.fenced.RollbackSearch;
 import io.tidemark.lane.fenced.SoundEntry;
@@ -112,6 +113,8 @@ final class Participant {
       readOwner(caller, in);
     } else if (kind == Calls.Kind.READ_LOG) {
       readLog(caller, in);
+    } else if (kind == Calls.Kind.READ_TRAIL) {
+      answer(caller, node.lanes().trail(in.natural())::writeTo);
     } else if (kind == Calls.Kind.SEARCH_LOG) {
       searchLog(caller, promise.get(), in);
     } else {
@@ -309,15 +312,15 @@ final class Participant {
   private void searchLog(Caller caller, Promise promise, WireReader in) {
     int lane = in.below(host.layout().cluster().size());
     LaneLog log = node.journal().log(lane);
-    long atMost = in.varint();
-    long reachedMicros = Micros.read(in);
-    Consumer<SoundEntry> reply =
+    boolean isLongest = in.bool();
+    Trail trail = Trail.read(in);
+    Consumer<Optional<SoundEntry>> reply =
         found -> {
           promise.atStore.remove(caller);
-          answer(caller, found::writeTo);
+          answer(caller, out -> out.list(found.stream().toList(), (to, one) -> one.writeTo(to)));
         };
     if (promise.atStore.add(caller)) {
-      new RollbackSearch(lane, log, host.layout(), reachedMicros, reply).startAt(atMost);
+      new RollbackSearch(host, lane, log, isLongest, trail, reply).start();
     }
   }
 

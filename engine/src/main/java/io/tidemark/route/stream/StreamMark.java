@@ -2,6 +2,7 @@ package io.tidemark.route.stream;
 
 import io.tidemark.lane.Frontier;
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.Sighting;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -19,6 +20,7 @@ import java.util.Arrays;
  *     number of the next batch
  * @param term from a lane: the term of that entry, if the stream has just brought it and {@code
  *     frontier} is its own. Else {@link Lane#NO_TERM}
+ * @param fingerprint with a term: that entry's, as in {@link Sighting}
  * @param reachMicros from a lane: the highest {@code earliest} up to that entry
  * @param removedBeforeMicros events before this were asked for, but {@code keep} has removed some
  * @param skipsLost from a lane: it has stepped over entries that were asked for, and whose loss an
@@ -36,6 +38,7 @@ public record StreamMark(
     long barrier,
     long position,
     long term,
+    long fingerprint,
     long reachMicros,
     long removedBeforeMicros,
     boolean skipsLost,
@@ -54,6 +57,7 @@ public record StreamMark(
           0,
           0,
           Lane.NO_TERM,
+          Sighting.NO_FINGERPRINT,
           Micros.BEGINNING,
           Micros.BEGINNING,
           false,
@@ -80,6 +84,7 @@ public record StreamMark(
         barrier,
         position,
         Lane.NO_TERM,
+        Sighting.NO_FINGERPRINT,
         reachMicros,
         removedBeforeMicros,
         skipsLost,
@@ -100,6 +105,7 @@ public record StreamMark(
             barrier,
             position,
             term,
+            fingerprint,
             reachMicros,
             removedBeforeMicros,
             skipsLost,
@@ -135,7 +141,7 @@ public record StreamMark(
       out.varint(position).zigzag(reachMicros - frontier.micros());
     }
     if (term != Lane.NO_TERM) {
-      out.varint(term);
+      out.varint(term).zigzag(fingerprint - frontier.micros());
     }
     if (removed) {
       out.int64(removedBeforeMicros);
@@ -159,6 +165,7 @@ public record StreamMark(
     long position = (flags & POSITIONED) != 0 ? in.varint() : 0;
     long reach = (flags & POSITIONED) != 0 ? frontier + in.zigzag() : Micros.BEGINNING;
     long term = (flags & HAS_TERM) != 0 ? in.varint() : Lane.NO_TERM;
+    long fingerprint = (flags & HAS_TERM) != 0 ? frontier + in.zigzag() : Sighting.NO_FINGERPRINT;
     long removedBefore = (flags & REMOVED) != 0 ? in.int64() : Micros.BEGINNING;
 
     long rest = in.below(1_000) * Micros.MILLI;
@@ -172,6 +179,7 @@ public record StreamMark(
         barrier,
         position,
         term,
+        fingerprint,
         reach,
         removedBefore,
         (flags & LOST) != 0,

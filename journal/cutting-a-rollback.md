@@ -1,0 +1,39 @@
+# Where is a lane cut that has gone back?
+
+**At the last entry that a copy shares with a witness's trail, before the first that it lacks.** No clock decides it.
+
+## The problem
+
+A witness knew one entry of each lane. That proves that the lane has gone back, but not how far. So the cut was guessed from terms, frontiers and the leaders' clocks, and the guess was wrong three times:
+[by terms](bugs/rollback-is-dated-by-its-last-term.md), [under a hold, and with reverted clocks](bugs/rollback-under-a-hold-is-dated-too-late.md), and [where two copies end a term differently](bugs/rollback-keeps-entries-in-which-copies-differ.md).
+With reverted clocks the loss began 10 s after the snapshots in simulation, so finals were wrong.
+
+## The design
+
+Each node keeps a `Trail` of every lane: up to 48 entries that it has seen, with the first and last of each term, thinned by age. An entry is known by its number, term, frontier and *fingerprint*, which is the microsecond that its leader wrote into it.
+Every copy is searched against every trail (`RollbackSearch`), and the earliest outcome is the cut. If the first lacking entry is of a term that both share, the copy's end of that term is shared too, which gives the very entry of the snapshot.
+
+| Option | Verdict |
+|---|---|
+| The chain's SHA-256 as the fingerprint | Our first plan, dropped on paper. It is computed off the loop, when chunks are written, so a feed does not have it. Nor does it tell two runs of a term apart sooner: after a start from one snapshot, both begin with the same bytes until the leader has a time |
+| One entry for each term | A snapshot lies within a term, so the witness's last entry of it is lost, and the whole term would go. A first entry alone fails once `keep` has removed it |
+| A sample by age alone, without terms | Sound, but a revert costs up to three times its age (`TrailTest`). It is what is left once a term's edges are thinned out |
+| Put every entry that gossip brings into the trail | Unsound. A reverted holder sees its lane run on, and then hears the witness's old entry, which may fit behind those. So only news goes in: an entry that the sender got within the last 1.5 s, or its turn in gossip |
+| Have the leader confirm each link of a trail | Sound without that time, but a revert by 1.5 s across an election has no confirmed link, and would cost all history |
+| Keep the old guess for when no trail helps | It keeps the wrong finals, and both mechanisms |
+| Send all trails in each frozen node's report | Up to 48 entries for each pair of nodes. The coordinator asks only for the lanes that have gone back |
+
+The cold store needs no trail, since it has the chain's hashes: if it goes on from the longest copy's hash, that copy is kept whole.
+A node's stored finals may be newer than its saved trails, so it takes no entry that is short of them, and its trail counts as lacking in a log that is.
+
+## What it costs
+
+- A fingerprint in each feed message that names an entry, and a flag and a fingerprint for each entry in gossip. Both are sent as differences from the frontier. Their effect on speed was not measured.
+- `progress/stored` has format 10. An older file's newest entry begins the trail, and is known by its frontier.
+- **If no trail shows a shared entry, the loss begins with the lane, or at its last accepted loss.** The old guess named fewer windows there, and was usually right. It takes one of these: every witness is away; the snapshot is older than every trail, as one from before the nodes' last run of 0.3.0 is; or the only proof is a cold store from which the lane has since parted.
+- A witness that was away at the snapshot may move the cut back to when it left.
+
+## What is left
+
+News is judged by the sender's monotonic clock. If the network holds a message back until after a revert, and every node that knew its entry earlier is lost, the receiver's trail may date the loss too late. This is from reading.
+The models leave the search out: `poll.pml` checks that a lane stops, and not where it is cut.
