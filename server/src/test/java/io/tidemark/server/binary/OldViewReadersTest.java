@@ -30,8 +30,8 @@ class OldViewReadersTest {
       assertThat(alerts(cluster, 3))
           .isInstanceOf(Answer.Invalid.class)
           .asString()
-          .contains("upgrade");
-      assertThat(alerts(cluster, Frame.VERSION)).asString().doesNotContain("upgrade");
+          .contains("Upgrade");
+      assertThat(alerts(cluster, Frame.VERSION)).asString().doesNotContain("Upgrade");
     }
   }
 
