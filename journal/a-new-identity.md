@@ -41,5 +41,9 @@ The heir then writes the parent's next manifests, as the parent would have. So i
 - Naming marks by identity was not enough. Before its record a rehearsal still has its parent's identity, and a checkpoint of its journal wrote entries again, which deleted the real folder's mark. A copy now outdates others only when it takes an entry from a leader, or becomes current.
 - A folder that was declared a backup kept the name of its original's mark, and wrote to it. It now begins its own.
 - Two simulated worlds with one seed drew the same numbers, so an empty node took a stored record for its own. Stories now give each world another seed.
+- At first a current folder took no record at all from the store. But a last survivor whose file of records is damaged needs them, or its incomplete windows would pass for final. It now takes them if its lanes are in a generation that it has no record of.
+
+**Checked** on three real processes, with the story above. The parent's 109 objects were byte for byte the same after the drill. After the next restore the drill's window was still 0, and the real one 1,200.
+Over 48 seeds with `--cold --disasters`, 12 had a rehearsal, and none broke a promise.
 
 **Deleted.** `ColdGuard`, `ColdClaimant`, `ColdClaims`, `ColdTakeover`, the rule for two histories, and the steps to take a store back. A restore no longer waits 7 s, and a running cluster no longer makes three listings every 2 s.

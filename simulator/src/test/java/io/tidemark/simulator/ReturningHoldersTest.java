@@ -14,7 +14,7 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.recovery.loss.DiskLoss.Declaration;
-import io.tidemark.testkit.KnownBug;
+import io.tidemark.recovery.loss.Fork;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
@@ -143,7 +143,7 @@ class ReturningHoldersTest {
     survivors = IntStream.of(survivors).skip(1).toArray();
     List<Receipt> receipts = receiptsWhereNoSurvivorIsHeard();
     assertThat(receipts).isNotEmpty();
-    KnownBug.expectFailure("given-up-folders-save-events", () -> assertAllRefused(receipts));
+    assertThatNoneNamesTheSurvivorsIdentity(receipts);
   }
 
   @Test
@@ -166,7 +166,7 @@ class ReturningHoldersTest {
     boot(0, 1, 2, 3);
     List<Receipt> receipts = receiptsWhereNoSurvivorIsHeard();
     assertThat(receipts).isNotEmpty();
-    KnownBug.expectFailure("given-up-folders-save-events", () -> assertAllRefused(receipts));
+    assertThatNoneNamesTheSurvivorsIdentity(receipts);
   }
 
   @Test
@@ -365,5 +365,15 @@ class ReturningHoldersTest {
     cluster.on(node, one -> one.querySender().ask(node, query, SECOND, answers::add));
     cluster.await("an answer", () -> !answers.isEmpty());
     return answers.get(0);
+  }
+
+  /** Most members must go on, so they are another cluster than the survivors, and say so. */
+  private void assertThatNoneNamesTheSurvivorsIdentity(List<Receipt> receipts) {
+    Fork fork = cluster.node(survivors[0]).lossRecords().lastFork().orElseThrow();
+    assertThat(cluster.node(survivors[0]).identity()).isEqualTo(fork.identity());
+    assertThat(receipts)
+        .filteredOn(receipt -> !(receipt instanceof Receipt.Refused))
+        .allMatch(
+            receipt -> receipt instanceof Receipt.Saved saved && saved.identity() == fork.parent());
   }
 }

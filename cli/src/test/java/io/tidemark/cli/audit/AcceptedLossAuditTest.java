@@ -3,6 +3,8 @@ package io.tidemark.cli.audit;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.history.cold.ColdStore;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.recovery.loss.LossRecords;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.server.cold.StoredCluster;
@@ -94,12 +96,19 @@ class AcceptedLossAuditTest {
 
   private StoredCluster find(BusyCluster cluster) throws IOException {
     return StoredCluster.find(
-        cluster.exportStore(Files.createTempDirectory(folder, "store")), OptionalInt.empty());
+        cluster.exportStore(Files.createTempDirectory(folder, "store")),
+        OptionalInt.of(identityOf(cluster)));
   }
 
-  private static void loseTheNewestDescription(BusyCluster cluster) {
+  private static int identityOf(BusyCluster cluster) throws IOException {
+    return SavedIdentity.readPresent(cluster.world.machine(2).disk().snapshot());
+  }
+
+  private static void loseTheNewestDescription(BusyCluster cluster) throws IOException {
+    String descriptions = ColdStore.folderOf(identityOf(cluster)) + "cluster/";
     Set<String> names = cluster.world.store().objects().keySet();
-    names.remove(names.stream().filter(one -> one.contains("/cluster/")).findFirst().orElseThrow());
+    names.remove(
+        names.stream().filter(one -> one.startsWith(descriptions)).findFirst().orElseThrow());
   }
 
   private static void assertPassesAndNames(AuditReport report, long lostFromMicros) {

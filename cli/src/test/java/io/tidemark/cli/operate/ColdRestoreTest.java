@@ -364,11 +364,14 @@ class ColdRestoreTest {
                 calls.get(node + "/v1/status").path("found_code").asText(),
                 root.resolve("store").toFile().list((in, name) -> !name.startsWith("."))[0]);
     until(() -> calls.call("POST", node + "/v1/found", founding).statusCode() == 200);
+    String parent = identityOf(cluster);
     String oneRun = "{\"nodes\": [], \"accept_loss\": true, \"repeated\": true, \"run\": 7}";
     until(() -> calls.call("POST", node + "/v1/members/gone", oneRun).body().contains("lost more"));
     cluster.stop();
 
-    assertThat(recover("cold-store", "--cold", url, "--dir", cluster.dir()).err())
+    assertThat(
+            recover("cold-store", "--cold", url, "--dir", cluster.dir(), "--identity", parent)
+                .err())
         .contains("`tidemark up`");
     LocalCluster again = LocalCluster.start(new LocalSpec(cluster.dir()));
     until(() -> tidemark("status", "--dir", again.dir()).out().contains("no running node has"));
