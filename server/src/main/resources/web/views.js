@@ -56,14 +56,14 @@ function chooseView(view) {
 export async function refreshAlerts(frontier) {
   const asked = feed;
   if (!asked || !frontier) return;
-  const { name, first_window_end, step, key } = asked.view;
-  const to = frontier - (frontier % step) + 1;
+  const { name, first_window_end, step, offset, key } = asked.view;
+  const to = frontier - ((frontier - offset) % step) + 1;
   const from = Math.max(asked.next, frontier - Math.min(RECENT_MICROS, MOST_WINDOWS * step));
   const first = Math.max(from, first_window_end);
   const events = first < to ? await getEvents(`/v1/views/${name}/alerts?from=${first}&to=${to}`) : [];
   if (asked !== feed) return;
   // A hidden tab asks nothing, and the list must have no gap.
-  const skips = Math.ceil(asked.next / step) * step < from;
+  const skips = Math.ceil((asked.next - offset) / step) * step + offset < from;
   if (skips) Object.assign(feed, { alerts: [], from });
   const all = events.filter(({ type }) => type === "message").map(({ data }) => data);
   // The last window of a view that it has replaced may have other keys.

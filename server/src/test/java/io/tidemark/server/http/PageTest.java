@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.local.Ports;
+import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -178,6 +179,48 @@ class PageTest {
       awaitText("#plot-note", "give a whole number");
       SavedEventsFixture.runSql(node, "DROP VIEW twice");
       SharedClusters.await(() -> text("#views-part").isEmpty());
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void showsAnAlertAtLocalMidnightWithItsDecimalAndItsNull(@TempDir Path dir) {
+    try (var cluster = start(dir, Map.of())) {
+      var node = new HttpTestClient(cluster.address(0), null);
+      long daySeconds = Duration.ofDays(1).toSeconds();
+      long midnightSeconds = 0;
+      // A busy machine gets more time, until the payment is saved before midnight.
+      for (long ahead = 4;
+          SharedClusters.now() / Micros.SECOND + 1 >= midnightSeconds;
+          ahead *= 2) {
+        midnightSeconds = SharedClusters.now() / Micros.SECOND + ahead;
+        SavedEventsFixture.runSql(
+            node,
+            """
+            CREATE OR REPLACE VIEW daily AS
+            SELECT key, AVG(amount / 2) AS half, SUM(amount) FILTER (WHERE amount < 0) AS refunded
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' DAY, INTERVAL '%d' SECOND))
+            GROUP BY key, window_start, window_end HAVING half > 1
+            """
+                .formatted(midnightSeconds % daySeconds));
+        SharedClusters.await(
+            () -> {
+              ArrayNode events = HttpTestClient.JSON.createArrayNode();
+              events
+                  .addObject()
+                  .put("id", "a" + SharedClusters.now())
+                  .put("key", "shop")
+                  .put("kind", "authorization")
+                  .put("amount", 15)
+                  .put("sent", SharedClusters.now());
+              return node.post("/v1/events", events).status() == 200;
+            });
+      }
+
+      browser.get(node.url);
+
+      awaitText("#alerts", "certain");
+      awaitText("#plot-result", "half 7.5; refunded null final certain");
     }
   }
 
