@@ -496,9 +496,17 @@ GIVEN_BY_PROGRAMS = (
     r"|result/KeyFilter|time/Stamp"
 )
 ONLY_READ_BY_PROGRAMS = (
-    r"event/(Kind|Receipts?|Refusal)|query/Answer"
+    r"event/(AddedField|Field|Kind|Receipts?|Refusal)|query/(AlertPosition|Answer)"
     r"|result/(Grade|Pair|PairCounts|Result|ResultBlock|ResultCursor|Stage|Totals)"
+    r"|result/(AlertGrade|Bounds|ViewKey|ViewOutline|ViewResult)"
 )
+# Public only because the client's own packages call each other.
+NEVER_DOCUMENTED = {
+    "io.tidemark.query.AlertPosition earliest",
+    "io.tidemark.query.AlertPosition isInDroppedView",
+    "io.tidemark.query.AlertPosition within",
+    "io.tidemark.result.ViewOutline lastEndMicros",
+}
 
 
 def java_api(checkout: Path) -> Iterator[str]:
@@ -511,7 +519,8 @@ def java_api(checkout: Path) -> Iterator[str]:
     for owner, body in re.findall(r"(?ms)^public [a-z ]*(?:class|interface) ([\w.$]+)(.*?)^}", listing):
         for modifiers, name, descriptor in re.findall(r"  (public.*?) ([\w.$]+)(?:\(.*)?;\n +descriptor: (.*)", body):
             is_given = re.match(rf"io/tidemark/({GIVEN_BY_PROGRAMS})\b", owner.replace(".", "/"))
-            if not re.search("/wire/|EventCursor", descriptor) and (name != owner or is_given):
+            is_internal = re.search("/wire/|EventCursor", descriptor) or f"{owner} {name}" in NEVER_DOCUMENTED
+            if not is_internal and (name != owner or is_given):
                 mark = " abstract" if "abstract" in modifiers else ""
                 yield f"{owner} {'<init>' if name == owner else name} {descriptor}{mark}"
 

@@ -92,7 +92,8 @@ final class AlertRecords {
   /** A decimal has at most 15 digits, so a double holds it. */
   private static Struct toStruct(Bounds bounds, Schema schema) {
     Struct struct = new Struct(schema);
-    List<@Nullable BigDecimal> numbers = Arrays.asList(bounds.value(), bounds.low(), bounds.high());
+    List<@Nullable BigDecimal> numbers =
+        Arrays.asList(bounds.decimalValue(), bounds.decimalLow(), bounds.decimalHigh());
     for (Field field : schema.fields()) {
       BigDecimal number = numbers.get(field.index());
       if (number != null && field.schema().type() == Schema.Type.FLOAT64) {

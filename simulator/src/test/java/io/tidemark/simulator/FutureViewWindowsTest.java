@@ -56,8 +56,10 @@ class FutureViewWindowsTest {
         LongStream.range(0, 15).mapToObj(back -> idsAt(newestEnd - back * STEP_MICROS)).toList();
 
     assertThat(counts)
-        .allSatisfy(ids -> assertThat(ids.low()).isBetween(BigDecimal.ZERO, ids.value()));
-    assertThat(counts).anyMatch(ids -> ids.low().signum() == 0 && ids.high().signum() > 0);
+        .allSatisfy(
+            ids -> assertThat(ids.decimalLow()).isBetween(BigDecimal.ZERO, ids.decimalValue()));
+    assertThat(counts)
+        .anyMatch(ids -> ids.decimalLow().signum() == 0 && ids.decimalHigh().signum() > 0);
     assertThat(counts.get(14).low()).isPositive();
   }
 

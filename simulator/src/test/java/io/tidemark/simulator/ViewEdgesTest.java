@@ -233,7 +233,7 @@ class ViewEdgesTest {
     for (int read = 0; read < 12; read++) {
       var answer = (Answer.ViewResults) ask(0, view, edge + 30 * SECOND);
       if (answer.completeBeforeMicros() > stamp.earliest() || read == 11) {
-        assertThat(answer.results().get(0).values().get(0).value()).isEqualByComparingTo("900");
+        assertThat(answer.results().get(0).values().get(0).value()).isEqualTo(900);
       }
     }
   }

@@ -95,9 +95,9 @@ public final class ViewJson {
     for (int aggregate = 0; aggregate < valueNames.size(); aggregate++) {
       out.writeFieldName(valueNames.get(aggregate));
       out.writeStartObject();
-      writeNumber(out, VALUE, values.get(aggregate).value());
-      writeNumber(out, LOW, values.get(aggregate).low());
-      writeNumber(out, HIGH, values.get(aggregate).high());
+      writeNumber(out, VALUE, values.get(aggregate).decimalValue());
+      writeNumber(out, LOW, values.get(aggregate).decimalLow());
+      writeNumber(out, HIGH, values.get(aggregate).decimalHigh());
       out.writeEndObject();
     }
     out.writeEndObject();

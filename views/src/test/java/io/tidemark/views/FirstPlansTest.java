@@ -67,8 +67,7 @@ class FirstPlansTest {
   void anyOtherChangeMakesANewViewWhoseEmptySumIsNull() {
     run(SQL.replace("1 AND 2", "1 AND 3"));
 
-    assertThat(view().values(ofOneSignal()))
-        .containsExactly(new Bounds(null, null, null), ONE, ONE);
+    assertThat(view().values(ofOneSignal())).containsExactly(Bounds.NULL, ONE, ONE);
     assertThat(ofOneSignal().grade(view().having())).isEqualTo(AlertGrade.NONE);
   }
 

@@ -74,7 +74,7 @@ class PartialTest {
 
       window.moveTo(STEP, step);
 
-      assertThat(measures(window).get(0).low())
+      assertThat(measures(window).get(0).decimalLow())
           .isEqualTo(BigDecimal.valueOf(amount).multiply(BigDecimal.valueOf(1L << 31)));
       assertThat(window.totals().grade(VIEW.having())).isEqualTo(AlertGrade.CERTAIN);
       assertThat(measures(window).get(4)).isEqualTo(Bounds.of(0, 0, 0));

@@ -107,7 +107,8 @@ class AlertsCheckTest {
   private void alterOneBound() {
     ViewResult old = alerts.get(0);
     Bounds sum = old.values().get(0);
-    Bounds other = new Bounds(sum.value(), sum.low(), sum.high().add(BigDecimal.ONE));
+    Bounds other =
+        new Bounds(sum.decimalValue(), sum.decimalLow(), sum.decimalHigh().add(BigDecimal.ONE));
     alerts.set(
         0,
         new ViewResult(

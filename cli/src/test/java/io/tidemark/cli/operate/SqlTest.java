@@ -190,7 +190,7 @@ class SqlTest {
       until(() -> view.result(List.of("true"), wait).join().grade() == AlertGrade.CERTAIN);
       BigDecimal mean = new BigDecimal("0.000078");
       assertThat(view.result(List.of("true"), wait).join().values())
-          .containsExactly(new Bounds(mean, mean, mean), new Bounds(null, null, null));
+          .containsExactly(new Bounds(mean, mean, mean), Bounds.NULL);
     }
     assertThat(tidemark("views", "get", "--dir", dir, "v", "true").out())
         .contains("mean=0.000078  plain=null");

@@ -191,11 +191,14 @@ public final class ViewChecker {
       Bounds one = got.values().get(i);
       boolean isCount = view.aggregates().get(i).isCount();
       Promise.RIGHT_ANSWERS.require(
-          (one.value() == null
-                  ? !isCount
-                  : areInOrder(one.low(), one.value()) && areInOrder(one.value(), one.high()))
-              && (!isCount || areInOrder(least.get(i).value(), one.value()))
-              && (!isCount || isNearLoss || areInOrder(one.value(), most.get(i).value())),
+          (one.decimalValue() == null
+                  ? least.get(i).decimalValue() == null
+                  : areInOrder(one.decimalLow(), one.decimalValue())
+                      && areInOrder(one.decimalValue(), one.decimalHigh()))
+              && (!isCount || areInOrder(least.get(i).decimalValue(), one.decimalValue()))
+              && (!isCount
+                  || isNearLoss
+                  || areInOrder(one.decimalValue(), most.get(i).decimalValue())),
           "%s: got %s, which must lie between %s and %s",
           what,
           got,
