@@ -99,6 +99,9 @@ public final class ChangeLog {
 
   private long keysWantedUntilMicros = Micros.BEGINNING;
 
+  /** By the loop's clock: when they became wanted, or a peer last showed that it has some. */
+  private long keysOfferedAtMicros;
+
   private SavedChanges saved;
   private Runnable onAdoption = () -> {};
 
@@ -152,6 +155,16 @@ public final class ChangeLog {
   /** It has every use that is earlier than {@link #knownBeforeMicros}, and those that have come. */
   public OperationKeys keys() {
     return keys;
+  }
+
+  /**
+   * Whether {@link #keys} lacks some that a peer may yet send. After a restore from the cold store
+   * no peer has them, and the wait ends.
+   */
+  public boolean awaitsKeys() {
+    return keysWantedFromMicros != Micros.NEVER
+        && host.loop().nowMicros() - keysOfferedAtMicros
+            < host.layout().settings().paced(Timing.EXPIRY_MICROS);
   }
 
   /** Takes a proposal that came on a feed. It may come any number of times. */
@@ -254,6 +267,7 @@ public final class ChangeLog {
       if (recorded.knownBeforeMicros() > knownBeforeMicros) {
         keysWantedFromMicros = Math.min(keysWantedFromMicros, knownBeforeMicros);
         keysWantedUntilMicros = recorded.knownBeforeMicros();
+        keysOfferedAtMicros = host.loop().nowMicros();
       }
       learn(recorded.accepted(), recorded.knownBeforeMicros());
       recorded.undecided().forEach(this::add);
@@ -304,10 +318,14 @@ public final class ChangeLog {
     if (version < host.layout().version()) {
       sendHistory(peer);
     }
+    if (theirKeysBeforeMicros > keysWantedFromMicros) {
+      keysOfferedAtMicros = host.loop().nowMicros();
+    }
     long newestKeyMicros = keys.newestBefore(knownBeforeMicros);
-    if ((newestKeyMicros > Micros.BEGINNING && newestKeyMicros >= theirKeysBeforeMicros)
-        || theirKeysBeforeMicros < theirKnownBeforeMicros) {
-      sendKeys(peer, theirKeysBeforeMicros);
+    if (theirKeysBeforeMicros < Math.min(theirKnownBeforeMicros, keysKnownBeforeMicros())) {
+      sendKeys(peer, theirKeysBeforeMicros, keysKnownBeforeMicros());
+    } else if (newestKeyMicros > Micros.BEGINNING && newestKeyMicros >= theirKnownBeforeMicros) {
+      sendKeys(peer, theirKnownBeforeMicros, knownBeforeMicros);
     }
   }
 
@@ -315,10 +333,10 @@ public final class ChangeLog {
     return version <= host.layout().version() && compare(peer, digest == digest(version));
   }
 
-  /** Sends all uses in a stretch of time that begins there. */
-  private void sendKeys(int peer, long fromMicros) {
+  /** Sends all uses in that stretch of time, or in a first part of it. */
+  private void sendKeys(int peer, long fromMicros, long endMicros) {
     List<Proposal> uses = new ArrayList<>();
-    long untilMicros = knownBeforeMicros;
+    long untilMicros = endMicros;
     for (Proposal use : keys.since(fromMicros)) {
       if (use.timeMicros() >= untilMicros) {
         break;
@@ -459,12 +477,13 @@ public final class ChangeLog {
 
   private void saveIfDue() {
     long periodMicros = Math.min(MAX_UNSAVED_MICROS, host.layout().settings().horizonMicros());
+    // A restart must ask again for the keys that have not come.
+    long beforeMicros = awaitsKeys() ? keysKnownBeforeMicros() : knownBeforeMicros;
     if (saved.layout().version() != host.layout().version()
-        || knownBeforeMicros - saved.knownBeforeMicros() >= periodMicros) {
+        || beforeMicros - saved.knownBeforeMicros() >= periodMicros) {
       keys.expire(knownBeforeMicros);
       saver.save(
-          new SavedChanges(
-              host.layout(), knownBeforeMicros, List.copyOf(keys.since(Micros.BEGINNING))));
+          new SavedChanges(host.layout(), beforeMicros, List.copyOf(keys.since(Micros.BEGINNING))));
     }
   }
 

@@ -34,7 +34,8 @@ record PendingChanges(
 
   /** Gives true once every proposal that was saved before the call has come, judged or not. */
   void awaitAllProposals(Consumer<Boolean> done) {
-    await(hasAllProposalsSavedByNow(), done);
+    BooleanSupplier hasAllProposals = hasAllProposalsSavedByNow();
+    await(() -> hasAllProposals.getAsBoolean() && !changes.awaitsKeys(), done);
   }
 
   /** Gives false if that does not come true within some seconds. */

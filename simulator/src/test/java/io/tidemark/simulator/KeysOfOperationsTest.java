@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +98,66 @@ class KeysOfOperationsTest {
     cluster.awaitWhole();
     assertAllHave(1, 2);
 
+    acceptALoss();
+    assertAllHave(1, 2);
+    assertThat(((KeyOutcome.Known) read(0)).losses()).isOne();
+
+    // This node now starts from the record, which has no keys.
+    cluster.empty(Set.of(4));
+    world.runFor(10 * SECOND);
+    cluster.awaitWhole();
+    assertAllHave(1, 2);
+  }
+
+  /** It is too new to be on any disk but in its lane. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aKeyFromJustBeforeALossIsKept(int seconds) {
+    world.runFor(seconds * SECOND);
+    save(2, 1);
+    world.runFor(SECOND);
+    acceptALoss();
+
+    assertAllHave(1);
+  }
+
+  @Test
+  void twoNodesThatStartFromTheRecordOfALossDoNotTakeEachOthersWord() {
+    save(0, 1);
+    world.runFor(30 * SECOND);
+    acceptALoss();
+    Set<Integer> emptied = Set.of(0, apartFrom(0));
+    Cancellable deaf =
+        world
+            .network()
+            .drop(
+                (from, to, message) ->
+                    message[0] == MessageTopic.CHANGES.code() && !emptied.contains(from));
+    cluster.empty(emptied);
+    world.runFor(15 * SECOND);
+
+    if (read(0) instanceof KeyOutcome.Known known) {
+      assertThat(valuesIn(known)).containsExactly(1L);
+    }
+    deaf.cancel();
+    cluster.awaitWhole();
+    world.runFor(5 * SECOND);
+    assertAllHave(1);
+  }
+
+  /** A node that shares no lane with that one. */
+  private int apartFrom(int node) {
+    return IntStream.range(0, 6)
+        .filter(
+            other ->
+                IntStream.range(0, 6)
+                    .mapToObj(lane -> IntStream.of(world.layout().holders(lane)).boxed().toList())
+                    .noneMatch(holders -> holders.contains(node) && holders.contains(other)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void acceptALoss() {
     Set<Integer> lost = Set.of(0, world.layout().holders(0)[1]);
     cluster.empty(lost);
     world.runFor(6 * SECOND);
@@ -108,14 +169,6 @@ class KeysOfOperationsTest {
         });
     cluster.await("finals", cluster::finalsFlow);
     cluster.awaitWhole();
-    assertAllHave(1, 2);
-    assertThat(((KeyOutcome.Known) read(0)).losses()).isOne();
-
-    // This node now starts from the record, which has no keys.
-    cluster.empty(Set.of(4));
-    world.runFor(10 * SECOND);
-    cluster.awaitWhole();
-    assertAllHave(1, 2);
   }
 
   @ParameterizedTest
