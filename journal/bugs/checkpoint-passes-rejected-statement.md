@@ -9,7 +9,8 @@
 **Fix.** The audit judges the statements that were sent between it and the one before. If one of those was acceptable, it fails.
 
 **Then, with `--from` or `--to`,** it saw only the statements in the entries that it replayed. It now takes them from every entry that it hashes, which goes on beyond `--to`.
-No hash proves what lies before `--from`. So if a rival could lie there, the audit fails and names the `--from` that would do. An honest checkpoint then fails too, but only one that was made just as a statement took effect.
+No hash proves what lies before `--from`. So if a rival could lie there, the audit exits with 2 and names the `--from` that would do.
+At first it reported damage, but an honest checkpoint that was made just as a statement took effect looks the same.
 
 **Test.** `ForgedHistoryTest.norMayItBeOneThatWasRejected`.
 

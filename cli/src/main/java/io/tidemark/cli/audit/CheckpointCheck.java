@@ -50,6 +50,7 @@ final class CheckpointCheck {
   private final Queue<Proposal> sent = new ConcurrentLinkedQueue<>();
 
   private final boolean hasUncountedStatements;
+  private final List<String> whyUnproven = new ArrayList<>();
 
   private CheckpointCheck(
       Checkpoint checkpoint,
@@ -132,6 +133,11 @@ final class CheckpointCheck {
     }
   }
 
+  /** After {@link #finish}: why it proves nothing, though the history may be honest. */
+  Optional<String> whyUnproven() {
+    return whyUnproven.stream().findFirst();
+  }
+
   /** For an audit that has passed. */
   String describeMatch() {
     return isFirstSlice && nextSliceMicros.isEmpty()
@@ -164,8 +170,8 @@ final class CheckpointCheck {
         findings.checkpointMismatch(
             "it does not commit to " + what + ", and the audited logs lack them");
       } else if (fromMicros > rivalsFromMicros) {
-        findings.checkpointMismatch(
-            "it does not commit to %s, and others from before --from may have come first. Use a later checkpoint, or %s"
+        whyUnproven.add(
+            "The audit found no change, but the checkpoint can't be judged. It does not commit to %s, and others from before --from may have come first. Use a later checkpoint, or %s."
                 .formatted(
                     what,
                     rivalsFromMicros > Micros.BEGINNING + 1

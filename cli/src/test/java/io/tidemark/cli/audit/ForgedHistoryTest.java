@@ -275,9 +275,8 @@ class ForgedHistoryTest {
         .anyMatch(finding -> finding.detail().contains("were rejected"));
     Proposal accepted = Collections.min(sent, Proposal.ORDER);
     state(founding.after(accepted), folder);
-    assertThat(findings(folder, early, new WindowSpan(sentAt - SECOND, Micros.NEVER)))
-        .singleElement()
-        .matches(finding -> finding.detail().contains("from before --from may have come first"));
+    assertThatThrownBy(() -> findings(folder, early, new WindowSpan(sentAt - SECOND, Micros.NEVER)))
+        .hasMessageContainingAll("can't be judged", "from before --from may have come first");
   }
 
   private static List<Finding> findings(Path folder, Checkpoint made, WindowSpan span)
