@@ -314,15 +314,18 @@ final class FileSender {
   /** Only the user's word lets a file go out that the cluster can't account for. */
   private void giveUpTracking(IOException why) throws Stopped {
     if (!context.again() || hasClaimed) {
+      boolean isBegun = hasClaimed || !history.entries().isEmpty();
       throw stopped(
-          "may have been sent before: the cluster can't tell. %s%s"
-              .formatted(
-                  why.getMessage(),
-                  hasClaimed ? "" : "\nTry later, or add --again if you know that it is new."));
+          isBegun
+              ? "is not sent any further, since the cluster can't note that. %s\nLater, send it without --again."
+                  .formatted(why.getMessage())
+              : "is not sent, since the cluster can't tell that it is new, or can't note it. %s\nTry later, or add --again if you know that it is new."
+                  .formatted(why.getMessage()));
     }
     isTracked = false;
+    context.report().noteUnremembered();
     say(
-        "is sent, but the cluster can't note that, so don't repeat it. %s"
+        "is sent, but the cluster can't note that, so a plain repeat would count twice. %s"
             .formatted(why.getMessage()));
   }
 

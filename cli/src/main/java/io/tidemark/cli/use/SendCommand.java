@@ -97,6 +97,9 @@ public final class SendCommand implements Callable<Integer> {
     } else if (mapping.idPrefix() != null && sources.size() > 1) {
       throw options.misspelt(
           "--id-prefix needs another text for each file, so send them one by one.");
+    } else if (again && sources.size() > 1) {
+      throw options.misspelt(
+          "--again takes one file. After a failure, nobody could tell which had counted once more.");
     } else if (again && sent != null) {
       throw options.misspelt(
           "--again makes new events, and --sent repeats old ones. Give only one.");

@@ -37,6 +37,7 @@ final class SendReport {
   /** Only the first is safe for all lines: a later one may be over two horizons after a copy. */
   private long firstSent = Micros.NEVER;
 
+  private boolean isUnremembered;
   private @Nullable String lastKey;
   private long lastWindow;
   private long longestDelayMicros;
@@ -84,6 +85,11 @@ final class SendReport {
   /** An event without a time of its own has been given this {@code sent}, or a later one. */
   void noteSent(long sent) {
     firstSent = Math.min(firstSent, sent);
+  }
+
+  /** A file has gone out that the cluster will not know, so it is repeated like a pipe. */
+  void noteUnremembered() {
+    isUnremembered = true;
   }
 
   void add(String place, InputRow row, Receipt receipt) {
@@ -158,9 +164,10 @@ final class SendReport {
               "Events were filed when they arrived, up to %s after their 'sent'. --time files them at their own time.%n",
               TextFormats.millis(longestDelayMicros));
     }
-    if (checkedRows > 0 && lines > savedEarlier && saved < rows) {
+    boolean isRemembered = checkedRows > 0 && !isUnremembered;
+    if (isRemembered && lines > savedEarlier && saved < rows) {
       out.println("To save the rest, send the same again, without --again.");
-    } else if (checkedRows > 0 && firstSent != Micros.NEVER) {
+    } else if (isRemembered && firstSent != Micros.NEVER) {
       out.printf(
           "For 7 days a repeat counts nothing twice. After that, add --sent %s%n", firstSent);
     } else if (firstSent != Micros.NEVER) {

@@ -32,6 +32,7 @@ final class TotalsRows {
   private long rows;
   private InputRow.@Nullable Sound last;
   private boolean lastIsSum;
+  private boolean lastRepeatsKey;
 
   /** Returns the row, or a fault in its place. */
   InputRow judge(InputRow row) {
@@ -41,7 +42,8 @@ final class TotalsRows {
     Event event = sound.event();
     long amount = event.amount();
     lastIsSum = amount != 0 && (amount == sum || amount == sumSinceSubtotal);
-    if (lastIsSum && (HAS_LABEL.test(event.key()) || HAS_LABEL.test(event.id()))) {
+    lastRepeatsKey = last != null && last.event().key().equals(event.key());
+    if (lastIsSum && isLabelled(event, HAS_LABEL)) {
       sumSinceSubtotal = 0;
       last = null;
       return fault(sound, "its label says so, and its amount is the sum of the rows above");
@@ -55,9 +57,7 @@ final class TotalsRows {
 
   /** What only the end of the input shows. */
   Optional<InputRow.Faulty> judgeLast() {
-    if (last != null
-        && rows > 1
-        && (IS_LABEL.test(last.event().key()) || IS_LABEL.test(last.event().id()))) {
+    if (last != null && rows > 1 && isLabelled(last.event(), IS_LABEL)) {
       return Optional.of(fault(last, "it is the last, and its label says so"));
     } else if (last != null && lastIsSum && rows > TELLING_ROWS) {
       return Optional.of(
@@ -72,6 +72,11 @@ final class TotalsRows {
         ? Optional.empty()
         : Optional.of(
             "Line %s may be a row of totals. It is taken to be an event.".formatted(last.line()));
+  }
+
+  /** For the latest row. A key that the row above has too is a merchant's, such as Total Wine. */
+  private boolean isLabelled(Event event, Predicate<String> label) {
+    return label.test(event.id()) || (!lastRepeatsKey && label.test(event.key()));
   }
 
   private static InputRow.Faulty fault(InputRow row, String why) {

@@ -256,6 +256,7 @@ class CommandsTest {
     assertThat(run("send", b, a).out())
         .contains("Saved 2 of 3 events. An earlier run had saved 1.");
     assertThat(run("send", a, b, "--id-prefix=x-").exit()).isEqualTo(2);
+    assertThat(run("send", a, b, "--again").exit()).isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -280,6 +281,15 @@ class CommandsTest {
     assertThat(
             run("send", file, ids, "--scale=2", "--value=kind=authorization", "--no-totals").exit())
         .isZero();
+  }
+
+  @Test
+  void theKeyOfTheRowAboveIsNoLabel(@TempDir Path folder) throws IOException {
+    String csv = "key,amount\nTotal,40\nTotal,40\nTotal,9\n";
+    String file = Files.writeString(folder.resolve("fuel.csv"), csv).toString();
+
+    assertThat(run("send", file, "--id-prefix=fuel-", "--value=kind=authorization").out())
+        .contains("Saved 3 of 3");
   }
 
   @Test
