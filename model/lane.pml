@@ -326,7 +326,7 @@ inline fenceEarlierProcess(p) {
 /*
  * A replaced process that has been admitted halts on such a message from q, before it merges it. It
  * can do more harm if that never arrives. A fence, or a rival with its own number, halts no process.
- * With STILL_STARTING it goes on instead, as one does in another node's lane before it has learnt every lane.
+ * With STILL_STARTING it goes on instead, as one does in another node's lane.
  */
 #define halts(incarnation, p) (admitted(p) && supersedes(incarnation, own(p)) && markOf(incarnation) != FENCED)
 #if defined(WITHOUT_INCARNATIONS) || defined(STILL_STARTING)

@@ -11,8 +11,9 @@ In the same 450 runs, exactly one process was left each time.
 
 The model had let such a process halt. All eight of its short searches with a replaced process also hold if it goes on. That about doubles their states, so only one runs both ways (`STILL_STARTING`).
 
-**Test.** `TwoStartsTest`.
+**A second fix.** The winner still exited if it heard of its rival's claim in some lane only after it had learnt all lanes. That took a claim that was held up for seconds, and was shown in simulation.
+Now only a node's own lane, or an operator's word, ever ends a process, so the case for one that has learnt every lane is gone.
 
-**Cost.** While the node's own lane waits for a holder, two such processes may take turns in the other lanes.
+**Tests.** `TwoStartsTest` has one for each fix.
 
-**What is left.** By reading: if the winner hears of its rival's claim in some lane only after it has learnt all lanes, it still exits.
+**Cost.** While the node's own lane waits for a holder, two such processes may take turns in the other lanes. A replaced process that reaches no holder of its own lane stays up until it does, without a part in any lane that has told it.

@@ -61,7 +61,6 @@ final class LaneDirectory {
   private final BitSet learnt = new BitSet();
   private final boolean wasDamaged;
   private boolean unsaved;
-  private boolean wasFilled;
   private int nextLane;
 
   /** Reads the disk. A file that is missing or damaged counts as empty. */
@@ -106,11 +105,6 @@ final class LaneDirectory {
   /** Whether this node had once learnt every lane, but could not read that at its start. */
   boolean wasDamaged() {
     return wasDamaged;
-  }
-
-  /** Whether this process has at some time known every lane, which ends its start. */
-  boolean wasFilled() {
-    return wasFilled;
   }
 
   boolean isSaved() {
@@ -166,7 +160,6 @@ final class LaneDirectory {
     if (configuration.isQuorum(told) || lanes.find(lane).filter(FencedLane::caughtUp).isPresent()) {
       pollsByLane.remove(lane).close();
       learnt.set(lane);
-      wasFilled |= unlearnt().findAny().isEmpty();
       saveIfComplete();
     } else if (laneHasItsTurn || now.configuration() != before.configuration()) {
       // Those that have answered are asked again at each turn, since the lane may have moved.

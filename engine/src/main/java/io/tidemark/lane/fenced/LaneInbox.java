@@ -106,7 +106,7 @@ final class LaneInbox {
     if (own.number() > 0 && !newest.equals(own)) {
       // A fence may be the work of an earlier process, so it is no reason to halt.
       // Two that start at once may each win in some lane, so only their own lane decides that.
-      boolean decides = id == host.self() || newest.isGone() || lane.shared.directory().wasFilled();
+      boolean decides = id == host.self() || newest.isGone();
       if (lane.recovery.admitted() && !newest.isFenced() && decides) {
         haltAsReplaced(newest);
         return false;
