@@ -18,13 +18,15 @@ Every copy is searched against every trail (`RollbackSearch`), and the earliest 
 | The chain's SHA-256 as the fingerprint | Our first plan, dropped on paper. It is computed off the loop, when chunks are written, so a feed does not have it. Nor does it tell two runs of a term apart sooner: after a start from one snapshot, both begin with the same bytes until the leader has a time |
 | One entry for each term | A snapshot lies within a term, so the witness's last entry of it is lost, and the whole term would go. A first entry alone fails once `keep` has removed it |
 | A sample by age alone, without terms | Sound, but a revert costs up to three times its age (`TrailTest`). It is what is left once a term's edges are thinned out |
-| Put every entry that gossip brings into the trail | Unsound. A reverted holder sees its lane run on, and then hears the witness's old entry, which may fit behind those. So only news goes in: an entry that the sender got within the last 1.5 s, or its turn in gossip |
+| Put every entry that gossip brings into the trail | Unsound. A reverted holder sees its lane run on, and then hears the witness's old entry, which may fit behind those. When we tried it, a lane in `RollbackDateTest` kept 515 entries, beyond the snapshots' end. So only news goes in: an entry that the sender got within the last 1.5 s, or its turn in gossip |
 | Have the leader confirm each link of a trail | Sound without that time, but a revert by 1.5 s across an election has no confirmed link, and would cost all history |
 | Keep the old guess for when no trail helps | It keeps the wrong finals, and both mechanisms |
 | Send all trails in each frozen node's report | Up to 48 entries for each pair of nodes. The coordinator asks only for the lanes that have gone back |
 
 The cold store needs no trail, since it has the chain's hashes: if it goes on from the longest copy's hash, that copy is kept whole.
 A node's stored finals may be newer than its saved trails, so it takes no entry that is short of them, and its trail counts as lacking in a log that is.
+
+On four real processes, three were reverted to their folders of an earlier stop. Two lanes stopped, and their loss began about 10 s before that stop. An earlier payment stayed final, and the windows of four later ones were incomplete.
 
 ## What it costs
 

@@ -20,6 +20,11 @@ So the node now asks every member again, and waits even for those that are away.
 - Force the lane without an operator's word. No event is at stake, but an `--accept-loss` that names the joining node picks another forcer, and two could force at once.
   It would also end the promise that only `--accept-loss` forces a lane.
 
+Two more were thought through later, and not built either:
+
+- Count a member's denial only once it knows of the removal. A crash may take its layout back, and it then listens to the removed leader again. Nor does that help a lane that has had a leader.
+- Agree on a new generation of the lane as a change of members, which orders it against the activation. That is the sound way. But each copy of the old life must then be cut while its node runs, and a log is cut only while its disk is opened.
+
 The record of an accepted loss does end such a lane safely, and needs to name no node. In simulation the node then joins, and no window is incomplete. The nodes could make that record by themselves.
 That was not chosen: all members stand still for a record, and if one dies meanwhile they wait for it or for an operator. A node that stays joining stops nothing.
 
