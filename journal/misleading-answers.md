@@ -13,6 +13,7 @@ A scorer there got 200 and zeros for a merchant with 750 payments a second. Only
 | **The answering node refuses, if it has had no news of most lanes' homes for 2 s** | Chosen. Gossip has that news already. A query of its own asks for the totals anyway |
 
 The node looks at its peers only if the frontier is over 2 s old too. So a calm read pays nothing, and slow gossip in a large cluster can't refuse totals that are fresh.
+A silent node's lane counts as heard while it has a quorum under another leader. Without that, two nodes that had outlived a region of five refused every read under `grace` (`norAreMostNodesIfTheirLanesGoOn`).
 A plain refusal would make the reader wait 4 s for the owners that it can't reach. So this one starts the short round of all owners that a stale answer started before.
 
 ## Final zeros before the start

@@ -1,6 +1,7 @@
 package io.tidemark.read;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
@@ -19,7 +20,11 @@ import java.util.stream.IntStream;
  * lane, the other lanes' events still arrive and count.
  */
 public record StaleTotalsGuard(
-    Host host, LongSupplier nowMicros, FailureDetector peers, QueryTransport.Local next)
+    Host host,
+    LongSupplier nowMicros,
+    FailureDetector peers,
+    ClusterProgress progress,
+    QueryTransport.Local next)
     implements QueryTransport.Local {
 
   @Override
@@ -38,14 +43,20 @@ public record StaleTotalsGuard(
   private boolean isStale(Answer answer) {
     Layout layout = host.layout();
     long limitMicros = layout.settings().paced(Timing.FAILOVER_MICROS);
-    if (CompleteBefore.of(answer) >= nowMicros.getAsLong() - limitMicros) {
+    long latelyMicros = nowMicros.getAsLong() - limitMicros;
+    if (CompleteBefore.of(answer) >= latelyMicros) {
       return false;
     }
     int[] homes =
         IntStream.of(layout.members())
             .filter(node -> layout.countedFrom(node) != Micros.NEVER && !peers.isGone(node))
             .toArray();
-    return 2 * IntStream.of(homes).filter(node -> peers.silenceMicros(node) > limitMicros).count()
-        > homes.length;
+    // The lane of a silent node may go on under another leader.
+    long unheard =
+        IntStream.of(homes)
+            .filter(node -> peers.silenceMicros(node) > limitMicros)
+            .filter(lane -> progress.quorumAtMicros(lane) < latelyMicros)
+            .count();
+    return 2 * unheard > homes.length;
   }
 }

@@ -70,6 +70,18 @@ class StaleTotalsTest {
         .isLessThan(world.nowMicros() - 19 * SECOND);
   }
 
+  @Test
+  void norAreMostNodesIfTheirLanesGoOn() {
+    var cluster = new BareCluster(Settings.of(Map.of("grace", "10s")), 0, 1, 2, 2, 2, 2, 2);
+    world = cluster.world;
+    IntStream.range(2, 7).forEach(node -> world.machine(node).crash());
+    world.runFor(10 * SECOND);
+    QuerySender sender = cluster.node(0).querySender();
+    var scorer = new TotalsReader(HedgedReads.at(0, world::layout, sender, world.loop()));
+
+    assertThat(read(scorer, totals()).failure()).isNull();
+  }
+
   private void boot(Map<String, String> settings) {
     world = new World(1, Cluster.standard(6, Settings.of(settings)));
     nodes = new SimulatedCluster(world);
