@@ -1,6 +1,6 @@
 # Nodes that had asked to be emptied went on to save events
 
-**Fixed** by [the lease](../the-lease.md). Of the fixes below only the saved notice is left. Folders that are most members still go on, but the survivors then have a new identity.
+**Fixed** by [the lease](../the-lease.md). Of the fixes below the saved notice is left, and the count of answers now only keeps the frontier back. Folders that are most members still go on, but the survivors then have a new identity.
 
 **How it showed.** All three holders of a lane came back with folders that had been given up, and that had a lost statement. Each heard of the record, and asked to be emptied.
 The survivor was then cut off. They confirmed 679 of 1,198 events as saved, and one called itself ready. Emptying them, as asked, would have lost those.

@@ -14,7 +14,7 @@ If no other running node has heard of the event, its window is final with 0. The
 
 | Witness | Verdict |
 |---|---|
-| Other members | Used. A restarted quorum waits for each of them until it is away |
+| Other members | Used. A restarted quorum moves no frontier until most have answered, and the rest are away |
 | [A note outside the folder](../copied-folders.md#a-note-outside-the-folder), and `mark_dir` | Used. The note [follows each receipt](unseen-rollback.md) |
 | **The machine's memory** | Built (`MemoryNotes`). By default the note lies beside the data, so `zfs rollback` or a merged LVM snapshot takes both back, and needs no boot. The note now has a twin in `/dev/shm` |
 | **The ids of the drives** | Built (`Drives`, `DriveStamps`). A snapshot that is restored to a new volume is a copy. We had feared false alarms, but one drive in common will do, a drive without an id says nothing, and the ids are noted every 10 s |

@@ -200,7 +200,7 @@ class ReturningHoldersTest {
   }
 
   @Test
-  void halfOfTheMembersGoOnAfterARestartIfTheRestHadFailedInTurn() {
+  void halfOfTheMembersGoOnAfterARestartOnceTheRestAreDeclaredGone() {
     boot(0, 1, 2, 0, 1, 2);
     for (int node : survivors) {
       world.machine(node).crash();
@@ -208,9 +208,20 @@ class ReturningHoldersTest {
     }
     restartTheLost();
     world.runFor(10 * SECOND);
-
-    assertThat(cluster.finalsFlow()).isTrue();
+    assertThat(lost)
+        .anyMatch(
+            node ->
+                cluster
+                    .node(node)
+                    .status()
+                    .copies()
+                    .missing()
+                    .toString()
+                    .contains("until most members"));
     assertThat(receiptsOfTheLost()).isNotEmpty().hasOnlyElementsOfType(Receipt.Saved.class);
+
+    tellUntilFinalsFlow(LossStories.setOf(survivors), Declaration.GONE);
+
     assertThat(cluster.node(0).lossRecords().list()).isEmpty();
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
@@ -13,7 +14,8 @@ import java.util.stream.IntStream;
 /**
  * Asks every member which committed entries of a lane it knows of. Any one of them may be the only
  * one that knows, but finals must go on without a dead node. So each is waited for until it counts
- * as away. The cold store is asked too, and counts as away after the least wait.
+ * as away. But most must answer, or reverted machines that are merely started first would find
+ * their lanes sound. The cold store is asked too, and counts as away after the least wait.
  */
 final class EvidencePoll {
   /** So many members are asked in each round trip, since each costs a connection. */
@@ -101,9 +103,36 @@ final class EvidencePoll {
 
   /** The members that it still waits for. */
   IntStream awaited() {
+    boolean awaitsAll = ageMicros() < LEAST_WAIT_MICROS || !hasHeardMost();
     return unheard()
-        .filter(node -> ageMicros() < LEAST_WAIT_MICROS || shared.available().isAvailable(node))
+        .filter(node -> awaitsAll || shared.available().isAvailable(node))
         .filter(this::counts);
+  }
+
+  /**
+   * Most members have answered, or all but as many regions as the cluster must survive, which are
+   * never half of them. Half of the members will do if the lane had replaced so many of the others
+   * that it must survive the rest.
+   */
+  boolean hasHeardMost() {
+    Layout layout = host.layout();
+    int[] silent = unheard().filter(this::counts).toArray();
+    long heard = IntStream.of(layout.members()).filter(this::counts).count() - silent.length;
+    long replaced =
+        IntStream.of(layout.holders(holders.lane))
+            .filter(node -> !answered.get(node) && !holders.configuration().hasVoter(node))
+            .filter(this::counts)
+            .count();
+    return heard > silent.length
+        || (heard == silent.length
+            && silent.length - replaced <= layout.placement().survive().nodes()
+            && replaced > 0)
+        || (regionsOf(silent) <= layout.placement().survive().regions()
+            && 2 * regionsOf(silent) < regionsOf(layout.members()));
+  }
+
+  private long regionsOf(int[] nodes) {
+    return IntStream.of(nodes).map(host.layout().cluster()::region).distinct().count();
   }
 
   /** One that is joining may never have been started. */

@@ -189,7 +189,14 @@ final class RollbackCheck {
 
   /** Whom the frontier waits for, in words for an operator. */
   Optional<String> blocker() {
-    return poll.filter(open -> lane.leads() && lane.holders.configuration().doubt().exists())
+    Optional<EvidencePoll> ofDoubt =
+        poll.filter(open -> lane.leads() && lane.holders.configuration().doubt().exists());
+    if (ofDoubt.filter(open -> !open.hasHeardMost()).isPresent()) {
+      return Optional.of(
+          "Most holders of %s's lane have restarted, so its frontier waits until most members have answered. Start the silent ones, or declare them gone."
+              .formatted(lane.name()));
+    }
+    return ofDoubt
         .flatMap(open -> open.awaited().boxed().findFirst())
         .map(
             node ->
