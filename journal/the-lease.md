@@ -44,13 +44,23 @@ That takes a side that misses both halves of a change, while the other side stil
 ## Measured
 
 All in simulation. On 24 nodes, no event was refused for the lease alone after a restart of one node, or of all: the clocks' check and the election took longer.
-With the lease taken out, 6 of 12 seeds of `--disasters --nodes 6` gave wrong answers. With it, none of 80 did. It was not measured on 400 nodes.
+With the lease taken out, 6 of 12 seeds of `--disasters --nodes 6` gave wrong answers. With it, none of 80 did.
 
 ## What failed
 
 - Regions first had equal weights however few they were. In a cluster of six nodes and one, the single node and any other then had a lease, and `norInAClusterOfTooFewRegionsToSurviveOne` showed it. Weights now count from three regions on.
 - Gossip already had a time at which each lane had a quorum, for the failure detector. It could not be used as it was: a leader noted the present whenever no report was overdue, and time in which it was paused did not count. It is now the time of its last committed entry.
 - The first model saved the record node by node, and kept promises of times that were proven already. Its larger searches did not end. It now saves in one step, and those with emptied machines have fewer restarts.
+
+## Found by a second reading
+
+| What showed, in simulation | Fix |
+|---|---|
+| Both halves of a cut of six gave each other up, and both kept the identity. One window was a final 100 on one side, and 103 on the other. The quorums were tested only against a lease, and not against themselves | A half also needs the newest member. A strict majority would do too, but would give every such loss a new identity. The model has only one record, so `LeaseQuorumsTest` covers this |
+| Three of six machines were reverted, and started 30 s before the others. A final 1,200 became a final 0, even after the witnesses were back. The count of answers after a restart had been deleted as a clue for nodes that were given up, but it had guarded against this too | The count is back, for the frontier alone (`RevertedHalfTest`). So half of a cluster that restarts again needs the rest declared gone for finals, though it saves events meanwhile |
+| With `max_uncertainty` at the horizon of 5 s, and clocks 4.8 s wide, no node ever had a lease | It lasts at least twice `max_uncertainty`, which is still within the two incomplete horizons |
+
+No lease ended at the loss of a node or a region, with a horizon of 1 or 2 s: in two regions, in unequal ones, at `pace` 5 and 10, and on 48 and 400 nodes. On up to 48 nodes, after a pause of all for 12 s, the lease refused about 200 ms of events.
 
 ## What is left
 

@@ -60,9 +60,14 @@ public final class Lease {
     this.admission = admission;
   }
 
-  /** It depends only on a setting that all nodes share for good. */
+  /**
+   * It depends only on settings that all nodes share for good. A clock's whole width is spent
+   * between the time that it promises and the stamp that it gives.
+   */
   public static long lengthMicros(Settings settings) {
-    return Math.max(settings.horizonMicros(), 2 * Timing.FAILOVER_MICROS);
+    return Math.max(
+        settings.horizonMicros(),
+        2 * Math.max(Timing.FAILOVER_MICROS, settings.maxUncertaintyMicros()));
   }
 
   /** How much longer a lease is than the two horizons that are incomplete after any lost event. */

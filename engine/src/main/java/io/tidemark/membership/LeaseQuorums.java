@@ -11,14 +11,15 @@ import java.util.stream.IntStream;
  *
  * <pre>
  * a lease needs one of these             keeping the identity needs all of these
- * most members                           half of the members
+ * most members                           most members, or half with the newest
  * most, if each region weighs the same   half, if each region weighs the same
  * a quorum of every lane                 a quorum of one lane
  * </pre>
  *
  * The second row lets a cluster outlive a region that has most of its nodes, so it counts only from
  * three regions on. The third breaks a tie, and lets nodes fail one after another for as long as
- * finals go on.
+ * finals go on. The newest member decides which half may keep the identity, since an operator on
+ * each side of a cut may give up the other.
  *
  * <p>The two sides may differ on whether a node has finished joining or leaving. So such a node
  * counts against a side that lacks it, and does not count for a side that has it.
@@ -45,8 +46,10 @@ public final class LeaseQuorums {
    */
   public static boolean keepsIdentity(Layout layout, IntPredicate side, boolean keepsALane) {
     Lead lead = leadOf(layout, side);
+    int newest = IntStream.of(layout.members()).max().orElseThrow();
+    boolean winsTie = layout.state(newest) == MemberState.ACTIVE && side.test(newest);
     return keepsALane
-        && lead.members >= 0
+        && (lead.members > 0 || (lead.members == 0 && winsTie))
         && (!weighsRegions(layout, layout.members()) || lead.regions > -TIE / 2);
   }
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 class LeaseQuorumsTest {
   @Test
-  void noSplitLeavesALeaseOnOneSideAndTheIdentityOnTheOther() {
+  void noSplitLeavesTheIdentityOnOneSideAndALeaseOrTheIdentityOnTheOther() {
     shapes(9, 6).map(LeaseQuorumsTest::founded).forEach(one -> assertIntersect(one, one));
   }
 
@@ -82,13 +82,14 @@ class LeaseQuorumsTest {
   }
 
   @Test
-  void aTieIsLeftToTheLanes() {
+  void aTieIsLeftToTheLanesAndTheNewestMember() {
     Layout layout = founded(List.of(2, 2, 2));
-    IntPredicate half = node -> node % 2 == 0;
+    IntPredicate half = node -> node % 2 == 1;
 
     assertThat(givesLease(layout, half)).isFalse();
     assertThat(keepsIdentity(layout, half, true)).isTrue();
     assertThat(keepsIdentity(layout, half, false)).isFalse();
+    assertThat(keepsIdentity(layout, half.negate(), true)).isFalse();
   }
 
   /** Both rules grow with their side, so the largest side without a node in common will do. */
@@ -98,7 +99,7 @@ class LeaseQuorumsTest {
       int bits = split;
       IntPredicate isGivenUp = node -> (bits >> node & 1) == 1;
       assertThat(
-              givesLease(ofGivenUp, isGivenUp)
+              (givesLease(ofGivenUp, isGivenUp) || keepsIdentity(ofGivenUp, isGivenUp, true))
                   && keepsIdentity(ofSurvivors, isGivenUp.negate(), true))
           .withFailMessage(() -> ofGivenUp.cluster().members() + " split as " + bits)
           .isFalse();

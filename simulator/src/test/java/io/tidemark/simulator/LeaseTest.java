@@ -141,6 +141,29 @@ class LeaseTest {
   }
 
   @Test
+  void halvesThatGiveEachOtherUpGoOnUnderDifferentIdentities() {
+    boot(Map.of("horizon", "5s"), 0, 1, 2, 0, 1, 2);
+    cutOff(far);
+    giveUpTheFarSide();
+    List<Integer> first = near;
+    near = far;
+    far = first;
+    giveUpTheFarSide();
+
+    assertThat(((Receipt.Saved) receiptFrom(near.get(0))).identity())
+        .isNotEqualTo(((Receipt.Saved) receiptFrom(far.get(0))).identity());
+  }
+
+  @Test
+  void clocksThatAreAsWideAsTheHorizonGetALease() {
+    boot(Map.of("horizon", "5s", "max_uncertainty", "5s"), 0, 1, 2);
+    world.machines().forEach(machine -> machine.setClock(0, 2_400 * MILLI, 0));
+    world.runFor(10 * SECOND);
+
+    assertThatAllAreSavedBy(0);
+  }
+
+  @Test
   void aMinoritySaysWhyItRefusesAndTakesEventsAgainOnceTheCutHeals() {
     boot(Map.of("horizon", "5s"), 0, 1, 2, 3, 4, 5, 0);
     Cancellable cut = cutOff(far);
