@@ -32,3 +32,11 @@ A script that changes something keeps its key in its change, as before. That is 
 - While a lane has no majority, no barrier passes. Nobody can then tell whether a file was sent, and `send` says so.
 - The record of a loss has no keys. A node that starts from it asks a peer for them. A restore from the cold store starts without any.
 - The table is written whole with `members/layout`, twice a minute by default. It is bounded by 64,000 uses for each kind of operation, and half of that for one token.
+
+## What a review found
+
+A node that started from the record of a loss answered before any keys had come, and two emptied nodes took each other's empty tables for whole. A peer now sends only the stretch that it has itself.
+The node gives no answer while a peer shows that it has more. If none has for 5 s, as after a restore from the cold store, it goes on with what it has. The test is `twoNodesThatStartFromTheRecordOfALossDoNotTakeEachOthersWord`.
+
+A wrong guess: that keys from just before a loss, which no table on a disk has yet, would be forgotten. They were kept, in the simulator and on three real nodes that lost two disks.
+With 32,000 entries `members/layout` had 3.3 MB, finals were 184 ms behind, and an emptied node got the table.

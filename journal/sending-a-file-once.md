@@ -41,3 +41,13 @@ It took 137 s, nearly all for those 100,000 look-ups, on three cores that anothe
 
 `Total,22.50` is a valid payment, and Total is a real merchant. A label alone would refuse that merchant, and a sum alone the rows 10, 20, 30. So it takes two of three signs: label, sum and last place.
 This is a guess, but it only ever refuses or warns, and `--no-totals` overrules it. Dropping such a row by ourselves would lose a real payment in silence.
+
+## What a review found
+
+- In a real stall, `--again` sent a file unnoted, and then printed that a repeat counts nothing twice. The repeat was sent as new. It now gives the `--sent` for a repeat, as for a pipe.
+  Sending without `--again` can't be made safe there, since the stalled lane may hold another run's claim.
+- After an interrupted `--again` of several files, a repeat with that option counted the first ones once too often, and one without it skipped the rest. It now takes one file.
+- Two equal payments of a merchant called Total were refused. The key of the row above is now no label.
+
+Counts were exact for two runs at once, and for a run that was paused for over a horizon while another finished its file, both with a `grace` of 3 s. A repeat sent nothing after the loss of two disks of three, nor after a restore from the cold store just after the first run.
+On one node and three shared cores, five rows took 2.2 to 2.4 s, and 1.9 s with 0.3.0. 500,000 rows took 5.7 and 6.8 s, against 7.2 and 5.5 s. The versions did not run in turn.
