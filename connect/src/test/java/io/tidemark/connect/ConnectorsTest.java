@@ -145,7 +145,7 @@ class ConnectorsTest {
           stamped
               ? ", 'earliest': %d, 'latest': %d".formatted(now() - 500_000, now() - 400_000)
               : "";
-      produce(key, "{'kind': 'authorization', 'amount': %d%s}", cents, stamp);
+      produce(key, "{'kind': 'authorization', 'amount': %d, 'vpn': true%s}", cents, stamp);
       sentCents.merge(key, cents, Long::sum);
     }
     return true;
@@ -177,9 +177,11 @@ class ConnectorsTest {
     await("the worker", () -> kafka.tryToAdd("in", sink) && kafka.tryToAdd("out", source));
     String view =
         """
-        CREATE VIEW busy AS SELECT id, COUNT(*) AS n
+        ALTER TABLE events ADD vpn BOOLEAN;
+        CREATE VIEW busy AS SELECT id, COUNT(*) AS n, SUM(amount) / 2 + 0.25 AS fraction,
+          SUM(amount) FILTER (WHERE NOT vpn) AS nothing
         FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
-        WHERE key = 'm1' GROUP BY id, window_start, window_end HAVING n > 0
+        WHERE key = 'm1' AND vpn GROUP BY id, window_start, window_end HAVING n > 0
         """;
     new MembersClient(cluster.addresses(), null, null)
         .runSql(view.getBytes(StandardCharsets.UTF_8), "busy", new PrintWriter(new StringWriter()));
