@@ -49,3 +49,16 @@ At first, checking a partial took 18 more bytes of garbage for each entry. A pla
 
 `reference/bounds.py` states the bounds and grades. Wherever a window has up to four doubtful events, it also tries every choice by SQL's rules alone, and requires the bounds to hold and the exact cases to be exact.
 `RandomViewsTest` compares random formulas with it, and their values with DuckDB. The simulator has a model of its own, and clause 140 of `check/` runs a view with ratios, extremes and an offset through faults.
+
+## What a review found
+
+| Found | Now |
+|---|---|
+| `Bounds` gave nullable `BigDecimal`s, so a program for 0.3.0 no longer compiled. The record of the Java API lacked the types of views | `value()`, `low()` and `high()` are whole numbers again, and throw for NULL or a fraction, as `sum()` does beyond 64 bits. The record has those types |
+| A client of 0.3.0 reads a plan before it asks a node. For a new view it said "Found 3600000000 where less than 175 belongs", and much the same for a boolean field | A plan has its version after the part that such a client reads, and the greeting names the boolean. Both tell it to upgrade |
+| The web page ignored the offset, so a day's alert at local midnight showed only at midnight UTC | Fixed |
+| Four released formats had been recorded again. Every byte of 0.3.0 kept its meaning, but new ones could appear | Their versions have risen, and the old records are back |
+
+No wrong value, bound or grade was found. Two runs on three real nodes had 24 of `RandomCase`'s views each, which five scripts replaced, with other offsets, keys and rules, while a node was killed.
+Their alerts, over 1,300, were the reference's and the audit's. With under 200 events a run, nothing spilled there: only the simulator and `replay`'s tests cover that.
+Views that 0.3.0 had saved gave its values to the same Java program, rebuilt or not. Their own text, run again, kept their counts, though it gave one of them a new version.
