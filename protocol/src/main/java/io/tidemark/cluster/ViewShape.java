@@ -27,38 +27,51 @@ public record ViewShape(
   /** The same for integers. */
   public static final int COMPUTED_INTEGER = -2;
 
-  /** The plans of {@code VIEW_PLAN} 1 begin with their step, which is never this. */
-  private static final int VERSION_MARK = 0;
+  /**
+   * Every plan begins as in {@code VIEW_PLAN} 1, so that a client of that time gets far enough to
+   * be told to upgrade. This follows in version 2, where version 1 has a condition's tag of 0 to 4.
+   */
+  private static final int VERSION_MARK = 5;
 
   public static boolean isOfFirstVersion(WireReader plan) {
+    readStart(plan);
     return plan.varint() != VERSION_MARK;
   }
 
   public static ViewShape read(WireReader in) {
-    long first = in.varint();
-    boolean isMarked = first == VERSION_MARK;
-    long stepMicros = isMarked ? in.varint() : first;
-    long sizeMicros = in.varint();
-    long offsetMicros = isMarked ? in.varint() : 0;
-    List<Integer> keyColumns = in.list(from -> from.natural() + (isMarked ? COMPUTED_INTEGER : 0));
-    List<String> names = in.list(WireReader::string);
-    List<ValueType> types =
-        isMarked
-            ? in.list(from -> from.oneOf(ValueType.values()))
-            : Collections.nCopies(names.size(), ValueType.INTEGER);
-    if (types.size() != names.size()) {
+    ViewShape start = readStart(in);
+    int end = in.position();
+    if (in.varint() != VERSION_MARK) {
+      in.at(end);
+      return start;
+    }
+    long offsetMicros = in.varint();
+    List<Integer> keyColumns = in.list(from -> from.natural() + COMPUTED_INTEGER);
+    List<ValueType> types = in.list(from -> from.oneOf(ValueType.values()));
+    if (types.size() != start.valueNames.size()) {
       throw new MalformedException("A saved view must have one type for each of its values.");
     }
-    return new ViewShape(stepMicros, sizeMicros, offsetMicros, keyColumns, names, types);
+    return new ViewShape(
+        start.stepMicros, start.sizeMicros, offsetMicros, keyColumns, start.valueNames, types);
+  }
+
+  private static ViewShape readStart(WireReader in) {
+    long stepMicros = in.varint();
+    long sizeMicros = in.varint();
+    List<Integer> keyColumns = in.list(WireReader::natural);
+    List<String> names = in.list(WireReader::string);
+    List<ValueType> types = Collections.nCopies(names.size(), ValueType.INTEGER);
+    return new ViewShape(stepMicros, sizeMicros, 0, keyColumns, names, types);
   }
 
   public WireWriter writeTo(WireWriter out) {
-    return out.varint(VERSION_MARK)
-        .varint(stepMicros)
+    return out.varint(stepMicros)
         .varint(sizeMicros)
+        .list(keyColumns, (to, column) -> to.varint(Math.max(0, column)))
+        .list(valueNames, WireWriter::string)
+        .varint(VERSION_MARK)
         .varint(offsetMicros)
         .list(keyColumns, (to, column) -> to.varint(column - COMPUTED_INTEGER))
-        .list(valueNames, WireWriter::string)
         .list(valueTypes, (to, type) -> to.varint(type.ordinal()));
   }
 

@@ -12,6 +12,7 @@ import io.tidemark.result.AlertGrade;
 import io.tidemark.result.Bounds;
 import io.tidemark.time.Micros;
 import io.tidemark.views.sql.SqlChange;
+import io.tidemark.wire.WireReader;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,18 @@ class FirstPlansTest {
     assertThat(view().values(ofOneSignal())).containsExactly(Bounds.of(0, 0, 0), ONE, ONE);
     assertThat(ofOneSignal().grade(view().having())).isEqualTo(AlertGrade.CERTAIN);
     assertThat(SqlChange.compile(SQL, layout.schema(), layout.settings(), 0)).isEmpty();
+  }
+
+  /** Its client reads this much before it asks a node, which then tells it to upgrade. */
+  @Test
+  void aNewPlanBeginsAsThatReleaseExpects() {
+    run(SQL.replace("GROUP BY key", "GROUP BY key, SUBSTRING(device, 2)"));
+
+    WireReader plan = layout.schema().views().get(0).newest().view().plan();
+
+    assertThat(List.of(plan.varint(), plan.varint())).containsOnly(1_000_000L);
+    assertThat(plan.list(WireReader::natural)).containsExactly(ViewCatalog.KEY, ViewCatalog.ID);
+    assertThat(plan.list(WireReader::string)).containsExactly("a", "b", "c");
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.binary.Frame;
 import io.tidemark.binary.Welcome;
+import io.tidemark.event.Field;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
 import io.tidemark.server.limits.Lease;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
 
 /** Cuts one connection into frames, checks its hello, and hands the rest to {@link BinaryCalls}. */
 final class BinarySession extends ByteToMessageDecoder {
+  /** Earlier clients could not read the cluster's fields. */
+  private static final int FIRST_VERSION_FOR_BOOLEANS = 4;
+
   private static final Logger LOG = LoggerFactory.getLogger(BinarySession.class);
 
   /** A frame's type and call. */
@@ -240,6 +244,14 @@ final class BinarySession extends ByteToMessageDecoder {
       node.accessLog().denied(caller, client.connection(), "the binary protocol");
       closeWithError(
           Frame.ErrorCode.FORBIDDEN, "The token is missing or unknown. Ask the operator for one.");
+      return;
+    }
+    if (version < FIRST_VERSION_FOR_BOOLEANS
+        && node.host().layout().schema().fields().stream()
+            .anyMatch(field -> field.type() == Field.Type.BOOLEAN)) {
+      closeWithError(
+          Frame.ErrorCode.UNSUPPORTED_VERSION,
+          "This cluster has a BOOLEAN field. Upgrade the client to the node's release.");
       return;
     }
     try {

@@ -8,6 +8,8 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
+import io.tidemark.server.http.HttpTestClient;
+import io.tidemark.server.http.SavedEventsFixture;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.runtime.Permission;
@@ -32,6 +34,20 @@ class OldViewReadersTest {
           .asString()
           .contains("Upgrade");
       assertThat(alerts(cluster, Frame.VERSION)).asString().doesNotContain("Upgrade");
+    }
+  }
+
+  @Test
+  void oneThatKnowsNoBooleansIsToldToUpgradeOnceThereIsSuchAField(@TempDir Path dir)
+      throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady()) {
+      SavedEventsFixture.runSql(
+          new HttpTestClient(cluster.address(0), null), "ALTER TABLE events ADD vpn BOOLEAN");
+
+      try (RawClient client = new RawClient(cluster)) {
+        client.write(Frame.HELLO, 0, new WireWriter().varint(3).optional(null));
+        assertThat(client.readError(0)).contains("UNSUPPORTED_VERSION", "BOOLEAN", "Upgrade");
+      }
     }
   }
 

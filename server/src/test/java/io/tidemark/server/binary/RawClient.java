@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
 
 /** Writes frames by hand to a secure cluster's first node. */
 final class RawClient implements AutoCloseable {
@@ -17,8 +19,9 @@ final class RawClient implements AutoCloseable {
 
   RawClient(LocalCluster cluster) throws IOException {
     URI address = URI.create(cluster.address(0));
-    socket =
-        cluster.sslContext().getSocketFactory().createSocket(address.getHost(), address.getPort());
+    SSLContext tls = cluster.sslContext();
+    SocketFactory sockets = tls == null ? SocketFactory.getDefault() : tls.getSocketFactory();
+    socket = sockets.createSocket(address.getHost(), address.getPort());
     socket.setSoTimeout(60_000);
     write(ByteBuffer.allocate(Integer.BYTES).putInt(Frame.MAGIC).array());
   }
