@@ -260,7 +260,7 @@ public final class SeriesPolicy {
     Optional<Boundary> uncomputable =
         uncomputableBefore == Micros.BEGINNING
             ? Optional.empty()
-            : endOfAbsent(Boundary.ofTime(uncomputableBefore), sources, inStore);
+            : endOfAbsent(Boundary.ofTime(uncomputableBefore), sources, inStore, Ranges.NONE);
     return Stream.concat(Stream.concat(gapEnds, starts), uncomputable.stream())
         .reduce(Boundary::orLater);
   }
@@ -268,23 +268,29 @@ public final class SeriesPolicy {
   /**
    * A removal that counts only as far as no node has any of it: a lane's {@link
    * Coverage#unagreedRemoval}, or the start of an archive in the store. Up to 0.3.0, owners
-   * computed the windows before that start again if {@code keep} was raised.
+   * computed the windows before that start again if {@code keep} was raised. Entries whose loss was
+   * accepted are absent everywhere too, and show no removal.
    */
   Optional<Boundary> removedEverywhere(
       Sources sources, Optional<Boundary> startOfStore, Ranges inStore) {
-    return (catalog.id().kind() == SeriesKind.LANE
-            ? Optional.of(catalog.coverage().unagreedRemoval())
-            : startOfStore)
-        .flatMap(limit -> endOfAbsent(limit, sources, inStore));
+    return catalog.id().kind() == SeriesKind.LANE
+        ? endOfAbsent(catalog.coverage().unagreedRemoval(), sources, inStore, rules.lost(number))
+        : startOfStore.flatMap(limit -> endOfAbsent(limit, sources, inStore, Ranges.NONE));
   }
 
-  /** The end of the last gap before a limit that every member has said it has nothing of. */
-  private Optional<Boundary> endOfAbsent(Boundary limit, Sources sources, Ranges inStore) {
+  /**
+   * The end of the last gap before a limit that every member has said it has nothing of.
+   *
+   * @param explained a gap that lies within these positions does not count
+   */
+  private Optional<Boundary> endOfAbsent(
+      Boundary limit, Sources sources, Ranges inStore, Ranges explained) {
     Ranges elsewhere = sources.possible().with(catalog.doubtful()).with(inStore);
     return catalog.coverage().gapSpans().stream()
         .filter(gap -> gap.start().position() < limit.position())
         .map(gap -> new Span(gap.start(), gap.end().orEarlier(limit)))
         .filter(gap -> elsewhere.within(gap.range()).isEmpty())
+        .filter(gap -> !Ranges.of(gap.range()).without(explained).isEmpty())
         .map(Span::end)
         .reduce(Boundary::orLater)
         .filter(end -> sources.haveAnswered(membersWithDisks()));

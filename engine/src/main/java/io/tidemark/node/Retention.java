@@ -13,6 +13,7 @@ import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Format;
 import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -60,6 +61,7 @@ final class Retention {
   private final Clock clock;
   private final ClusterProgress progress;
   private final RemovedBefore removed;
+  private final SharedKeep shared;
   private final Target target;
   private final LongConsumer keepLocalFrom;
   private final StateSaver<HistoryAges> saver;
@@ -73,6 +75,7 @@ final class Retention {
       Clock clock,
       ClusterProgress progress,
       RemovedBefore removed,
+      SharedKeep shared,
       Target target,
       LongConsumer keepLocalFrom) {
     this.keepLocalFrom = keepLocalFrom;
@@ -80,6 +83,7 @@ final class Retention {
     this.clock = clock;
     this.progress = progress;
     this.removed = removed;
+    this.shared = shared;
     this.target = target;
     saver = new StateSaver<>(host, FILE);
     ages = load(host.disk());
@@ -104,11 +108,13 @@ final class Retention {
   /** A message is either a peer's request for our ages, or its answer to ours. */
   void receive(int from, WireReader in) {
     if (in.bool()) {
-      host.network().send(from, ages.writeTo(MessageTopic.RETENTION.message().bool(false)));
+      WireWriter answer = MessageTopic.RETENTION.message().bool(false);
+      host.network().send(from, shared.writeTo(ages.writeTo(answer)));
     } else {
       // The ages are counted from the last tick, so that the next does not add time twice.
       count();
       ages.merge(in, true);
+      shared.merge(in);
     }
   }
 
@@ -130,7 +136,7 @@ final class Retention {
       keepLocalFrom.accept(
           oldestLocal > 0 ? oldestLocal - settings.recomputeMicros() : Micros.BEGINNING);
     }
-    long expiredMicros = expiredBeforeMicros(settings);
+    long expiredMicros = shared.isInForce() ? expiredBeforeMicros(settings) : Micros.BEGINNING;
     removed.advance(Math.max(expiredMicros, target.foundRemovedBeforeMicros()));
     if (removed.micros() > Micros.BEGINNING) {
       target.markRemovedBefore(removed.micros());

@@ -470,6 +470,25 @@ class HistoryTest {
   }
 
   @Test
+  void anAcceptedLossWithinWhatOnlyOneNodeRemovedEndsNoHistory() throws IOException {
+    cluster.lost = Ranges.of(20, 30);
+    for (int holder : cluster.proper) {
+      appendEntries(cluster.node(holder).lane(), 20);
+      cluster.node(holder).lane().skipTo(boundary(30));
+      appendEntries(cluster.node(holder).lane(), 100);
+    }
+    node.history.removeBefore(SeriesKind.LANE, 70 * SECOND);
+    cluster.runSeconds(1);
+    TestNode restarted = cluster.restart(0);
+    cluster.runSeconds(40);
+
+    assertThat(restarted.history.foundRemovedBeforeMicros()).isEqualTo(Micros.BEGINNING);
+    assertThat(restarted.lane().coverage().present()).isEqualTo(Ranges.of(0, 20).with(30, 100));
+    assertThat(Catalog.open(node.disk, LANE).withoutOlderHistory(cluster.lost).coverage().present())
+        .isEqualTo(Ranges.of(0, 20).with(30, 100));
+  }
+
+  @Test
   void filesFromBeforeARemovalAreSetAsideUntilThisNodesOwnKeepPassesThem() throws IOException {
     appendEntries(node.lane(), 40);
     node.lane().skipTo(boundary(80));

@@ -15,6 +15,7 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Retention alone, under a wall clock that is believed whatever it says. */
@@ -29,6 +30,7 @@ class RetentionTest implements Clock {
   private boolean stalled;
   private final long[] marked = new long[3];
   private long knownBeforeMicros = Micros.NEVER;
+  private Set<Integer> unheard = Set.of();
   private long found = Micros.BEGINNING;
 
   RetentionTest() {
@@ -41,8 +43,10 @@ class RetentionTest implements Clock {
                   () -> progress.columnStored(0, stalled ? World.EPOCH_MICROS : passedMicros()));
           removedBefore[host.self()] = 0;
           var removed = new RemovedBefore(host, progress);
+          var shared = new SharedKeep(host, node -> !unheard.contains(node));
           Retention retention =
-              new Retention(host, this, progress, removed, new Recorder(host.self()), time -> {});
+              new Retention(
+                  host, this, progress, removed, shared, new Recorder(host.self()), time -> {});
           return (from, message) ->
               retention.receive(from, new WireReader(message, 1, message.length - 1));
         });
@@ -106,6 +110,19 @@ class RetentionTest implements Clock {
 
     assertThat(marked).containsOnly(removal);
     assertThat(removedBefore).containsOnly(0);
+  }
+
+  @Test
+  void aKeepThatAllHaveSharedGoesOnWithoutOneOfThemAlsoOnANewDisk() {
+    world.runFor(2 * KEEP);
+    world.machines().forEach(SimulatedMachine::crash);
+    unheard = Set.of(2);
+    world.machine(1).disk().wipe();
+    world.machine(0).start();
+    world.machine(1).start();
+    world.runFor(10 * SECOND);
+
+    assertThat(Arrays.stream(removedBefore, 0, 2)).allMatch(time -> time > World.EPOCH_MICROS);
   }
 
   @Test

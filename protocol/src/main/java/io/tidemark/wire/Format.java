@@ -19,6 +19,7 @@ public enum Format {
   PROGRESS_FILE(Scope.STORED, 8, 10),
   AGES_FILE(Scope.STORED, 8, 8),
   REMOVAL_FILE(Scope.STORED, 1, 1),
+  SHARED_KEEP_FILE(Scope.STORED, 1, 1),
   HOLDS_FILE(Scope.STORED, 8, 8),
   COVERAGE_FILE(Scope.STORED, 8, 9),
   SUSPECT_FILE(Scope.STORED, 8, 8),

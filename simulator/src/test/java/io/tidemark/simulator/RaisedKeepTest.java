@@ -96,6 +96,20 @@ class RaisedKeepTest {
     requireAllWholeWithTheOldWindow();
   }
 
+  /** The third node has the longer value in its file, and so does not talk to the others. */
+  @Test
+  void aShortKeepInMostClusterFilesRemovesNothing() {
+    saveOldWindow();
+    isRemovalSaved = true;
+    startWith("10s", world, world);
+    world.machine(2).kill();
+    world.runFor(30 * SECOND);
+
+    startWith("0", world, world);
+
+    requireAllWholeWithTheOldWindow();
+  }
+
   @Test
   void keepIsShortenedWhileAllDisksAreNearlyFull() {
     saveOldWindow();
@@ -251,6 +265,7 @@ class RaisedKeepTest {
       machine.disk().rollBackTo((isChosen ? later : earlier).machine(machine.node()).disk());
       if (!isRemovalSaved) {
         machine.disk().lose("retention/removed-before");
+        machine.disk().lose("retention/shared-keep");
       }
     }
     world.boot(this::open);

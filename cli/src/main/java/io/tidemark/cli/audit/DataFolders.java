@@ -10,6 +10,7 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.Catalogs;
+import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.history.cold.ColdStore;
@@ -17,6 +18,7 @@ import io.tidemark.host.Counters;
 import io.tidemark.host.Disk;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.UnusableFolderException;
+import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.SeenEntries;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.lane.store.QuarantinedSegments;
@@ -437,7 +439,16 @@ public final class DataFolders extends AuditSource {
     Catalogs all = catalogsAsSaved(node);
     return new Catalogs.OfFolder(
         disk(node).orElseThrow(),
-        id -> readsSetAside ? all.open(id).withOlderHistory() : all.open(id).withoutOlderHistory());
+        id ->
+            readsSetAside
+                ? all.open(id).withOlderHistory()
+                : all.open(id).withoutOlderHistory(lostOf(id)));
+  }
+
+  private Ranges lostOf(SeriesId id) {
+    return id.kind() == SeriesKind.LANE
+        ? MissingEntries.ranges(lostEntries(id.number()))
+        : Ranges.NONE;
   }
 
   private Catalogs catalogsAsSaved(int node) throws IOException {
