@@ -23,7 +23,7 @@ That time is a frontier, so one wrong clock can't move it either. A node deletes
 | Nodes propose the files' value once all agree | Older clients replay the layout's changes, and fail at one that they don't know. Every cluster with `keep` would have lost them at the upgrade, unasked |
 | The longest of all files, until `configure` | Every node must hear from every other, and one dead node stops all deletion |
 | A fixed setting, checked against the folder | A node that was upgraded with the wrong value could never be corrected |
-| **The greeting compares it** | One more term. A node with another value has no peers, so no checked clock and no frontier |
+| **The greeting compares it** | One more term. By itself that was not enough: see the review below |
 
 **Cost.** Once `configure` has set `keep`, disks that are full to the last byte can't shorten it, since no lane commits. The reserve of 256 MB keeps ordinary full disks from that state (`RaisedKeepTest.keepIsShortenedWhileAllDisksAreNearlyFull`).
 
@@ -47,6 +47,17 @@ In an earlier recording of that story, 0.3.0 was still not whole after two minut
 
 The simulator now also changes `keep`, and holds each 410 to a value that was in force. Of 320 seeds that were picked for a short `keep` or a node that deletes by itself, 135 with a cold store, one failed:
 506 with `--disasters --cold`, in which a slow store delayed two records of a loss by 15 and 12 s. It fails in the same way on 0.3.0, and looks like [a known bug](bugs/slow-store-prolongs-a-loss.md).
+
+## Review
+
+| Found | Fix |
+|---|---|
+| Folders of 0.3.0 were started on two nodes of three with `keep = "1s"`. After the files were corrected to `0`, a final was a 410 for good. Two nodes check each other's clocks, and their saved frontier was enough. Two of six did no harm | `SharedKeep`: the files' value counts once every member has been heard of with it. That is saved, so a dead node stops deletion only after an upgrade or an edit. Waiting for a new frontier would not have stopped a majority, and full disks give none |
+| An accepted loss inside a stretch that one node had once removed counted as a removal, and ended all earlier history | Such a gap no longer counts, in nodes and in the audit |
+| A manifest's start can pass pieces that the uploader may not delete yet. Each upload then began the next at once: 579 objects in a simulated minute, instead of 192 | Only pieces that may be deleted hurry it |
+
+One guess stays. If one node of 0.3.0 removed a stretch by itself, and every other copy of a part of it is lost without a record, that passes for a removal.
+Reading found no way for a frozen, given-up or unconfirmed node to delete early, since it stops `keep` before the changes that it knows. So deleting needs no permit.
 
 ## Wrong guesses
 

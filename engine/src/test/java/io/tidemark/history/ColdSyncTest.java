@@ -307,6 +307,30 @@ class ColdSyncTest extends ColdFixture {
     assertThat(dataBytes()).isLessThan(before / 2);
   }
 
+  /** As when {@code keep} is raised, and the nodes restart before the store has deleted all. */
+  @Test
+  void removedPiecesThatMayNotBeDeletedYetDoNotHurryTheUploads() throws IOException {
+    leaveOldEntries();
+    int usual = objectsAddedInAMinute();
+    for (TestNode node : holders()) {
+      node.history.markRemovedBefore(SeriesKind.LANE, 210 * SECOND);
+      node.lane().removeBefore(boundary(200));
+    }
+    cluster.runSeconds(30);
+    assertThat(stored(LANE).coverage().removed()).isEqualTo(boundary(200));
+
+    assertThat(objectsAddedInAMinute()).isBetween(usual / 2, usual * 3 / 2);
+  }
+
+  private int objectsAddedInAMinute() throws IOException {
+    int before = store.objects().size();
+    for (int step = 0; step < 1_200; step++) {
+      appendEverywhere(cluster.node(0).lane().coverage().end().position() + 1);
+      cluster.world.runFor(SECOND / 20);
+    }
+    return store.objects().size() - before;
+  }
+
   @Test
   void aManifestsStartTellsANodeThatHasForgottenTheRemoval() throws IOException {
     leaveOldEntries();

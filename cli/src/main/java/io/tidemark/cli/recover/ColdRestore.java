@@ -169,7 +169,7 @@ final class ColdRestore {
     situation
         .progress()
         .say(
-            "%s has the stored cluster's fixed settings. All others have their defaults, so it keeps history for ever, and has no mark_dir."
+            "%s has the stored cluster's fixed settings. All others have their defaults, so it has no mark_dir, and keeps history for ever unless `configure` had set keep."
                 .formatted(dir.resolve(ClusterFile.NAME)));
   }
 

@@ -586,7 +586,8 @@ public final class ColdSync {
     upload.span().ifPresent(span -> adjustWait(span, upload.pieceBytes()));
     Ranges rest = round.due.without(passedOver).within(unstored());
     boolean isUndisturbed = newest.stored().sequence() == sequenceAtLastRound;
-    if ((isUndisturbed && !rest.isEmpty()) || (isOwn && newest.stored().hasExpiredPieces())) {
+    if ((isUndisturbed && !rest.isEmpty())
+        || (isOwn && newest.stored().hasExpiredPieces(policy.keptFromMicros()))) {
       endRound(0);
       roundAtMicros = context.nowMicros() - rank() * cold.turnMicros();
       return;

@@ -134,9 +134,11 @@ public record Manifest(
     return coverage;
   }
 
-  /** Whether {@code keep} has passed more pieces than one manifest can give up. */
-  boolean hasExpiredPieces() {
-    return !refs.isEmpty() && refs.get(0).range().until() <= removed.position();
+  /** Whether more removed pieces lie before that time than one manifest can give up. */
+  boolean hasExpiredPieces(long keptFromMicros) {
+    return !refs.isEmpty()
+        && refs.get(0).range().until() <= removed.position()
+        && refs.get(0).span().end().isBefore(keptFromMicros);
   }
 
   /** The id of the upload that made the manifest with that number, if it is still known. */
