@@ -37,5 +37,7 @@ On four real processes, three were reverted to their folders of an earlier stop.
 
 ## What is left
 
-News is judged by the sender's monotonic clock. If the network holds a message back until after a revert, and every node that knew its entry earlier is lost, the receiver's trail may date the loss too late. This is from reading.
+News is judged by the sender's monotonic clock. If the network holds a message back until after a revert, and every node that knew its entry earlier is lost, the receiver's trail may date the loss too late. A review [showed that in simulation](bugs/late-gossip-cuts-a-rollback-too-late.md).
 The models leave the search out: `poll.pml` checks that a lane stops, and not where it is cut.
+
+With no usable trail the lane keeps only its first entry, and its older entries are dropped without a copy in `given-up/`. Earlier windows become incomplete, but keep their sums and events in the archives (`UndatedRollbackTest`).

@@ -10,6 +10,7 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.recovery.loss.DiskLoss;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -148,6 +149,32 @@ class RollbackDateTest {
     assertThat(cluster.node(0).lossRecords().endingsOf(0))
         .singleElement()
         .satisfies(ending -> assertThat(ending.kept()).isLessThanOrEqualTo(committedInSnapshots()));
+  }
+
+  @Test
+  void gossipThatIsHeldUpUntilAfterTheRevertShouldNotMoveTheCut() throws IOException {
+    runLongTerm();
+    takeSnapshots();
+    long heldMicros = world.nowMicros() + 40 * SECOND;
+    hold(heldMicros);
+    IntStream.range(0, 10).forEach(turn -> changeLeaders());
+    world.network().slowSending(witness, 16 * SECOND);
+    world
+        .network()
+        .drop((from, to, message) -> from == witness && message[0] != MessageTopic.GOSSIP.code());
+    world.runFor(SECOND);
+    revert();
+    runWithoutWitness(heldMicros, 20 * SECOND);
+    world.runFor(20 * SECOND);
+
+    cluster.tellAll(Set.of(0, 1, 2, 3), DiskLoss.Declaration.ACCEPT_LOSS);
+    cluster.await("a record", () -> !cluster.node(0).lossRecords().agreed().isEmpty());
+    long kept = cluster.node(0).lossRecords().endingsOf(0).get(0).kept();
+    long committed = committedInSnapshots();
+
+    KnownBug.expectFailure(
+        "late-gossip-cuts-a-rollback-too-late",
+        () -> assertThat(kept).isLessThanOrEqualTo(committed));
   }
 
   /** Both runs begin the same term at the same entry, with the same bytes. */

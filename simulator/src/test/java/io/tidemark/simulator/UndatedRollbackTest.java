@@ -1,0 +1,71 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.host.MessageTopic;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.time.Cancellable;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lane has gone back, and no trail shows how far. */
+@Tag("slow")
+class UndatedRollbackTest extends LossStories {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlierWindowsAreIncompleteButKeepTheirEvents(boolean isWitnessEmptied) {
+    boot(4);
+    List<Integer> holders = IntStream.of(world.layout().holders(0)).boxed().toList();
+    int witness = IntStream.range(0, 4).filter(node -> !holders.contains(node)).sum();
+    long old = save(0, "old", 7);
+    world.runFor(150 * SECOND);
+    List<SimulatedDisk> snapshots =
+        world.machines().stream().map(machine -> machine.disk().snapshot()).toList();
+    world.runFor(5 * SECOND);
+    long lost = save(0, "lost", 8);
+    world.runFor(20 * SECOND);
+    world.machines().forEach(SimulatedMachine::crash);
+    world.runFor(2 * SECOND);
+    holders.forEach(node -> world.machine(node).disk().rollBackTo(snapshots.get(node)));
+    holders.forEach(node -> world.machine(node).disk().lose("progress/"));
+    holders.forEach(node -> world.machine(node).start());
+    world.runFor(60 * SECOND);
+
+    Cancellable onlyGossip =
+        world
+            .network()
+            .drop(
+                (from, to, message) -> from == witness && message[0] != MessageTopic.GOSSIP.code());
+    world.machine(witness).start();
+    world.runFor(5 * SECOND);
+    world.machine(witness).crash();
+    world.runFor(20 * SECOND);
+    onlyGossip.cancel();
+    if (isWitnessEmptied) {
+      empty(witness);
+    } else {
+      world.machine(witness).disk().lose("progress/");
+      world.machine(witness).disk().lose("history/archive-");
+      world.machine(witness).start();
+    }
+    world.runFor(10 * SECOND);
+    runTheCommand(Set.of(0, 1, 2, 3), 7);
+    awaitWhole();
+
+    assertThat(endingOf(0).kept()).isEqualTo(1);
+    assertThatNoAnswerIsFinal(lost);
+    assertIncomplete(old, 7);
+    var events = new Query.Events(world.layout().partitionOf(KEY), KEY, old, 10);
+    for (int owner : ownersOfKey()) {
+      assertThat(((Answer.Events) ask(owner, events)).events()).hasSize(1);
+    }
+  }
+}
