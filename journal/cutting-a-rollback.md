@@ -30,7 +30,7 @@ On four real processes, three were reverted to their folders of an earlier stop.
 
 ## What it costs
 
-- A fingerprint in each feed message that names an entry, and a flag and a fingerprint for each entry in gossip. Both are sent as differences from the frontier. Their effect on speed was not measured.
+- A fingerprint in each feed message that names an entry, and a flag and a fingerprint for each entry in gossip. Both are sent as differences from the frontier. In one calm simulation of 400 nodes, each node gossiped 55,144 bytes a second, against 54,054 in 0.3.0. Their effect on speed was not measured.
 - `progress/stored` has format 10. An older file's newest entry begins the trail, and is known by its frontier.
 - **If no trail shows a shared entry, the loss begins with the lane, or at its last accepted loss.** The old guess named fewer windows there, and was usually right. It takes one of these: every witness is away; the snapshot is older than every trail, as one from before the nodes' last run of 0.3.0 is; or the only proof is a cold store from which the lane has since parted.
 - A witness that was away at the snapshot may move the cut back to when it left.
