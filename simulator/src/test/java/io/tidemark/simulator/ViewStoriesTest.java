@@ -177,10 +177,11 @@ class ViewStoriesTest {
     end(subscribers, 20);
 
     run("DROP VIEW damaged");
-    // It is kept for half a minute, for the readers of its closing alerts.
-    world.runFor(40 * SECOND);
+    world.runFor(10 * SECOND);
     long messages = world.network().traffic(0).messages(MessageTopic.VIEWS);
     send(3, 40, 20);
+    // Its files stay for half a minute, for the readers of its closing alerts.
+    world.runFor(20 * SECOND);
     assertThat(world.network().traffic(0).messages(MessageTopic.VIEWS)).isEqualTo(messages);
     assertThat(world.machines()).allMatch(machine -> scratchOf(machine).isEmpty());
   }
