@@ -16,7 +16,8 @@ That ended [the state that had every aggregate of the last window](bugs/later-ha
 | The new view's `since` | With equal steps, nobody grades the old open step |
 | The old step's next edge | A daily rule keeps its one-second successor waiting until midnight |
 | The new step's next edge | A faulty one-second rule goes on firing until midnight if its successor is daily, and the successor's first result comes a day after that |
-| **The sooner of those two edges** | A long open step that gives way to a short one is never graded. `sql` says that counts start again |
+| The sooner of those two edges | This was built first. If the new edge is sooner, neither view has its window. When a minute gave way to 10 s, a payment after the statement that broke both rules raised no alert |
+| **The old step's edge if the new one's is no sooner, and else `since`** | A long open step that gives way to a short one is not graded up to `since`. `sql` names that time |
 
 ## Who finds the raised keys
 

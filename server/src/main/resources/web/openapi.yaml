@@ -496,6 +496,10 @@ paths:
                   fields: {$ref: "#/components/schemas/Fields"}
                   views: {$ref: "#/components/schemas/Views"}
                   restarted: {type: array, items: {type: string}, description: The views whose counts these statements have started again.}
+                  ungraded:
+                    type: array
+                    description: For those views, the time before `since` whose events no version grades, if there is any.
+                    items: {type: object, properties: {view: {type: string}, from: {type: integer, format: int64}, until: {type: integer, format: int64}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/fields:

@@ -10,6 +10,7 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,11 +99,20 @@ final class ViewSuccession {
     if (old != null && change.recounted().stream().anyMatch(old::isNamed)) {
       made = new SavedView(lastId, old.sinceMicros(), Math.max(begin, old.fromMicros()), revisions);
     } else if (old != null && hasVersions) {
-      // The old view grades its open step, unless the new one's alerts would wait for that.
-      long switchMicros = Math.min(shape(old).endFrom(begin), shape(made).endFrom(begin));
+      long switchMicros = switchMicros(old, begin, shape(made).endFrom(begin));
       made = new SavedView(lastId, begin, switchMicros, revisions);
     }
     views.add(made);
+  }
+
+  /**
+   * Earlier views grade their open step if that ends by the new one's first edge. If none does, the
+   * new one must have that edge's window, or nobody would grade the events until then.
+   */
+  private static long switchMicros(SavedView old, long beginMicros, long firstEdgeMicros) {
+    return LongStream.of(old.fromMicros(), shape(old).endFrom(beginMicros))
+        .filter(edge -> edge <= firstEdgeMicros)
+        .reduce(beginMicros, Math::max);
   }
 
   /** Clocks differ, but a name's statements begin in their order. */

@@ -119,6 +119,32 @@ class ViewVersionsTest {
   }
 
   @Test
+  void aShorterStepGradesThePaymentsBetweenItsStatementAndItsFirstEdge() {
+    String tumbling = SQL.replace("'60'", "'%1$d'");
+    startOfStep(60);
+    run(tumbling.formatted(60, 0, "key", "total > 100"));
+    Reader reader = new Reader(AlertPosition.before(0));
+    run(tumbling.formatted(10, 0, "key", "total > 100"));
+    pay("shop", 900);
+    world.runFor(20 * SECOND);
+
+    assertThat(reader.summaries()).containsExactly("2 shop certain 900", "2 shop none null");
+  }
+
+  @Test
+  void aVersionThatHasNotTakenOverYetLeavesTheOpenStepOfTheOneBeforeIt() {
+    startOfStep(60);
+    run(SQL.formatted(10, 0, "key", "total > 100"));
+    Reader reader = new Reader(AlertPosition.before(0));
+    pay("shop", 900);
+    run(SQL.formatted(60, 0, "key", "total > 100"));
+    run(SQL.formatted(20, 0, "key", "total > 100"));
+    world.runFor(20 * SECOND);
+
+    assertThat(reader.summaries()).containsExactly("1 shop certain 900", "3 shop none null");
+  }
+
+  @Test
   void aReaderWhoseSchemaIsBehindWaitsAtTheEndOfItsVersion() {
     run(SQL.formatted(60, 0, "key", "total > 100"));
     Layout[] known = {world.layout()};

@@ -61,6 +61,15 @@ public final class SqlCommand implements Runnable {
                   instant(view.get("first_window_end").asLong()),
                   instant(view.get("since").asLong() + view.get("size").asLong()));
         }
+        for (JsonNode gap : schema.path("ungraded")) {
+          if (gap.get("view").equals(view.get("name"))) {
+            options
+                .out()
+                .printf(
+                    "       No version grades the events from %s up to %s.%n",
+                    instant(gap.get("from").asLong()), instant(gap.get("until").asLong()));
+          }
+        }
       }
       options.out().println("The statements are in force.");
     }

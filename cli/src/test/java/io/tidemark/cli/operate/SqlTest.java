@@ -30,6 +30,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +109,22 @@ class SqlTest {
         .map(text -> text.contains("counts start again"))
         .containsExactly(false, false, false, true, false);
     assertThat(said.get(3)).contains("spend, version 4, since");
+    assertThat(said).noneMatch(text -> text.contains("No version grades"));
+  }
+
+  @Test
+  void itNamesTheOpenStepThatNoVersionGrades() throws Exception {
+    nodes = LocalCluster.start(new LocalSpec(dir).nodes(1).detached(true)).awaitReady().addresses();
+    String view =
+        """
+        CREATE OR REPLACE VIEW spend AS SELECT key, SUM(amount) AS total
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' %s))
+        GROUP BY key, window_start, window_end HAVING total > 1""";
+    long since = post(0, "/v1/sql", view.formatted("DAY")).at("/views/0/since").asLong();
+    Path script = Files.writeString(files.resolve("a.sql"), view.formatted("SECOND"));
+
+    assertThat(tidemark("sql", "--dir", dir, script).out())
+        .contains("No version grades the events from " + Instant.ofEpochSecond(since / 1_000_000));
   }
 
   @Test

@@ -111,7 +111,11 @@ public final class SqlCalls {
               ObjectNode json = Json.object();
               json.set("fields", fieldsOf(schema));
               json.set("views", viewsOf(schema));
-              restartedIn(schema, firstViewId).forEach(json.putArray("restarted")::add);
+              List<Schema.SavedView> restarted = restartedIn(schema, firstViewId);
+              restarted.stream()
+                  .map(Schema.SavedView::name)
+                  .forEach(json.putArray("restarted")::add);
+              json.set("ungraded", ungradedBefore(restarted, schema));
               return HttpReply.json(json);
             });
   }
@@ -134,14 +138,35 @@ public final class SqlCalls {
         .findFirst();
   }
 
-  /** The names of the views from that id on that have replaced another, and lack its counts. */
-  private static List<String> restartedIn(Schema schema, long firstViewId) {
+  /** The views from that id on that have replaced another, and lack its counts. */
+  private static List<Schema.SavedView> restartedIn(Schema schema, long firstViewId) {
     return schema.views().stream()
         .filter(view -> view.id() >= firstViewId)
         .filter(view -> view.sinceMicros() == view.revisions().get(0).fromMicros())
         .filter(view -> view.revisions().get(0).version() > 1)
-        .map(Schema.SavedView::name)
         .toList();
+  }
+
+  /** The times before those views began that no window of an earlier version covers. */
+  private static ArrayNode ungradedBefore(List<Schema.SavedView> restarted, Schema schema) {
+    ArrayNode list = Json.object().arrayNode();
+    for (Schema.SavedView view : restarted) {
+      List<Schema.EndedView> earlier =
+          schema.ended().stream().filter(old -> old.view().isNamed(view.name())).toList();
+      long fromMicros =
+          earlier.stream()
+              .filter(Schema.EndedView::hasWindows)
+              .mapToLong(Schema.EndedView::lastEndMicros)
+              .max()
+              .orElse((earlier.isEmpty() ? view : earlier.get(0).view()).sinceMicros());
+      if (fromMicros < view.sinceMicros()) {
+        list.addObject()
+            .put("view", view.name())
+            .put("from", fromMicros)
+            .put("until", view.sinceMicros());
+      }
+    }
+    return list;
   }
 
   /** If that is further off than callers wait, they are told when to ask again. */
