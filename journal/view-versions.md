@@ -53,3 +53,13 @@ A proposal that 0.3.0 rejected for its 8 MiB is still rejected, since the audit 
 ## The limit
 
 Only present views count against 8 MiB. All statements still have a limit, of 96 MiB, since a node that is behind gets them in one message of at most 128 MiB, and each node rewrites them at each change. That is about 400 changes of the largest view.
+
+## What a review found
+
+- **A window that nobody had,** as the first table says. The simulator's model takes the time of a switch from the schema, so it could not see that.
+- **With `keep` below a view's step, raised keys were never cleared.** The last window had ended before what is kept, and an owner that had restarted could not compute it again. So a drop or a replacement ended the stream with `removed`.
+  Now `keep` leaves what each view's newest window needs, which is at most one step more. The test is `ViewEdgesTest.aKeepBelowAViewsStepLeavesWhatItsRaisedKeysNeed`.
+- **Keys that 0.3.0 left raised stay so.** A `none` added to that history would never reach the readers who have passed it, and the others would get a different rest for the same id. The changelog has the step that releases them.
+
+On three real nodes, one name went through six statements under 0.3.0 and about twenty after the upgrade, with three kills, a drop and a kill of all.
+`views alerts` and a late reader got the same 303 alerts, and so did the audit. 25 ids of this release and 13 of 0.3.0 each gave exactly the rest, and 25 reads of keys equalled their alerts.

@@ -205,18 +205,23 @@ public final class ViewOwner {
   }
 
   /**
-   * Where {@code keep} may end history instead, so that views have results for as long as totals.
+   * Where {@code keep} may end history instead, so that views have results for as long as totals. A
+   * view's newest window stays even if it is older, since a statement may make it the last, whose
+   * raised keys are then needed.
    */
   public long neededFromMicros(long timeMicros) {
     long marginMicros = host.layout().settings().recomputeMicros();
     return plans
         .neededFrom(timeMicros)
         .mapToLong(
-            plan ->
-                plan.neededFromMicros(
-                        Math.min(
-                            timeMicros + marginMicros, plan.outline.endFrom(plan.lastEndMicros)))
-                    - marginMicros)
+            plan -> {
+              long newestEnd =
+                  Math.min(
+                      plan.startOf(plan.stepOf(knownBeforeMicros.getAsLong())),
+                      plan.outline.endFrom(plan.lastEndMicros));
+              return plan.neededFromMicros(Math.min(timeMicros + marginMicros, newestEnd))
+                  - marginMicros;
+            })
         .reduce(timeMicros, Math::min);
   }
 

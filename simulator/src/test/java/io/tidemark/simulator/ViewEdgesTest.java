@@ -18,6 +18,7 @@ import io.tidemark.result.AlertGrade;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.testkit.OldStatements;
+import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Stamp;
 import io.tidemark.views.sql.SqlChange;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where a view begins, where it ends, and how far it says that it has come. */
 @Tag("slow")
@@ -102,6 +104,28 @@ class ViewEdgesTest {
     pay(Event.authorization(id, "shop", 1));
     world.runFor(5 * SECOND);
     return eventsRead() - before;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeepBelowAViewsStepLeavesWhatItsRaisedKeysNeed(boolean isDropped) {
+    start(Map.of("horizon", "2s", "keep", "20s", "partitions", "3"));
+    world.runFor(120 * SECOND - world.nowMicros() % (120 * SECOND));
+    cluster.agree(compile(SQL.formatted("total", 120, 100).replace("'60'", "'120'")));
+    for (int second = 0; second < 350; second += 2) {
+      pay(Event.authorization("a" + second, "shop", 900));
+      world.runFor(2 * SECOND);
+    }
+    long from = world.nowMicros();
+    cluster.agree(isDropped ? compile("DROP VIEW spend") : change("spent", 1, 100));
+    world.machines().forEach(SimulatedMachine::crash);
+    world.machines().forEach(SimulatedMachine::start);
+    cluster.awaitWhole();
+    Reader reader =
+        new Reader(ViewOutline.newest(world.layout().schema(), "spend").orElseThrow(), from);
+    world.runFor(10 * SECOND);
+
+    assertThat(reader.lastEndMicros).as("the end of the alert that clears it").isGreaterThan(from);
   }
 
   @Test
