@@ -345,7 +345,7 @@ class ViewVersionsTest {
                           one.version(),
                           one.key().values().get(0),
                           one.grade().code(),
-                          one.named().get("total").value()))
+                          one.named().get("total").decimalValue()))
           .toList();
     }
 
