@@ -48,6 +48,9 @@ public final class RemoveGoneMembers {
 
   private OptionalInt identity = OptionalInt.empty();
 
+  /** Whether the operator was shown that nothing is at risk, and so has agreed to no loss. */
+  private boolean wasShownNoRisk;
+
   public RemoveGoneMembers(
       MembersClient client, List<String> names, boolean acceptLoss, RetryLoop waiting) {
     this.client = client;
@@ -93,6 +96,12 @@ public final class RemoveGoneMembers {
     return names.stream().filter(name -> !staying.contains(name)).toList();
   }
 
+  /** As {@link #declare}. If that forecast has nothing at risk, it fails once something is. */
+  public ObjectNode declareAsShown(Forecast shown) {
+    wasShownNoRisk = shown.risk().isEmpty() && !shown.risk().isUnfinished();
+    return declare();
+  }
+
   /** Returns once finals flow, and the nodes that can be removed have been. */
   public ObjectNode declare() {
     EventsAtRisk first;
@@ -102,7 +111,7 @@ public final class RemoveGoneMembers {
       return finish(refusal);
     }
     lost.addAll(first);
-    if (first.hasEvents()) {
+    if (first.hasEvents() && !wasShownNoRisk) {
       String doubt =
           client.status().hasNonNull("cold")
               ? "unless the cold store has them"
@@ -112,7 +121,7 @@ public final class RemoveGoneMembers {
     waiting.until(
         () -> {
           MembersResponse members = note(client.poll());
-          EventsAtRisk risk = tellAll(members, acceptLoss);
+          EventsAtRisk risk = tellAll(members, acceptLoss && !wasShownNoRisk);
           lost.addAll(risk);
           return awaited(members, risk);
         });

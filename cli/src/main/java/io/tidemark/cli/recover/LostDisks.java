@@ -24,13 +24,14 @@ final class LostDisks {
     // Finds the other nodes before the first one leaves.
     situation.members();
     var loss = situation.lossOf(nodes);
+    RemoveGoneMembers.Forecast forecast = loss.forecast();
     return new Plan(
         kind,
         nodes,
         situation.identityOption(),
-        costOf(situation, loss.forecast()),
+        costOf(situation, forecast),
         () -> {
-          ObjectNode outcome = loss.declare();
+          ObjectNode outcome = loss.declareAsShown(forecast);
           situation.local().ifPresent(local -> local.forget(loss.removedIn(outcome)));
           return outcome;
         });

@@ -5,18 +5,28 @@ import static io.tidemark.cli.operate.OperatorCalls.succeed;
 import static io.tidemark.cli.operate.OperatorCalls.tidemark;
 import static io.tidemark.cli.operate.OperatorCalls.until;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cli.members.MembersClient;
 import io.tidemark.cli.operate.OperatorCalls.Outcome;
+import io.tidemark.cli.recover.Plan;
+import io.tidemark.cli.recover.PlanKind;
+import io.tidemark.cli.recover.Plans;
+import io.tidemark.cli.recover.Situation;
 import io.tidemark.server.local.Folders;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -133,6 +143,30 @@ class RecoverTest {
     assertThat(refused.exit()).isEqualTo(3);
     assertThat(status(cluster, 0).get("incomplete")).isEmpty();
     assertThat(recover("lost", "london-0").out()).containsPattern("the lane of \\S+, from 2");
+  }
+
+  @Tag("slow")
+  @Test
+  void norDoesARunThatBeganWithSuchACode() throws Exception {
+    LocalCluster cluster = start();
+    saveUntilFinal(cluster, "before");
+    until(() -> calls.get(cluster.address(0) + "/v1/members").get("whole").asBoolean());
+    cluster.wipe(2);
+    until(() -> plans().findValuesAsText("plan").contains("lost"));
+    var situation =
+        new Situation(
+            Optional.of(dir()),
+            () -> new MembersClient(cluster.addresses(), null, null),
+            OptionalInt.empty(),
+            new PrintWriter(Writer.nullWriter()));
+    Plan cheap = new Plans(situation, Optional.empty()).named(PlanKind.LOST, List.of("london-0"));
+    assertThat(cheap.cost().losesEvents()).isFalse();
+    cluster.wipe(1);
+    List.of(1, 2).forEach(cluster::startNode);
+    until(() -> plans("lost", "london-0").at("/0/loses_events").asBoolean());
+
+    assertThatThrownBy(cheap.action()::get).hasMessageContaining("recover lost london-0");
+    assertThat(status(cluster, 0).get("incomplete")).isEmpty();
   }
 
   private Path dir() {
