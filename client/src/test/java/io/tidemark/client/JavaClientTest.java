@@ -352,8 +352,8 @@ class JavaClientTest {
       var signal = client.send(Event.signal("s", "held").withStamp(stamp));
       int identity = ((Receipt.Saved) signal.get()).identity();
       assertThat(identity).isNotZero();
-      assertThat(List.of(authorization.get(), signal.get()))
-          .containsOnly(new Receipt.Saved(stamp, identity));
+      assertThat(((Receipt.Saved) authorization.get()).identity()).isEqualTo(identity);
+      assertThat(List.of(authorization.get(), signal.get())).containsOnly(new Receipt.Saved(stamp));
       client.send(Event.authorization("b", "lonely", 7).withStamp(stamp)).get();
       assertThat(client.liftHold(client.homeNode(), "late").get()).isTrue();
 

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** What became of one copy. */
 public sealed interface Receipt {
   /**
-   * It is on a majority of its lane's disks.
+   * It is on a majority of its lane's disks. Two are equal if their stamps are.
    *
    * @param identity that of the cluster which has saved it. A restored cluster has another than its
    *     parent, and has none of what that saves afterwards. It is 0 if unknown
@@ -14,6 +14,16 @@ public sealed interface Receipt {
   record Saved(Stamp stamp, int identity) implements Receipt {
     public Saved(Stamp stamp) {
       this(stamp, 0);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Saved saved && stamp.equals(saved.stamp);
+    }
+
+    @Override
+    public int hashCode() {
+      return stamp.hashCode();
     }
   }
 
