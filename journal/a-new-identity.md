@@ -47,3 +47,10 @@ The heir then writes the parent's next manifests, as the parent would have. So i
 Over 48 seeds with `--cold --disasters`, 12 had a rehearsal, and none broke a promise.
 
 **Deleted.** `ColdGuard`, `ColdClaimant`, `ColdClaims`, `ColdTakeover`, the rule for two histories, and the steps to take a store back. A restore no longer waits 7 s, and a running cluster no longer makes three listings every 2 s.
+
+## A second reading, on real processes
+
+A real node that started beside a rehearsal on the same addresses took the rehearsal's changes from a greeting, before its engine ran. The real cluster then had the drill's view, and its `keep` of one hour.
+While no engine runs, a folder now takes changes only from its own identity. An empty node may still carry them from one to the other, which was not tried.
+
+Answers, cursors and streams' ids were the same in a rehearsal and in a child. A restore that was killed as its first folder changed identity ended with one identity. The heir deleted none of its parent's 56 objects before the word, and 53 after it.

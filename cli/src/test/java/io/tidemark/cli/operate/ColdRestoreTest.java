@@ -290,6 +290,42 @@ class ColdRestoreTest {
   }
 
   @Test
+  void aNodeOfTheParentThatStartsBesideARehearsalTakesNoneOfItsChanges() throws Exception {
+    LocalCluster cluster = start(3, "file:" + root.resolve("store"));
+    String parent = identityOf(cluster);
+    saveAFinal(cluster.address(0), "before");
+    uploadAll(cluster);
+    cluster.nodes().forEach(cluster::kill);
+    Path aside = Files.move(cluster.dir().resolve("data"), root.resolve("aside"));
+    recovered("cold-store", "--dir", cluster.dir());
+    Path sql =
+        Files.writeString(
+            root.resolve("view.sql"),
+            """
+        CREATE VIEW rehearsed AS SELECT key, COUNT(*) AS n
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
+        GROUP BY key, window_start, window_end;
+        """);
+    succeed("sql", "--dir", cluster.dir(), sql);
+    succeed("configure", "--dir", cluster.dir(), "keep=1h");
+
+    for (int node : cluster.nodes()) {
+      cluster.wipe(node);
+      Files.deleteIfExists(cluster.dataFolder(node));
+      Files.move(aside.resolve(cluster.cluster().name(node)), cluster.dataFolder(node));
+      cluster.startNode(node);
+      String status = cluster.address(node) + "/v1/status";
+      until(() -> calls.get(status).path("identity").asText().equals(parent));
+    }
+
+    saveAFinal(cluster.awaitReady().address(0), "after");
+    for (String node : cluster.addresses()) {
+      assertThat(calls.get(node + "/v1/views")).isEmpty();
+      assertThat(calls.get(node + "/v1/status").at("/settings/keep").asText()).isEqualTo("0");
+    }
+  }
+
+  @Test
   void aParentIsDeclaredEndedOnceAndOnlyForItsChild() throws Exception {
     String url = "file:" + root.resolve("store");
     LocalCluster live = start(1, url);

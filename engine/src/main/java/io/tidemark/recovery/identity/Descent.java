@@ -10,6 +10,14 @@ import io.tidemark.time.Micros;
  * @param joinsBeforeMicros as {@link Fork#joinsBeforeMicros}
  */
 public record Descent(int identity, long joinsBeforeMicros) {
-  /** Of a process whose engine does not run yet. */
+  /** Of a process that has no identity yet. */
   public static final Descent UNKNOWN = new Descent(SavedIdentity.NONE, Micros.BEGINNING);
+
+  /**
+   * Whether a folder with this identity takes that peer's changes while no engine runs. Another
+   * identity may be a rehearsal, and only the engine can tell whether the folder joins it.
+   */
+  public boolean admits(Descent peer) {
+    return identity == SavedIdentity.NONE || identity == peer.identity;
+  }
 }

@@ -14,6 +14,7 @@ import io.tidemark.lane.store.SavedCluster;
 import io.tidemark.membership.SavedChanges;
 import io.tidemark.recovery.folder.BadSectors;
 import io.tidemark.recovery.identity.ClusterDescription;
+import io.tidemark.recovery.identity.Descent;
 import io.tidemark.recovery.loss.LossRecords;
 import io.tidemark.recovery.loss.LossStore;
 import io.tidemark.server.runtime.ClockSpec;
@@ -26,6 +27,7 @@ import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.security.Tls;
 import io.tidemark.server.transport.LayoutRequest;
 import io.tidemark.server.transport.LayoutRequest.Shown;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -57,12 +59,19 @@ import org.slf4j.LoggerFactory;
  * restored.
  *
  * @param cluster the identity of the cluster whose layout that is, or {@link SavedIdentity#NONE}
+ * @param descent with the present identity of that cluster, if it is known
  * @param losses how many accepted losses that layout has come through
  * @param isFrozen whether it stopped while a loss was being recorded. A peer may then have a change
  *     that the record calls lost
  */
 record NodeIdentity(
-    Layout layout, int cluster, int losses, boolean isFrozen, int self, NodeEntry entry) {
+    Layout layout,
+    int cluster,
+    Descent descent,
+    int losses,
+    boolean isFrozen,
+    int self,
+    NodeEntry entry) {
   private static final Logger LOG = LoggerFactory.getLogger("Node");
   private static final int ASKED_AT_ONCE = 8;
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
@@ -85,7 +94,8 @@ record NodeIdentity(
     Optional<Layout> saved = saved(file, shared.founding(), name);
     Layout layout = saved.orElse(shared.founding());
     SavedLosses losses = saved.isPresent() ? savedLosses(file, name) : new SavedLosses(0, false);
-    var known = new Shown(layout, savedIdentity(file, name), losses.count());
+    Descent own = saved.isPresent() ? savedDescent(file, name) : Descent.UNKNOWN;
+    var known = new Shown(layout, savedIdentity(file, name), own, losses.count());
     if (layout.cluster().numberOf(name) < 0) {
       LOG.info("{}: Asking its peers for its place in the cluster.", name);
       known = awaitMembership(shared, name, known, listed);
@@ -102,6 +112,7 @@ record NodeIdentity(
       // The peers that this layout names may all have left, so those in the file are asked too.
       known =
           askPeers(shared, name, known)
+              .filter(newer -> own.admits(newer.descent()))
               .filter(newer -> !losses.isFrozen() || newer.losses() > losses.count())
               .orElse(known);
     }
@@ -111,6 +122,7 @@ record NodeIdentity(
     return new NodeIdentity(
         layout,
         known.identity(),
+        known.descent(),
         known.losses(),
         losses.isFrozen(),
         self,
@@ -158,6 +170,17 @@ record NodeIdentity(
                   .orElse(true)
           ? SavedIdentity.read(disk).number()
           : SavedIdentity.NONE;
+    } catch (IOException | DiskUnavailableException e) {
+      throw failedStart(folder, e);
+    }
+  }
+
+  /** Until the engine has read the records, it invites no current folder to join. */
+  private static Descent savedDescent(ClusterFile file, String name) {
+    Path folder = file.dataFolderFor(name);
+    try {
+      return new Descent(
+          SavedIdentity.readPresent(FolderDisk.forReading(folder)), Micros.BEGINNING);
     } catch (IOException | DiskUnavailableException e) {
       throw failedStart(folder, e);
     }
@@ -257,7 +280,10 @@ record NodeIdentity(
     return shared
         .coldStore()
         .flatMap(objects -> storedLayout(objects, shared.file(), name))
-        .map(stored -> new Shown(known.layout().upTo(stored.history()), SavedIdentity.NONE, 0))
+        .map(
+            stored ->
+                new Shown(
+                    known.layout().upTo(stored.history()), SavedIdentity.NONE, Descent.UNKNOWN, 0))
         .or(() -> answer);
   }
 
@@ -341,7 +367,13 @@ record NodeIdentity(
         .filter(one -> one.losses() == losses)
         .filter(one -> one.layout().version() > known.layout().version())
         .max(Comparator.comparingInt(one -> one.layout().version()))
-        .map(one -> new Shown(known.layout().upTo(one.layout().history()), one.identity(), losses))
+        .map(
+            one ->
+                new Shown(
+                    known.layout().upTo(one.layout().history()),
+                    one.identity(),
+                    one.descent(),
+                    losses))
         .orElse(known);
   }
 

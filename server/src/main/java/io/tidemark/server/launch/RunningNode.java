@@ -135,7 +135,9 @@ final class RunningNode implements NodeContext {
     network = new PeerNetwork(setup);
     network.greetAs(identity::cluster, identity::losses);
     network.greetWarily(peer -> mayRunElsewhere.test(peer));
-    network.showLayoutsTo(layout::adopt, any -> !identity.isFrozen());
+    network.greetWithDescent(identity::descent);
+    network.showLayoutsTo(
+        layout::adopt, peer -> !identity.isFrozen() && identity.descent().admits(peer));
     clients = new DefaultChannelGroup(thread);
     ClockSource clock = clock(entry.simulatedClock());
     faults =
@@ -262,11 +264,13 @@ final class RunningNode implements NodeContext {
   }
 
   private void stopEngine() {
+    if (engine != null) {
+      network.showLayoutsTo(setup.layout()::adopt, engine.descent()::admits);
+    }
     host.stop();
     engine = null;
     network.deliverTo((from, message) -> {});
     network.reportLostConnectionsTo(peer -> {});
-    network.showLayoutsTo(setup.layout()::adopt, any -> true);
     network.tellDuplicates(peer -> List.of());
   }
 

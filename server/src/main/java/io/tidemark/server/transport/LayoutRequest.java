@@ -26,8 +26,11 @@ import org.jspecify.annotations.Nullable;
 public final class LayoutRequest extends ChannelInboundHandlerAdapter {
   private static final int TIMEOUT_MILLIS = 3_000;
 
-  /** A layout, the identity of the cluster that has it, and how many losses that has accepted. */
-  public record Shown(Layout layout, int identity, int losses) {}
+  /**
+   * A layout, the founding and present identities of the cluster that has it, and how many losses
+   * that has accepted.
+   */
+  public record Shown(Layout layout, int identity, Descent descent, int losses) {}
 
   private final ClusterFile file;
   private final Tls tls;
@@ -107,7 +110,8 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
       for (byte[] message; !answer.isDone() && (message = frames.read(bytes)) != null; ) {
         if (greeting != null) {
           Layout layout = PeerHello.withHistory(new Layout(file.cluster()), message);
-          answer.complete(new Shown(layout, greeting.identity(), greeting.losses()));
+          answer.complete(
+              new Shown(layout, greeting.identity(), greeting.descent(), greeting.losses()));
         } else {
           check(PeerHello.decode(message), context.channel());
         }
