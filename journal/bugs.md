@@ -508,6 +508,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [late-deletion-loses-history](bugs/late-deletion-loses-history.md): A deletion that waited for the disk lost history that its node needed again
 - [late-disk-deletes-its-tail](bugs/late-disk-deletes-its-tail.md): A disk that came back after its loss was accepted deleted the last copies of saved events
 - [incomplete-window-lacks-a-survivors-event](bugs/incomplete-window-lacks-a-survivors-event.md): After several losses, an incomplete window lacks an event that a survivor had
+- [mark-misses-a-revert-past-a-restore](bugs/mark-misses-a-revert-past-a-restore.md): `mark_dir` misses a revert to before a restore
 - [late-final-seed-5601407](bugs/late-final-seed-5601407.md): A final takes 2.03 s beside a hung disk
 - [late-subscribers-never-catch-up](bugs/late-subscribers-never-catch-up.md): A thousand subscribers that had fallen behind did not catch up
 - [later-havings-stop-a-long-view](bugs/later-havings-stop-a-long-view.md): Many changes of HAVING within one window's size can stop a view
