@@ -25,7 +25,7 @@ final class WorkerFields {
 
   static ConnectException unsupported(String hidden, Throwable cause) {
     return new ConnectException(
-        "This version of Kafka Connect does not show %s, so records could be lost. Run the connector on workers of Kafka 4.4.0. The brokers need not change."
+        "This version of Kafka Connect does not show %s, so records could be lost. Run the connector on workers from Kafka 3.7 to Kafka 4.4.0. The brokers need not change."
             .formatted(hidden),
         cause);
   }
