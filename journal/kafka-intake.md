@@ -14,7 +14,7 @@ So ten classes read private fields, and it ran only on workers of 4.4.0. It pars
 | A source task that assigns partitions itself, as MirrorMaker's does | On paper. Nothing fences a task that stood still, and the command would need a way of its own to share partitions |
 | **A source task that joins `connect-NAME`** | Built. The group fences, the offsets stay where they are, and the command is the same loop |
 
-The risk was loading another plugin's converter. A plugin's class loader asks the worker's for what it lacks, and that finds converters by their full names. `WorkerVersionsTest` shows it on 3.7.2, 3.9.1 and 4.0.0, with a converter of its own. No converter for Avro or Protobuf was run.
+The risk was loading another plugin's converter. A plugin's class loader asks the worker's for what it lacks, and that finds converters by their full names. `WorkerVersionsTest` shows it on 3.7.2, 3.9.1 and 4.0.0, with a converter of its own.
 A first try used `getConfiguredInstance`, which configures `StringConverter` as if for headers, and fails.
 
 The price: a task sees none of its worker's settings. Users name the brokers and converters on the connector, and the check of the horizon assumes Kafka's five minutes for a dead worker.
@@ -47,8 +47,25 @@ Three of the old checks sent private requests to chosen brokers. The faults of t
 | A leader that does not know that it is deposed | Each replica's epoch | Any broker describes the topics, so another leader is soon named. The admin client is then replaced, since it would keep to the old one |
 | Records that wait for a stuck follower | The log's end, asked for as a debugging replica | A leader names the record with the highest timestamp only once that is replicated |
 
-The last is [weaker than before](bugs/unreplicated-record-goes-unnoticed.md). `describeProducers` would see only idempotent producers, and `describeLogDirs` needs a right on the whole cluster. Neither was tried.
+The last is [weaker than before](bugs/unreplicated-record-goes-unnoticed.md). `describeProducers` fills most of the gap, for idempotent producers. `describeLogDirs` needs a right on the whole cluster, and was not tried.
 Whether each partition has a task is no longer asked of the group: that each has a hold was checked already, and says more.
+
+## What a review found
+
+| Fault | Fix |
+|---|---|
+| A task that was thrown out of its group went on sending new records while its limit covered them, with arrival time for a whole horizon. A successor with another mapping sends them too, as other events | A task commits before it sends, if it has not done so for that purpose within 2 s |
+| The second group was `connect-NAME-settled`, which is the first group of a connector named `NAME-settled` | It is `connect-NAME.tidemark-copy` |
+| `consumer.override.bootstrap.servers` could name another Kafka than that of the letters, and no transaction spans two | Refused at the start |
+| A missing right to write transactions showed only at the first letter | The task asks as it starts |
+| A registry's outage made letters of sound records | The task waits, if the converter's failure has a network's as its cause |
+
+The last does not help Apicurio's Avro converter 2.5.3. Against a mock registry, a refused connection and a 503 both gave an exception of its own without a cause, and so a letter. Waiting on every failure would let one bad record stop all finals.
+That converter gave a `long` and a decimal of scale 0 unchanged. A double, a decimal of scale 2, a number over 64 bits, cut bytes and an unknown schema were each one letter. No converter for Protobuf was run.
+
+Tried on a real broker, and sound: SASL with a wrong and a right password, the manual's rights granted one by one, a log whose start was deleted past the offset, and a running connector of 0.3.0's manual whose plugin was replaced. That one failed at its start, named `kafka.bootstrap.servers`, and went on at its offset once it had that.
+The source needed no change for older workers: they have the fields that it reads, as `SourceVersionsTest` shows.
+Not tried: deposed leaders among more than two brokers, and an unclean election.
 
 ## Measured
 

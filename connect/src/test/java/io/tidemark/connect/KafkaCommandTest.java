@@ -19,6 +19,14 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -121,8 +129,49 @@ class KafkaCommandTest {
     }
   }
 
+  @Test
+  void itEndsBeforeItsFirstLetterIfItMayWriteNoTransaction() throws Exception {
+    String authorizer =
+        """
+        authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+        allow.everyone.if.no.acl.found=true
+        """;
+    try (Ledger ledger = startKafkaAndACluster(authorizer)) {
+      var ids = new ResourcePattern(ResourceType.TRANSACTIONAL_ID, "c", PatternType.PREFIXED);
+      var another =
+          new AccessControlEntry("User:another", "*", AclOperation.ALL, AclPermissionType.ALLOW);
+      ledger.admin.createAcls(List.of(new AclBinding(ids, another))).all().get();
+      while (ledger.admin.describeAcls(AclBindingFilter.ANY).values().get().isEmpty()) {
+        Thread.sleep(100);
+      }
+
+      assertThat(intake().waitFor()).isEqualTo(1);
+
+      assertThat(Files.readString(dir.resolve("log"))).contains("begin with 'connect-in-'");
+    }
+  }
+
+  @Test
+  void twoIntakesWithLikeNamesKeepOutOfEachOthersGroups() throws Exception {
+    try (Ledger ledger = startKafkaAndACluster()) {
+      ledger.write("events", 0, "shop", "{'kind': 'signal'}");
+      intake("--name=in-settled");
+      ledger.awaitCommitted("in-settled", 1);
+
+      intake();
+      ledger.write("events", 0, "shop", "{'kind': 'signal'}");
+
+      ledger.awaitCommitted("in", 2);
+      assertThat(Files.readString(dir.resolve("log"))).doesNotContain("was moved back");
+    }
+  }
+
   private Ledger startKafkaAndACluster() throws Exception {
-    kafka = new KafkaFixture(dir.resolve("kafka"));
+    return startKafkaAndACluster("");
+  }
+
+  private Ledger startKafkaAndACluster(String brokerSettings) throws Exception {
+    kafka = new KafkaFixture(dir.resolve("kafka"), brokerSettings);
     var spec = new LocalSpec(dir.resolve("cluster")).nodes(1).settings(Map.of("horizon", "10m"));
     cluster = LocalCluster.start(spec).awaitReady();
     kafka.createTopic("events", PARTITIONS);

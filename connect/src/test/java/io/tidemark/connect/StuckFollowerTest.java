@@ -83,13 +83,31 @@ class StuckFollowerTest {
 
   @Test
   void theHoldWaitsThoughAnOlderRecordHasALaterTimestamp(@TempDir Path dir) throws Exception {
+    assertThat(countOfAnUnreplicatedRecord(dir, true, false)).isOne();
+  }
+
+  @Test
+  void theHoldWaitsForAPartitionsFirstRecord(@TempDir Path dir) throws Exception {
+    assertThat(countOfAnUnreplicatedRecord(dir, true, true)).isOne();
+  }
+
+  @Test
+  void theHoldWaitsForAProducerThatIsNotIdempotent(@TempDir Path dir) throws Exception {
+    long count = countOfAnUnreplicatedRecord(dir, false, false);
+
+    KnownBug.expectFailure("unreplicated-record-goes-unnoticed", () -> assertThat(count).isOne());
+  }
+
+  /** Unless the partition is empty, it has a record with a later timestamp. */
+  private static long countOfAnUnreplicatedRecord(Path dir, boolean isIdempotent, boolean isEmpty)
+      throws Exception {
     var spec = new LocalSpec(dir.resolve("cluster")).nodes(1).settings(Map.of("horizon", "10m"));
     try (var kafka = new KafkaFixture(dir.resolve("kafka"));
         var cluster = LocalCluster.start(spec).awaitReady();
         var client = TidemarkClient.connect(new ClientConfig(cluster.addresses()));
         var producer =
             new KafkaProducer<>(
-                Map.of("bootstrap.servers", kafka.bootstrap()),
+                Map.of("bootstrap.servers", kafka.bootstrap(), "enable.idempotence", isIdempotent),
                 new StringSerializer(),
                 new StringSerializer())) {
       kafka.createTopic("dead", 1);
@@ -99,18 +117,28 @@ class StuckFollowerTest {
         await(kafka::hasWorkerJoined);
         kafka.startSecondBroker();
         await(() -> kafka.tryToCreate("events", Map.of(0, List.of(0, 1))));
-        long ahead = System.currentTimeMillis() + 1_000_000;
-        String signal =
-            "{\"kind\": \"signal\", \"sent\": " + System.currentTimeMillis() * Micros.MILLI + "}";
-        producer.send(new ProducerRecord<>("events", 0, ahead, "other", signal)).get();
-        await(() -> finalCount(client, send(producer)) > 0);
+        if (isEmpty) {
+          // Only a hold that moves lets this become final.
+          await(() -> hasCommitted(kafka));
+          finalCount(client, System.currentTimeMillis() * Micros.MILLI + 2 * Micros.SECOND);
+        } else {
+          long ahead = System.currentTimeMillis() + 1_000_000;
+          String signal =
+              "{\"kind\": \"signal\", \"sent\": " + System.currentTimeMillis() * Micros.MILLI + "}";
+          producer.send(new ProducerRecord<>("events", 0, ahead, "other", signal)).get();
+          await(() -> finalCount(client, send(producer)) > 0);
+        }
 
         kafka.setReplicationCut(true);
-        long count = finalCount(client, send(producer));
-
-        KnownBug.expectFailure(
-            "unreplicated-record-goes-unnoticed", () -> assertThat(count).isOne());
+        return finalCount(client, send(producer));
       }
+    }
+  }
+
+  private static boolean hasCommitted(KafkaFixture kafka) throws Exception {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.bootstrap()))) {
+      var offsets = admin.listConsumerGroupOffsets("connect-in").partitionsToOffsetAndMetadata();
+      return !offsets.get().isEmpty();
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.kafka;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import io.tidemark.time.Micros;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,9 @@ import org.slf4j.LoggerFactory;
 final class Bookmarks {
   private static final Logger LOG = LoggerFactory.getLogger(Bookmarks.class);
 
+  /** Well under the shortest session that brokers allow a consumer by default, which is 6 s. */
+  private static final long MEMBER_MICROS = 2 * Micros.SECOND;
+
   private static final class Place {
     final TopicId topic;
 
@@ -52,8 +56,8 @@ final class Bookmarks {
     /** What earlier tasks may have sent. Null until this one is about to send. */
     @Nullable SendLimit inherited;
 
-    /** Whether both groups show that a task with this mapping is at work. */
-    boolean isAnnounced;
+    /** When it last had both groups show that a task with this mapping is at work. */
+    long announcedAtMicros = Micros.BEGINNING;
 
     Place(TopicId topic) {
       this.topic = topic;
@@ -181,7 +185,7 @@ final class Bookmarks {
     place.next = offset;
     place.offset = Math.min(place.offset, offset);
     place.judgedBefore = Math.min(place.judgedBefore, offset);
-    place.isAnnounced = false;
+    place.announcedAtMicros = Micros.BEGINNING;
   }
 
   /** Such a record must not be sent, since it may have its letter. */
@@ -214,10 +218,12 @@ final class Bookmarks {
   /**
    * Returns once these partitions' limits in Kafka let this task send what is due until then. Kafka
    * refuses the commit from a consumer that was thrown out, so the next task reads every limit by
-   * which this one sends.
+   * which this one sends. A limit that need not rise is committed again now and then, so what this
+   * task sends was polled before the next one asked where the partition ends.
    */
   void raiseLimits(Set<TopicPartition> partitions, long untilMicros) {
     Map<TopicPartition, Bookmark> raised = new HashMap<>();
+    long nowMicros = MovingHold.monotonicMicros();
     for (TopicPartition partition : partitions) {
       Place place = place(partition);
       SendLimit noted = place.limit;
@@ -228,7 +234,7 @@ final class Bookmarks {
         place.inherited = before;
       }
       SendLimit limit = before.raisedTo(untilMicros);
-      if (!limit.equals(noted) || !place.isAnnounced) {
+      if (!limit.equals(noted) || place.announcedAtMicros < nowMicros - MEMBER_MICROS) {
         raised.put(partition, bookmark(place, place.offset, limit, null));
       }
     }
@@ -245,7 +251,7 @@ final class Bookmarks {
         (partition, bookmark) -> {
           Place place = place(partition);
           place.limit = bookmark.limit();
-          place.isAnnounced = true;
+          place.announcedAtMicros = nowMicros;
         });
   }
 

@@ -5,12 +5,19 @@ import static io.tidemark.kafka.EventRecords.malformed;
 import io.tidemark.json.JsonInput.Unfit;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
+import java.net.http.HttpTimeoutException;
+import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
@@ -32,6 +39,19 @@ final class ConverterFormat implements RecordFormat {
       super("The converter can't read the record: %.500s".formatted(cause), cause);
     }
   }
+
+  /** They say that a registry of schemas is out of reach, and nothing about the record. */
+  private static final List<Class<? extends Exception>> OUTAGES =
+      List.of(
+          RetriableException.class,
+          org.apache.kafka.common.errors.RetriableException.class,
+          SocketException.class,
+          SocketTimeoutException.class,
+          UnknownHostException.class,
+          HttpTimeoutException.class,
+          ClosedChannelException.class,
+          SSLException.class,
+          TimeoutException.class);
 
   private final Converter converter;
   private final String description;
@@ -86,11 +106,19 @@ final class ConverterFormat implements RecordFormat {
   private SchemaAndValue convert(ConsumerRecord<byte[], byte[]> record, byte[] bytes) {
     try {
       return inItsLoader(() -> converter.toConnectData(record.topic(), record.headers(), bytes));
-    } catch (RetriableException | org.apache.kafka.common.errors.RetriableException notNow) {
-      throw new RetriableException("The converter can't read records now.", notNow);
     } catch (RuntimeException e) {
+      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+        if (isOutage(cause)) {
+          throw new RetriableException("The converter can't read records now. " + cause, e);
+        }
+      }
       throw new Failure(e);
     }
+  }
+
+  /** Not any {@code IOException}, since decoders throw those for bad bytes too. */
+  private static boolean isOutage(Throwable failure) {
+    return OUTAGES.stream().anyMatch(type -> type.isInstance(failure));
   }
 
   private <T> T inItsLoader(Supplier<T> call) {

@@ -45,6 +45,7 @@ public class IntakeOptions extends TidemarkOptions {
   private static final String ALL_CLIENTS = "kafka.";
   private static final String CONSUMER = "consumer.override.";
   private static final String PRODUCER = "producer.override.";
+  private static final String SERVERS = "bootstrap.servers";
   private static final String SESSION_TIMEOUT = "session.timeout.ms";
 
   private static final int DEFAULT_HOLD_MS = 5_000;
@@ -169,6 +170,12 @@ public class IntakeOptions extends TidemarkOptions {
             fixed.name(),
             "With %s=%s, %s. Remove that setting.".formatted(fixed.name(), value, fixed.harm()));
       }
+    }
+    if (hasLetterTopic() && !Objects.equals(given.get(SERVERS), producer().get(SERVERS))) {
+      faults.put(
+          BROKERS,
+          "A dead letter is committed with its record's offset, so both must be in one Kafka. Name its brokers in %s, and remove %s and %s."
+              .formatted(BROKERS, CONSUMER + SERVERS, PRODUCER + SERVERS));
     }
     if (holdMs() < (time() == FilingTime.RECORD ? 1 : 0)) {
       faults.put(

@@ -24,8 +24,11 @@ import org.slf4j.LoggerFactory;
 final class KafkaClients implements KafkaOffsets {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaClients.class);
 
-  /** Added to the name of the consumer group, for the one that has the copies of its offsets. */
-  static final String COPIES_SUFFIX = "-settled";
+  /**
+   * Added to the name of the consumer group, for the one that has the copies of its offsets. No
+   * user's connector is likely to have such a name, as one may end in "-settled".
+   */
+  static final String COPIES_SUFFIX = ".tidemark-copy";
 
   private static final Duration TIMEOUT = Duration.ofMillis(TIMEOUT_MS);
 
@@ -57,6 +60,10 @@ final class KafkaClients implements KafkaOffsets {
 
   Consumer<byte[], byte[]> consumer() {
     return consumer;
+  }
+
+  void requireRightToWriteLetters() {
+    letters.requireRight();
   }
 
   /** The old one gives its partitions up first. */

@@ -91,6 +91,7 @@ public final class KafkaIntake implements AutoCloseable {
 
   /** Polls once, and deals with the records. It throws only if an operator must help. */
   public void step() {
+    kafka.requireRightToWriteLetters();
     Consumer<byte[], byte[]> consumer = kafka.consumer();
     Set<TopicPartition> wanted = intake.wanted();
     Set<TopicPartition> unwanted = new HashSet<>(consumer.assignment());

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -24,7 +25,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +44,12 @@ final class LetterWriter {
 
   private final KafkaAdmin admin;
   private final String name;
+  private final String group;
   private final NewTopic topic;
   private final Map<String, Object> settings = new HashMap<>();
+
+  /** About its own transactional id, which Kafka does not know yet, and may forbid. */
+  private CompletableFuture<?> firstQuestion = new CompletableFuture<>();
 
   /** Null until the first letter, and after a failure. */
   private @Nullable Producer<byte[], byte[]> producer;
@@ -64,10 +71,24 @@ final class LetterWriter {
     settings.put("acks", "all");
     settings.put("enable.idempotence", true);
     // The consumer group fences a task, so no other needs to know this.
-    settings.put("transactional.id", options.group() + "-" + UUID.randomUUID());
+    group = options.group();
+    String id = group + "-" + UUID.randomUUID();
+    settings.put("transactional.id", id);
     if (options.hasLetterTopic()) {
       // Its readers expect it from the start. Any failure shows again with the first letter.
       admin.client().createTopics(List.of(topic));
+      firstQuestion =
+          KafkaAdmin.plain(admin.client().describeTransactions(List.of(id)).description(id));
+    }
+  }
+
+  /** Throws once Kafka has said that it takes no transaction, and not only at the first letter. */
+  void requireRight() {
+    Throwable failure = firstQuestion.handle((found, cause) -> cause).getNow(null);
+    if (failure instanceof TransactionalIdAuthorizationException) {
+      throw new ConnectException(
+          "Kafka would refuse dead letters. Let the intake write transactional ids that begin with '%s-'."
+              .formatted(group));
     }
   }
 
@@ -86,7 +107,9 @@ final class LetterWriter {
       // First, so that a task that was thrown out of its group writes nothing.
       groups.forEach(group -> open.sendOffsetsToTransaction(offsets, group));
       for (DeadLetter letter : letters) {
-        open.send(recordOf(letter), (place, failure) -> noteRefusal(letter, failure, refusal));
+        open.send(
+            recordOf(letter, topic.name(), name),
+            (place, failure) -> noteRefusal(letter, failure, refusal));
       }
       open.commitTransaction();
     } catch (KafkaException | IllegalStateException e) {
@@ -115,7 +138,13 @@ final class LetterWriter {
     if (producer == null) {
       requireTopic();
       producer = newProducer();
-      producer.initTransactions();
+      try {
+        producer.initTransactions();
+      } catch (TimeoutException e) {
+        throw new KafkaException(
+            "No broker begins a transaction. With fewer than three, lower their transaction.state.log.replication.factor and transaction.state.log.min.isr.",
+            e);
+      }
     }
     return producer;
   }
@@ -152,13 +181,13 @@ final class LetterWriter {
    * A letter keeps its record's timestamp, unless Kafka's retention may delete it at once by that,
    * or the topic may refuse it.
    */
-  private ProducerRecord<byte[], byte[]> recordOf(DeadLetter letter) {
+  static ProducerRecord<byte[], byte[]> recordOf(DeadLetter letter, String topic, String name) {
     ConsumerRecord<byte[], byte[]> record = letter.record();
     long ageMs = System.currentTimeMillis() - record.timestamp();
     Long timestamp = ageMs >= 0 && ageMs < OLD_MS ? record.timestamp() : null;
     var written =
         new ProducerRecord<>(
-            topic.name(), null, timestamp, record.key(), record.value(), record.headers());
+            topic, null, timestamp, record.key(), record.value(), record.headers());
     Map.of(
             HEADER + "topic",
             record.topic(),

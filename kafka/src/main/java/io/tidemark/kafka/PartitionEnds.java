@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -45,6 +46,7 @@ final class PartitionEnds {
   private record Standing(End end, long sinceMicros) {}
 
   private final KafkaAdmin admin;
+  private final ProducerWatch producers;
   private final Map<TopicPartition, Leader> leaders = new ConcurrentHashMap<>();
   private final Map<TopicPartition, Standing> standing = new ConcurrentHashMap<>();
   private volatile Map<TopicPartition, TopicPartitionInfo> all = Map.of();
@@ -52,6 +54,7 @@ final class PartitionEnds {
 
   PartitionEnds(KafkaAdmin admin) {
     this.admin = admin;
+    producers = new ProducerWatch(admin);
   }
 
   /** See {@link KafkaOffsets#subscribed}. */
@@ -193,14 +196,36 @@ final class PartitionEnds {
     return still;
   }
 
+  private CompletableFuture<List<TopicPartition>> withRecordsBeyond(Map<TopicPartition, End> ends) {
+    return list(ends.keySet(), OffsetSpec.maxTimestamp())
+        .thenCompose(
+            newest ->
+                byTimestamps(ends, newest)
+                    .thenCombine(
+                        producers.withRecordsBeyond(ends, withoutThatSign(newest)),
+                        (some, more) ->
+                            Stream.concat(some.stream(), more.stream()).distinct().toList()));
+  }
+
+  /** Those in which a record of the present would not change what {@link #byTimestamps} sees. */
+  private static Set<TopicPartition> withoutThatSign(
+      Map<TopicPartition, ListOffsetsResultInfo> newest) {
+    long nowMs = System.currentTimeMillis();
+    return newest.entrySet().stream()
+        .filter(each -> each.getValue().offset() < 0 || each.getValue().timestamp() > nowMs)
+        .map(Map.Entry::getKey)
+        .collect(toSet());
+  }
+
   /**
    * A leader names the record with the highest timestamp only once that is replicated. It names
    * none either if the log is empty, or is all in remote storage.
    */
-  private CompletableFuture<List<TopicPartition>> withRecordsBeyond(Map<TopicPartition, End> ends) {
-    return list(ends.keySet(), OffsetSpec.maxTimestamp())
-        .thenApply(newest -> ends.keySet().stream().filter(each -> isHidden(each, newest)).toList())
-        .thenCompose(hidden -> list(hidden, OffsetSpec.earliest()))
+  private CompletableFuture<List<TopicPartition>> byTimestamps(
+      Map<TopicPartition, End> ends, Map<TopicPartition, ListOffsetsResultInfo> newest) {
+    List<TopicPartition> hidden =
+        ends.keySet().stream().filter(each -> isHidden(each, newest)).toList();
+    return list(hidden, OffsetSpec.earliest())
         .thenApply(
             starts ->
                 starts.entrySet().stream()

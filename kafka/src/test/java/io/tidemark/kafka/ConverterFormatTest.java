@@ -7,11 +7,19 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.AddedField;
 import io.tidemark.event.Event;
 import io.tidemark.event.Field;
+import java.io.EOFException;
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.ConnectException;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
+import java.net.http.HttpTimeoutException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLHandshakeException;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
@@ -70,6 +78,27 @@ class ConverterFormatTest {
         .hasMessageContaining("Unknown magic byte");
     assertThatThrownBy(() -> read(failing(new RetriableException("The registry is down."))))
         .isInstanceOf(RetriableException.class);
+  }
+
+  /** Converters wrap what their registry's client throws, and never ask for a retry themselves. */
+  @Test
+  void aRegistryThatIsOutOfReachMakesNoRecordMalformed() {
+    for (Exception outage :
+        List.of(
+            new ConnectException("Connection refused"),
+            new UnknownHostException("registry"),
+            new SocketTimeoutException("Read timed out"),
+            new HttpTimeoutException("request timed out"),
+            new IOException("Connection reset", new SocketException()),
+            new SSLHandshakeException("The certificate has expired."))) {
+      var wrapped = new DataException("Failed", new RuntimeException(outage));
+
+      assertThatThrownBy(() -> read(failing(wrapped)))
+          .isInstanceOf(RetriableException.class)
+          .hasMessageContaining(outage.getMessage());
+    }
+    assertThatThrownBy(() -> read(failing(new DataException("Cut short", new EOFException()))))
+        .isInstanceOf(DataException.class);
   }
 
   @Test

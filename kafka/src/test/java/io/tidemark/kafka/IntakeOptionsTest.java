@@ -11,6 +11,7 @@ import org.apache.kafka.common.config.ConfigException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IntakeOptionsTest {
   @ParameterizedTest
@@ -42,6 +43,17 @@ class IntakeOptionsTest {
     assertThatThrownBy(() -> options(Map.of(name, value)))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(remedy);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"consumer", "producer"})
+  void lettersCannotGoToAnotherKafkaThanTheOffsets(String client) {
+    String brokers = client + ".override.bootstrap.servers";
+
+    assertThatThrownBy(
+            () -> options(Map.of(brokers, "127.0.0.1:2", IntakeOptions.LETTER_TOPIC, "dead")))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContainingAll(brokers, "kafka.bootstrap.servers");
   }
 
   @Test

@@ -2,9 +2,11 @@ package io.tidemark.kafka;
 
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,24 @@ class RebalanceTest extends TaskFixture {
 
     assertThat(isSaved(eventOf(retried, List.of()))).isFalse();
     assertThat(committed).containsOnlyKeys(partition(1));
+  }
+
+  /** Its successor may have another mapping, and takes such a record for one that none has sent. */
+  @Test
+  void aTaskThatWasThrownOutSendsNoRecordThatItPollsAfterwards() throws Exception {
+    startCluster(1);
+    Task sink = sink(Map.of(), 0);
+    put(sink, plain(0, now()));
+    sink.commit();
+    // No session of a consumer is shorter.
+    Thread.sleep(6_000);
+    isThrownOut = true;
+    var written = plain(0, now());
+
+    assertThatThrownBy(() -> sink.put(List.of(written)))
+        .hasCauseInstanceOf(CommitFailedException.class);
+
+    assertThat(isSaved(eventOf(written, List.of()))).isFalse();
   }
 
   @Test
