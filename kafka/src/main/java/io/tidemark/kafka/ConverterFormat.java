@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
@@ -107,9 +108,11 @@ final class ConverterFormat implements RecordFormat {
     try {
       return inItsLoader(() -> converter.toConnectData(record.topic(), record.headers(), bytes));
     } catch (RuntimeException e) {
+      var causes = new StringJoiner(", caused by ");
       for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+        causes.add(cause.toString());
         if (isOutage(cause)) {
-          throw new RetriableException("The converter can't read records now. " + cause, e);
+          throw new RetriableException("The converter can't read records now. " + causes, e);
         }
       }
       throw new Failure(e);
