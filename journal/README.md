@@ -20,6 +20,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [marks-that-fail.md](marks-that-fail.md) | How is a damaged mark of what was synced told from one that a power cut has torn? |
 | [misleading-answers.md](misleading-answers.md) | When is a true answer still a wrong one: stale totals, windows before the start, a status that says all is well? |
 | [what-bench-could-not-see.md](what-bench-could-not-see.md) | How are recovery, missed pairs and narrow links measured? |
+| [fixes-since-0.3.0.md](fixes-since-0.3.0.md) | What did second readers and outside checks find in the changes that removed the causes of wrong answers? |
 | [founding.md](founding.md) | How do empty nodes tell a new cluster from one whose disks are missing? |
 | [gossip-shape.md](gossip-shape.md) | How do frontiers reach every owner without n x n messages? |
 | [distance.md](distance.md) | How is the way from a window's end to a subscriber kept short, also when packets are lost? |
