@@ -287,7 +287,17 @@ public final class SelfCheck {
     return detector.hasWorkedSince(node, Math.max(troubleSinceMicros, freshMicros))
         && !detector.isAway(node)
         && !needsToBeOut(node)
-        && detector.condition(node).level(kind) <= own.level(kind) - CLEAR_MARGIN;
+        && levelToBeat(detector.condition(node), kind) <= own.level(kind) - CLEAR_MARGIN;
+  }
+
+  /**
+   * A starved node's disk looks slow or quick by whether its writes happen to span its pauses. So a
+   * quick disk behind a late loop is no better place for a lane.
+   */
+  private static int levelToBeat(Condition other, Trouble kind) {
+    return kind == Trouble.SLOW_DISK
+        ? Math.max(other.level(kind), other.level(Trouble.STARVED))
+        : other.level(kind);
   }
 
   private boolean isWorseThanMost(Condition own, Trouble kind) {

@@ -9,12 +9,12 @@ import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The time to final while nodes are slow or starved, under load and with every answer checked. */
 @Tag("slow")
@@ -65,12 +65,14 @@ class ImpairedFinalsTest {
     }
   }
 
-  @Test
-  void norDoesStarvingAllNodesWithAnyOtherSeed() {
-    OptionalLong moving =
-        LongStream.rangeClosed(2, 30).filter(ImpairedFinalsTest::starvingAllMovesALane).findFirst();
+  @ParameterizedTest
+  @MethodSource("otherSeeds")
+  void norDoesStarvingAllNodesWithAnyOtherSeed(long seed) {
+    assertThat(starvingAllMovesALane(seed)).isFalse();
+  }
 
-    KnownBug.expectFailure("lanes-move-more-than-planned", () -> assertThat(moving).isEmpty());
+  static LongStream otherSeeds() {
+    return LongStream.rangeClosed(2, 30);
   }
 
   private static boolean starvingAllMovesALane(long seed) {
