@@ -342,6 +342,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [cut-off-node-never-gossips-again](bugs/cut-off-node-never-gossips-again.md): A node that was cut off during a restore stayed away for good
 - [cut-off-owner-wins-after-a-loss](bugs/cut-off-owner-wins-after-a-loss.md): After an accepted loss, a cut-off owner's old answer beat fresh ones
 - [cut-off-survivor-gives-final-zeros](bugs/cut-off-survivor-gives-final-zeros.md): After an accepted loss, all that a cut-off survivor had missed was read as final zeros
+- [cut-deletes-entries-without-a-copy](bugs/cut-deletes-entries-without-a-copy.md): A cut deleted committed entries without a copy in `given-up/`
 - [damage-in-the-last-write](bugs/damage-in-the-last-write.md): Damage to the journal's last write passed for a tear
 - [damage-takes-a-lane-behind-its-record](bugs/damage-takes-a-lane-behind-its-record.md): No record ended a lane that damage had taken back behind an earlier record
 - [damaged-lane-object-stops-uploads](bugs/damaged-lane-object-stops-uploads.md): A read of a damaged lane object stopped that lane's uploads
@@ -510,6 +511,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [incomplete-window-lacks-a-survivors-event](bugs/incomplete-window-lacks-a-survivors-event.md): After several losses, an incomplete window lacks an event that a survivor had
 - [mark-misses-a-revert-past-a-restore](bugs/mark-misses-a-revert-past-a-restore.md): `mark_dir` misses a revert to before a restore
 - [late-final-seed-5601407](bugs/late-final-seed-5601407.md): A final takes 2.03 s beside a hung disk
+- [late-gossip-cuts-a-rollback-too-late](bugs/late-gossip-cuts-a-rollback-too-late.md): Gossip that was held up past a revert cut the lane too late
 - [late-subscribers-never-catch-up](bugs/late-subscribers-never-catch-up.md): A thousand subscribers that had fallen behind did not catch up
 - [later-havings-stop-a-long-view](bugs/later-havings-stop-a-long-view.md): Many changes of HAVING within one window's size can stop a view
 - [later-header-saved-as-a-signal](bugs/later-header-saved-as-a-signal.md): A later header can be a valid signal

@@ -35,9 +35,22 @@ On four real processes, three were reverted to their folders of an earlier stop.
 - **If no trail shows a shared entry, the loss begins with the lane, or at its last accepted loss.** The old guess named fewer windows there, and was usually right. It takes one of these: every witness is away; the snapshot is older than every trail, as one from before the nodes' last run of 0.3.0 is; or the only proof is a cold store from which the lane has since parted.
 - A witness that was away at the snapshot may move the cut back to when it left.
 
+## How old is news?
+
+At first only the sender judged that, so [a message that was held up could move the cut](bugs/late-gossip-cuts-a-rollback-too-late.md). The options were weighed on paper.
+
+| Option | Verdict |
+|---|---|
+| A time in each message | Clocks may go back with the disks |
+| Any message whose sender has heard from this process | A ping goes to a random peer, and seldom can show that. Nor does it help a receiver that never restarted |
+| **Only the answer to a recent ping of this process** | The answer repeats the ping's run and monotonic time, so its age has a bound without a new field. The news is dated by the ping |
+
+Pings still bring newer entries, which are no news. So an answer names its news separately if that is an older entry. Otherwise each hop would stop about half of it.
+In `NewsOfLanesTest`, with 400 nodes, a trail's newest entry was 9.4 s old on average, and 35.6 s at most. We did not measure that before the change. A lane's holders and relays need no gossip for their trails.
+A node whose every round trip takes longer than news lasts gets none, which can only move a cut back.
+
 ## What is left
 
-News is judged by the sender's monotonic clock. If the network holds a message back until after a revert, and every node that knew its entry earlier is lost, the receiver's trail may date the loss too late. A review [showed that in simulation](bugs/late-gossip-cuts-a-rollback-too-late.md).
 The models leave the search out: `poll.pml` checks that a lane stops, and not where it is cut.
 
-With no usable trail the lane keeps only its first entry, and its older entries are dropped without a copy in `given-up/`. Earlier windows become incomplete, but keep their sums and events in the archives (`UndatedRollbackTest`).
+With no usable trail the lane keeps only its first entry, and its older entries [go to `given-up/`](bugs/cut-deletes-entries-without-a-copy.md). Earlier windows become incomplete, but keep their sums and events in the archives (`UndatedRollbackTest`).

@@ -15,7 +15,7 @@ Each change passed its author's tests, and was then read by someone else, who tr
 | Versions | After a change to a shorter step, one window belonged to neither version |
 | Keys | Two emptied nodes took each other's empty tables for whole, so a file could count again |
 | Kafka | A task that was thrown out could still send |
-| Trails | Nothing that was fixed. [Late gossip can move a cut](bugs/late-gossip-cuts-a-rollback-too-late.md) |
+| Trails | [Late gossip could move a cut](bugs/late-gossip-cuts-a-rollback-too-late.md) |
 | Expressions | No wrong value, but Java programs that read a view no longer compiled |
 
 One came from two changes meeting: an agreed `keep` is dangerous only once a rehearsal can send one. The readers' own fixes have had no further reader.

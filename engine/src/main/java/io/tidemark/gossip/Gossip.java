@@ -118,7 +118,7 @@ public final class Gossip {
     if (isAnswer) {
       failureDetector.answered(from, askedAt);
     }
-    progress.merge(in);
+    progress.merge(in, isAnswer ? askedAt : Micros.BEGINNING);
     changes.mergeSummary(from, in);
     failureDetector.merge(from, isAnswer, in);
     start.merge(in);
@@ -184,7 +184,7 @@ public final class Gossip {
   private WireWriter message(int type, long askersRun, long askedAtMicros) {
     WireWriter out =
         MessageTopic.GOSSIP.message().varint(type).int64(askersRun).int64(askedAtMicros);
-    progress.writeTo(out);
+    progress.writeTo(out, type == PONG);
     changes.writeSummary(out);
     failureDetector.writeTo(out);
     start.writeTo(out);

@@ -19,7 +19,7 @@ public record Sighting(CommitPoint entry, long fingerprint) {
   /** From a file of format 9 or less, where the frontier has to do. */
   static final long UNRECORDED = Micros.NEVER;
 
-  static Sighting read(WireReader in) {
+  public static Sighting read(WireReader in) {
     return read(in, CommitPoint.read(in));
   }
 
@@ -28,7 +28,7 @@ public record Sighting(CommitPoint entry, long fingerprint) {
     return new Sighting(entry, entry.frontierMicros() + in.zigzag());
   }
 
-  WireWriter writeTo(WireWriter out) {
+  public WireWriter writeTo(WireWriter out) {
     return writeFingerprint(entry.writeTo(out));
   }
 

@@ -52,22 +52,22 @@ public final class Trails {
   }
 
   /** Takes an entry that a feed has just brought, or that is {@linkplain #news news} to a peer. */
-  public void addNews(int lane, Sighting sighting, long nowMicros) {
+  public void addNews(int lane, Sighting sighting, long atMicros) {
     add(lane, sighting);
     News known = news.get(lane);
     if (known == null
         || !known.sighting.entry().merge(sighting.entry()).equals(known.sighting.entry())) {
-      news.put(lane, new News(sighting, nowMicros));
+      news.put(lane, new News(sighting, atMicros));
     }
   }
 
   /**
-   * That entry's sighting, if it came after that time. An older one may have been lost since, and a
+   * The newest sighting, if it came after that time. An older one may have been lost since, and a
    * peer that has seen the lane run on without it would put it in the wrong place.
    */
-  public Optional<Sighting> news(int lane, CommitPoint entry, long afterMicros) {
+  public Optional<Sighting> news(int lane, long afterMicros) {
     return Optional.ofNullable(news.get(lane))
-        .filter(known -> known.atMicros >= afterMicros && known.sighting.entry().equals(entry))
+        .filter(known -> known.atMicros >= afterMicros)
         .map(News::sighting);
   }
 

@@ -10,6 +10,7 @@ import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.SeenEntries;
 import io.tidemark.lane.Sighting;
 import io.tidemark.lane.Trails;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
@@ -47,19 +48,26 @@ class NewsOfLanesTest {
               .noteRead(node, new Sighting(new CommitPoint(0, round, 1, nowMicros), nowMicros));
         }
         ClusterProgress peer = nodes.get(random.nextInt(NODES));
-        tell(nodes.get(node), peer);
-        tell(peer, nodes.get(node));
+        tell(nodes.get(node), peer, false);
+        tell(peer, nodes.get(node), true);
       }
     }
 
     assertThat(nodes).allMatch(node -> node.seen().lanes().size() == NODES);
     assertThat(nodes.stream().mapToInt(node -> node.seen().unconfirmedLanes().size()).sum())
         .isLessThan(NODES);
+    for (ClusterProgress node : nodes) {
+      for (int lane = 0; lane < NODES; lane++) {
+        List<Sighting> trail = node.trails().of(lane).sightings();
+        assertThat(nowMicros - trail.get(trail.size() - 1).fingerprint())
+            .isLessThan(60 * Micros.SECOND);
+      }
+    }
   }
 
-  private static void tell(ClusterProgress from, ClusterProgress to) {
+  private void tell(ClusterProgress from, ClusterProgress to, boolean isAnswer) {
     WireWriter out = new WireWriter();
-    from.writeTo(out);
-    to.merge(new WireReader(out.toBytes()));
+    from.writeTo(out, isAnswer);
+    to.merge(new WireReader(out.toBytes()), isAnswer ? nowMicros : Micros.BEGINNING);
   }
 }

@@ -65,9 +65,9 @@ class TrailTest {
     trails.writeTo(saved);
     Trails restarted = Trails.read(new WireReader(saved.toBytes()));
 
-    assertThat(trails.news(0, sighting.entry(), 4 * SECOND)).contains(sighting);
-    assertThat(trails.news(0, sighting.entry(), 6 * SECOND)).isEmpty();
-    assertThat(restarted.news(0, sighting.entry(), 0)).isEmpty();
+    assertThat(trails.news(0, 4 * SECOND)).contains(sighting);
+    assertThat(trails.news(0, 6 * SECOND)).isEmpty();
+    assertThat(restarted.news(0, 0)).isEmpty();
     assertThat(restarted.of(0).sightings()).containsExactly(sighting);
   }
 

@@ -138,6 +138,18 @@ class RaisedKeepTest {
     requireAllWholeWithoutTheOldWindow();
   }
 
+  /** A limit: both stories leave one trimmed disk, and two without any history. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOnlyDiskThatIsLeftCannotShowWhetherTheOthersHadRemovedItToo(boolean haveAllRemoved) {
+    trimThenStartWith("0", haveAllRemoved ? new int[] {0, 1, 2} : new int[] {0});
+    restartWithout(1, "history/");
+    restartWithout(2, "history/");
+    world.runFor(40 * SECOND);
+
+    assertThat(askForOldWindow(0)).isInstanceOf(Answer.Removed.class);
+  }
+
   /** A backup has the oldest history, and what followed it has been removed everywhere. */
   @Test
   void aStretchThatAllHaveRemovedCountsAsRemovedAndOlderHistoryIsSetAside() {

@@ -10,7 +10,6 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.store.JournalReader;
 import io.tidemark.recovery.loss.DiskLoss;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -152,7 +151,7 @@ class RollbackDateTest {
   }
 
   @Test
-  void gossipThatIsHeldUpUntilAfterTheRevertShouldNotMoveTheCut() throws IOException {
+  void gossipThatIsHeldUpUntilAfterTheRevertDoesNotMoveTheCut() throws IOException {
     runLongTerm();
     takeSnapshots();
     long heldMicros = world.nowMicros() + 40 * SECOND;
@@ -170,11 +169,8 @@ class RollbackDateTest {
     cluster.tellAll(Set.of(0, 1, 2, 3), DiskLoss.Declaration.ACCEPT_LOSS);
     cluster.await("a record", () -> !cluster.node(0).lossRecords().agreed().isEmpty());
     long kept = cluster.node(0).lossRecords().endingsOf(0).get(0).kept();
-    long committed = committedInSnapshots();
 
-    KnownBug.expectFailure(
-        "late-gossip-cuts-a-rollback-too-late",
-        () -> assertThat(kept).isLessThanOrEqualTo(committed));
+    assertThat(kept).isLessThanOrEqualTo(committedInSnapshots());
   }
 
   /** Both runs begin the same term at the same entry, with the same bytes. */

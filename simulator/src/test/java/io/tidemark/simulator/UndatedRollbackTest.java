@@ -1,14 +1,18 @@
 package io.tidemark.simulator;
 
 import static io.tidemark.time.Micros.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.host.MessageTopic;
+import io.tidemark.lane.store.GivenUpEntries;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.time.Cancellable;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -21,11 +25,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UndatedRollbackTest extends LossStories {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void earlierWindowsAreIncompleteButKeepTheirEvents(boolean isWitnessEmptied) {
+  void earlierWindowsAreIncompleteButKeepTheirEvents(boolean isWitnessEmptied) throws IOException {
     boot(4);
     List<Integer> holders = IntStream.of(world.layout().holders(0)).boxed().toList();
     int witness = IntStream.range(0, 4).filter(node -> !holders.contains(node)).sum();
-    long old = save(0, "old", 7);
+    long old = save(0, "the old payment", 7);
     world.runFor(150 * SECOND);
     List<SimulatedDisk> snapshots =
         world.machines().stream().map(machine -> machine.disk().snapshot()).toList();
@@ -66,6 +70,15 @@ class UndatedRollbackTest extends LossStories {
     var events = new Query.Events(world.layout().partitionOf(KEY), KEY, old, 10);
     for (int owner : ownersOfKey()) {
       assertThat(((Answer.Events) ask(owner, events)).events()).hasSize(1);
+    }
+    for (int holder : holders) {
+      List<String> entries = new ArrayList<>();
+      GivenUpEntries.forEach(
+          world.machine(holder).disk().snapshotOf(GivenUpEntries.FOLDER + "/1"),
+          entry -> entries.add(new String(entry.bytes(), ISO_8859_1)));
+      assertThat(entries)
+          .as("given up on node %d", holder)
+          .anyMatch(one -> one.contains("the old payment"));
     }
   }
 }

@@ -61,7 +61,7 @@ public record LaneEnding(
    * @param isSeated whether its disk is one of the first holders'
    */
   public LogCut cut(
-      long keptHere, boolean isSeated, String stagedPath, Optional<String> givenUpFolder) {
+      long keptHere, boolean isSeated, String stagedPath, String givenUpFolder, boolean tookPart) {
     Optional<SkipPoint> skipTo = isSeated ? Optional.of(start) : Optional.empty();
     return new LogCut(
         lane,
@@ -70,7 +70,8 @@ public record LaneEnding(
         Terms.baseAt(sinceMicros),
         skipTo,
         stagedPath,
-        givenUpFolder);
+        givenUpFolder,
+        tookPart);
   }
 
   /**

@@ -11,8 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The entries that an accepted loss takes out of a disk which had no part in its record. Nothing of
- * them was salvaged, so they may be the last copies of saved events. No node reads them again.
+ * The entries that an accepted loss takes out of a disk. They may be the last copies of saved
+ * events. No node reads them again.
  *
  * <p>They lie in {@code given-up/N}, where N is the record's number, under the paths that they
  * would have in a data folder: chunks, and the journal's entries as {@link UnconfirmedEntries}. All

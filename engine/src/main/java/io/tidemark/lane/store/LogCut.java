@@ -17,7 +17,9 @@ import java.util.Optional;
  * @param givenUpBelowTerm nothing more is taken back from logs that were set aside, and end earlier
  * @param skipTo where a holder of the lane goes on from. What it lacks up to there is a gap
  * @param stagedPath the {@link StagedEntries} that follow the kept ones, if this disk has them
- * @param givenUpFolder where the dropped entries are saved, unless they have been salvaged
+ * @param givenUpFolder where the dropped entries are saved
+ * @param tookPart whether the record was made from this disk, so that its uncommitted entries have
+ *     been salvaged
  */
 public record LogCut(
     int lane,
@@ -26,7 +28,8 @@ public record LogCut(
     long givenUpBelowTerm,
     Optional<SkipPoint> skipTo,
     String stagedPath,
-    Optional<String> givenUpFolder) {
+    String givenUpFolder,
+    boolean tookPart) {
 
   /**
    * Brings the chunks to their new end, durably, and returns where the log goes on. It blocks.
@@ -37,8 +40,8 @@ public record LogCut(
       throws IOException {
     state.commit(Math.min(kept, state.lastCommittedBy(terms)));
     List<LaneState.Run> inJournal = new ArrayList<>(state.takeRunsBeforeSkips());
-    if (givenUpFolder.isPresent()) {
-      GivenUpEntries.save(disk, givenUpFolder.get(), catalog, kept, inJournal, state, chunkBytes);
+    if (!tookPart || dropsCommittedEntries(catalog, state)) {
+      GivenUpEntries.save(disk, givenUpFolder, catalog, kept, inJournal, state, chunkBytes);
     }
     inJournal.add(state.committedAfter(state.start().position()));
     inJournal.removeIf(run -> run.start().position() >= kept);
@@ -59,5 +62,13 @@ public record LogCut(
                 .orElse(SkipPoint.ORIGIN);
     catalog.skipTo(end.boundary());
     return end;
+  }
+
+  /** Chunks that end in the new generation were cut before a crash, and have only the salvage. */
+  private boolean dropsCommittedEntries(Catalog catalog, LaneState state) throws IOException {
+    return Math.max(state.committed(), catalog.coverage().end().position()) > kept
+        && Chunks.lastReadable(catalog, 0, Micros.NEVER)
+            .filter(last -> last.term() >= givenUpBelowTerm)
+            .isEmpty();
   }
 }

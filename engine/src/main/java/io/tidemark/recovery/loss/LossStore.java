@@ -124,7 +124,8 @@ public final class LossStore {
                         kept,
                         isSeated(ending, installing),
                         LossState.stagedPath(id, lane),
-                        installing.tookPart() ? Optional.empty() : Optional.of(givenUpFolder())));
+                        givenUpFolder(),
+                        installing.tookPart()));
               });
     }
     return cuts;

@@ -13,7 +13,6 @@ import io.tidemark.lane.store.SkipPoint;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -58,7 +57,7 @@ class LaneReplicaTest {
     var ending = new LaneEnding(0, 1, world.nowMicros(), 2, List.of(), SkipPoint.ORIGIN);
     world.runFor(SECOND);
     machine.kill();
-    cuts = List.of(ending.cut(2, false, "none", Optional.empty()));
+    cuts = List.of(ending.cut(2, false, "none", "given-up/1", true));
     machine.start();
     cuts = List.of();
     ending.begin(replicas[0].log, false);

@@ -961,7 +961,7 @@ class JournalTest {
       world.machine(0).kill();
       cuts =
           List.of(
-              new LogCut(0, 42, log().termEnds(), 0, Optional.empty(), "none", Optional.empty()));
+              new LogCut(0, 42, log().termEnds(), 0, Optional.empty(), "none", "given-up/1", true));
       disk().cutPowerAtChange(change);
       boolean[] synced = {false};
       // The cut is made at every start, until one has synced the journal after it.
@@ -985,6 +985,42 @@ class JournalTest {
     fill(100, 0);
     restart();
     assertThat(readAll()).hasSize(100).contains(42L, 1_043L).doesNotContain(43L);
+  }
+
+  @Test
+  void aParticipantSavesWhatItDropsAndNoSalvageWhereverThePowerFails() throws IOException {
+    for (int change = 1; change <= 90; change++) {
+      world = boot(change, Settings.DEFAULTS, 3);
+      fill(42, 0);
+      var staged = new StagedEntries(disk(), "staged", log().skipPoint(), 9);
+      staged.append(1_043, 1_043, new byte[200]);
+      SkipPoint start = staged.sync();
+      fill(100, 0);
+      world.machine(0).kill();
+      cuts =
+          List.of(
+              new LogCut(
+                  0, 42, start.terms(), 9, Optional.of(start), "staged", "given-up/1", true));
+      disk().cutPowerAtChange(change);
+      for (int turn = 0; turn < 2; turn++) {
+        world.machine(0).start();
+        journals[0].sync(() -> {});
+        world.runFor(SECOND);
+        disk().repair();
+        world.machine(0).crash();
+      }
+      cuts = List.of();
+      world.machine(0).start();
+      world.runFor(SECOND);
+
+      List<Long> saved = new ArrayList<>();
+      GivenUpEntries.forEach(disk().snapshotOf("given-up/1"), one -> saved.add(one.frontier()));
+      assertThat(saved)
+          .as("change %d", change)
+          .containsAll(LongStream.rangeClosed(43, 100).boxed().toList())
+          .doesNotContain(1_043L);
+      assertThat(readAll()).as("change %d", change).hasSize(43).endsWith(42L, 1_043L);
+    }
   }
 
   private void fillIdle(int count) {
@@ -1258,7 +1294,8 @@ class JournalTest {
                 0,
                 Optional.empty(),
                 "none",
-                Optional.empty()));
+                "given-up/1",
+                true));
     world.machine(node).kill();
     world.machine(node).start();
     cuts = List.of();

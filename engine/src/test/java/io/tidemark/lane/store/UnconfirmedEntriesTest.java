@@ -314,7 +314,8 @@ class UnconfirmedEntriesTest {
                 0,
                 Optional.empty(),
                 "none",
-                Optional.empty()));
+                "given-up/1",
+                true));
     world.machine(node).kill();
     world.machine(node).start();
     cuts = List.of();

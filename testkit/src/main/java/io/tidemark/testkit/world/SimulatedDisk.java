@@ -440,6 +440,15 @@ public final class SimulatedDisk implements Disk {
     return copy;
   }
 
+  /** A snapshot whose root is that folder. */
+  public SimulatedDisk snapshotOf(String folder) throws IOException {
+    SimulatedDisk copy = snapshot(path -> path.startsWith(folder + "/"));
+    for (String path : copy.paths()) {
+      copy.rename(path, path.substring(folder.length() + 1));
+    }
+    return copy;
+  }
+
   /** While this list stays equal, so does a snapshot of these paths. */
   public List<FileVersion> syncedVersions(Predicate<String> paths) {
     List<FileVersion> versions = new ArrayList<>();
