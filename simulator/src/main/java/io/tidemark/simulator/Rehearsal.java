@@ -124,7 +124,10 @@ final class Rehearsal {
     running.cancel();
     if (draws.oneIn(2)) {
       world.machines().forEach(SimulatedMachine::crash);
-      world.machine(draws.below(nodes.size())).disk().wipe();
+      // A cluster that loses its only disk needs another restore.
+      if (nodes.size() > 1) {
+        world.machine(draws.below(nodes.size())).disk().wipe();
+      }
       world.machines().forEach(SimulatedMachine::start);
     }
     long nowMicros = world.nowMicros();
