@@ -644,6 +644,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [raised-keep-leaves-finals-removed](bugs/raised-keep-leaves-finals-removed.md): With a cold store, a raised `keep` does not bring back finals whose events are still there
 - [read-of-a-future-view-window-halts-node](bugs/read-of-a-future-view-window-halts-node.md): A read of a view's window that had only just begun halted a node
 - [read-retry-collapse](bugs/read-retry-collapse.md): An overload of reads outlasted its cause
+- [reading-finals-seed-92008](bugs/reading-finals-seed-92008.md): An owner took over 30 s to give all its finals
 - [reads-of-open-window-exhaust-heap](bugs/reads-of-open-window-exhaust-heap.md): Eight reads at once of an open window ran an owner out of memory
 - [ready-before-finals-are-counted](bugs/ready-before-finals-are-counted.md): A restarted node said `ready` and `whole` while it counted a final again, for minutes
 - [ready-owner-refuses-empty-finals-under-hold](bugs/ready-owner-refuses-empty-finals-under-hold.md): After a restart under a hold, a ready owner refused old empty finals

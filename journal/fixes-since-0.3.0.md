@@ -36,4 +36,14 @@ A first run with `keep` failed, because the checkout was rebuilt under it with a
 - After two changes of identity in place, a resumed `/v1/results` gave an event without an `id`.
 - By reading, an empty node may still carry a rehearsal's changes to a real node.
 - One `recover lost` took 103 s on a crowded machine.
-- `simulate --cold --seeds 86` and `--cold --disasters --seeds 506` failed on 0.3.0, and still did on later builds.
+
+## Seeds that failed with a cold store
+
+Two had failed since 0.3.0, and two more did among 60 new seeds of each mode. None was a loss or a wrong answer. To see what a wait had hidden, we ran the slow ones once in a copy of the simulation that allows 120 s.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 86 | On 0.3.0, two look-ups got `unavailable` from an owner that had lost its archives and copied them back. Asked again, it said within 2.2 s that `keep` had removed their windows | It passes, perhaps only because its schedule has shifted |
+| 506, with `--disasters` | [A slow store prolongs the loss](bugs/slow-store-prolongs-a-loss.md). The longer run also showed a mistake of the checker: a loss undid a `DROP VIEW`, and the closing alert from before it was held to a version that the view got 54 s later | It still takes too long. The checker uses the version that the view had when it was dropped |
+| 91039 | The simulation emptied the only disk of a rehearsal, and waited for its uploads | A rehearsal of one node is only restarted |
+| 92008, with `--disasters` | [One owner reads its finals too slowly](bugs/reading-finals-seed-92008.md) | Open |

@@ -396,7 +396,8 @@ public final class ViewChecker {
       if (ended != null && last != null && ended.ending() == Schema.Ending.HANDS_OVER) {
         raised.put(view.name(), last);
       } else if (ended != null && last != null && ended.ending() == Schema.Ending.CLEARS) {
-        truth.cleared.put(ended.untilMicros() + 1, last);
+        List<Schema.Revision> revisions = view.revisions();
+        truth.clearAt(ended.untilMicros() + 1, last, revisions.get(revisions.size() - 1).version());
       }
     }
   }

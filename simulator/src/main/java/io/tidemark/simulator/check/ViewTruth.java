@@ -41,6 +41,9 @@ final class ViewTruth {
   /** By the end of its closing alerts, wherever a statement has put that. */
   final Map<Long, LastWindow> cleared = new TreeMap<>();
 
+  /** By the same ends. If a loss undoes that statement, the view may get later versions. */
+  private final Map<Long, Integer> closingVersions = new TreeMap<>();
+
   ViewTruth(NavigableMap<Long, Version> versions, long sinceMicros, List<Event> counted) {
     this.versions = versions;
     for (Event event : counted) {
@@ -67,15 +70,22 @@ final class ViewTruth {
 
   ViewResult result(List<Object> key, long end) {
     Version version = requireNonNull(versions.lowerEntry(first().endFrom(end))).getValue();
-    return version.model().result(key, eventsOf(key), end).with(origin(version, false));
+    return version.model().result(key, eventsOf(key), end).with(origin(version.number(), false));
+  }
+
+  void clearAt(long end, LastWindow last, int version) {
+    cleared.put(end, last);
+    closingVersions.put(end, version);
   }
 
   ViewResult closingAlert(List<Object> key, long end) {
-    return first().result(key, List.of(), end).with(origin(versions.lastEntry().getValue(), true));
+    return first()
+        .result(key, List.of(), end)
+        .with(origin(requireNonNull(closingVersions.get(end)), true));
   }
 
-  private ViewResult.Origin origin(Version version, boolean isClosing) {
-    return new ViewResult.Origin(version.number(), first().valueNames(), isClosing);
+  private ViewResult.Origin origin(int version, boolean isClosing) {
+    return new ViewResult.Origin(version, first().valueNames(), isClosing);
   }
 
   /** Its first alerts become changes from the grades in that window. */
