@@ -23,7 +23,7 @@ class EngineImportsTest {
           "history",
           "clock lane membership window join",
           "ingest gossip survey",
-          "route",
+          "route gateway",
           "owner",
           "recovery read liveview",
           "node",

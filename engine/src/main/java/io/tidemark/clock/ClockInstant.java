@@ -1,7 +1,7 @@
 package io.tidemark.clock;
 
 /**
- * A moment on this node, by both of its clocks. The time between two moments is bounded by
+ * A moment on this machine, by both of its clocks. The time between two moments is bounded by
  * whichever clock gives the safer answer, so the bounds hold even if one of them is set or stands
  * still in between.
  *
@@ -9,7 +9,7 @@ package io.tidemark.clock;
  *     likewise
  * @param wallMicros the middle of the wall clock's interval
  */
-record ClockInstant(long beforeMicros, long wallMicros, long afterMicros) {
+public record ClockInstant(long beforeMicros, long wallMicros, long afterMicros) {
   /** Covers the rounding of each reading to a microsecond. */
   private static final long ROUNDING_MICROS = 2;
 

@@ -18,7 +18,7 @@ public record ClockWitnesses(List<Integer> nodes, int faults) {
   private static final ClockWitnesses NONE = new ClockWitnesses(List.of(), 0);
 
   /** Each witness costs a connection, so a very large region uses only some of its nodes. */
-  private static final int ENOUGH = 128;
+  static final int ENOUGH = 128;
 
   private static final int ENOUGH_FOR_EACH_FAULT = 3;
 

@@ -1,5 +1,8 @@
 package io.tidemark.clock;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.cluster.ClockFaults;
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
@@ -14,12 +17,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Narrows this node's interval with the readings of its {@link ClockWitnesses}.
+ * Narrows this node's interval with the readings of its {@link ClockWitnesses}, and of the gateways
+ * of its region.
  *
  * <p>Each witness's own reading is widened by the whole round trip and by drift, so that it holds
  * the true time here if that witness is right. Of f + 1 witnesses at least one is right, so the (f
@@ -48,23 +53,66 @@ public final class NarrowedClock implements Clock {
   /** Samples widen as they age, so each witness is asked at least once in so many periods. */
   private static final int MAX_PERIODS_PER_TURN = 24;
 
-  /** True time was at least {@code earliest} at one moment, and at most {@code latest} at one. */
-  private record Bounds(
-      long earliest, ClockInstant earliestAt, long latest, ClockInstant latestAt) {
-    long earliest(ClockInstant now) {
-      return earliest + now.leastMicrosSince(earliestAt);
+  private record Sampled(Stamp own, ClockInstant at) {}
+
+  /** One connection of a gateway, as a witness. */
+  public final class Gateway {
+    private final Consumer<byte[]> ask;
+    private final GatewayWitnesses.Vote vote;
+    private @Nullable Stamp lastReading;
+    private boolean outvoted;
+
+    private Gateway(String name, Consumer<byte[]> ask) {
+      this.ask = ask;
+      vote = gateways.add(name, this, host.loop().nowMicros());
     }
 
-    long latest(ClockInstant now) {
-      return latest + now.mostMicrosSince(latestAt);
+    /** Takes the question that this connection was asked, and the gateway's own reading. */
+    public void answer(WireReader question, @Nullable Stamp reading) {
+      ClockInstant askedAt = readInstant(question);
+      Reading now = read();
+      if (!isWitness() || now == null) {
+        return;
+      }
+      lastReading = reading;
+      var sample = reading == null ? null : sampleOf(reading, askedAt);
+      outvoted = sample != null && !meet(sample, now.narrowed());
+      // No majority has checked a gateway's clock, so this node's own interval has to.
+      take(vote.number, sample != null && meet(sample, now.own()) ? reading : null, askedAt);
+    }
+
+    private Stamp sampleOf(Stamp reading, ClockInstant askedAt) {
+      long roundTripMicros = Math.max(0, host.loop().nowMicros() - askedAt.beforeMicros());
+      return new Stamp(reading.earliest(), reading.latest() + roundTripMicros);
+    }
+
+    private static boolean meet(Stamp one, Stamp other) {
+      return one.earliest() <= other.latest() && other.earliest() <= one.latest();
+    }
+
+    public void close() {
+      gateways.remove(vote, this, host.loop().nowMicros());
+    }
+
+    public boolean isWitness() {
+      return vote.isChosen() && vote.connection == this;
+    }
+
+    /** Whether its last reading missed the time that the others leave. */
+    public boolean isOutvoted() {
+      return outvoted && isWitness();
+    }
+
+    /** That of its last reading, or 0 if it has given none. */
+    public long widthMicros() {
+      return lastReading == null ? 0 : lastReading.uncertainty();
     }
   }
 
-  private record Sampled(Stamp own, ClockInstant at) {}
-
   private final Host host;
+  private final GatewayWitnesses gateways;
   private final CheckedClock checked;
-  private final Map<Integer, List<Bounds>> samples = new TreeMap<>();
+  private final Map<Integer, List<TimeBounds>> samples = new TreeMap<>();
 
   /** Tells answers to this run from answers to an earlier one, whose monotonic time was another. */
   private final long run;
@@ -75,11 +123,12 @@ public final class NarrowedClock implements Clock {
   private boolean contradicted;
 
   /** What the witnesses prove, or null. */
-  private @Nullable Bounds proven;
+  private @Nullable TimeBounds proven;
 
   public NarrowedClock(Host host, CheckedClock checked) {
     this.host = host;
     this.checked = checked;
+    gateways = new GatewayWitnesses(host.self());
     run = host.random().nextLong();
     layout = host.layout();
     witnesses = ClockWitnesses.of(layout, host.self());
@@ -123,11 +172,20 @@ public final class NarrowedClock implements Clock {
     return checked.confirmed(passedMicros);
   }
 
+  /**
+   * Makes a gateway of this region a witness.
+   *
+   * @param ask sends it a question, which it gives back with its reading
+   */
+  public Gateway addGateway(String name, Consumer<byte[]> ask) {
+    return new Gateway(name, ask);
+  }
+
   /** A message is either a question or an answer. An answer repeats when its question was asked. */
   public void receive(int from, WireReader in) {
     boolean question = in.bool();
     long askersRun = in.int64();
-    ClockInstant askedAt = new ClockInstant(Micros.read(in), Micros.read(in), Micros.read(in));
+    ClockInstant askedAt = readInstant(in);
     if (question) {
       // Never the narrowed reading: passing that on would turn one wrong clock into many.
       Stamp reading = checked.trusted();
@@ -140,6 +198,7 @@ public final class NarrowedClock implements Clock {
 
   private void round() {
     followLayout();
+    gateways.review(roomForGateways(), host.loop().nowMicros(), samples::remove);
     Sampled now = sampleOwn();
     if (now == null || !host.clock().keepsDrift()) {
       samples.clear();
@@ -147,18 +206,47 @@ public final class NarrowedClock implements Clock {
       return;
     }
     combine(now.at());
-    int count = witnesses.nodes().size();
+    int count = askedCount();
     int hurried = 2 * samples.size() > count ? 0 : INITIAL_REQUESTS_PER_PERIOD;
     int questions = Math.min(count, Math.max(hurried, usualQuestions()));
     for (int i = 0; i < questions; i++) {
       turn = (turn + 1) % count;
-      host.network().send(witnesses.nodes().get(turn), message(true, run, now.at()));
+      ask(turn, now.at());
     }
+  }
+
+  private void ask(int witness, ClockInstant now) {
+    int nodes = witnesses.nodes().size();
+    if (witness < nodes) {
+      host.network().send(witnesses.nodes().get(witness), message(true, run, now));
+      return;
+    }
+    Gateway gateway = requireNonNull(gateways.chosen().get(witness - nodes).connection);
+    gateway.ask.accept(writeInstant(new WireWriter(3 * Long.BYTES), now).toBytes());
+  }
+
+  private int askedCount() {
+    return witnesses.nodes().size() + gateways.chosen().size();
+  }
+
+  private int roomForGateways() {
+    return layout.settings().clockFaults().equals(ClockFaults.OFF)
+        ? 0
+        : Math.max(0, ClockWitnesses.ENOUGH - witnesses.nodes().size());
+  }
+
+  /** How many witnesses may be wrong, of so many with the gateways. */
+  private int faultsAmong(int count) {
+    return count == witnesses.nodes().size()
+        ? witnesses.faults()
+        : Math.max(
+            witnesses.faults(),
+            layout.settings().clockFaults().inRegionOf(count + 1).orElseThrow());
   }
 
   /** How many witnesses are asked in each period. */
   private int usualQuestions() {
-    return 1 + witnesses.nodes().size() / MAX_PERIODS_PER_TURN;
+    return 1 + askedCount() / MAX_PERIODS_PER_TURN;
   }
 
   private void take(int witness, @Nullable Stamp reading, ClockInstant askedAt) {
@@ -171,36 +259,30 @@ public final class NarrowedClock implements Clock {
     } else {
       // The reading was made at some time between the question and the answer. Nothing more is
       // known, since all of the delay may have been in one direction.
-      Bounds sample = new Bounds(reading.earliest(), now.at(), reading.latest(), askedAt);
-      List<Bounds> kept = samples.computeIfAbsent(witness, unused -> new ArrayList<>());
-      kept.removeIf(old -> contradict(old, sample, now.at()));
+      TimeBounds sample = new TimeBounds(reading.earliest(), now.at(), reading.latest(), askedAt);
+      List<TimeBounds> kept = samples.computeIfAbsent(witness, unused -> new ArrayList<>());
+      kept.removeIf(old -> old.contradicts(sample, now.at()));
       kept.add(sample);
     }
     combine(now.at());
   }
 
-  private static boolean contradict(Bounds one, Bounds other, ClockInstant now) {
-    return one.earliest(now) > other.latest(now) || other.earliest(now) > one.latest(now);
-  }
-
   private void combine(ClockInstant now) {
     // Several samples of each witness are kept, so that one slow answer costs nothing.
-    long turnMicros = PERIOD_MICROS * witnesses.nodes().size() / usualQuestions();
+    long turnMicros = PERIOD_MICROS * askedCount() / usualQuestions();
     long life = Math.max(Timing.EXPIRY_MICROS, 2 * turnMicros);
-    samples
-        .values()
-        .forEach(
-            all -> all.removeIf(one -> now.afterMicros() - one.latestAt().beforeMicros() > life));
+    samples.values().forEach(all -> all.removeIf(one -> one.ageMicros(now) > life));
     samples.values().removeIf(List::isEmpty);
-    int faults = witnesses.faults();
-    Bounds before = proven;
+    int known = witnesses.nodes().size() + gateways.count(roomForGateways());
+    int faults = faultsAmong(known);
+    TimeBounds before = proven;
     proven = null;
     if (samples.size() <= faults) {
       return;
     }
-    List<List<Bounds>> readings = new ArrayList<>(samples.values());
+    List<List<TimeBounds>> readings = new ArrayList<>(samples.values());
     if (before != null) {
-      int silent = witnesses.nodes().size() - samples.size();
+      int silent = Math.max(0, known - samples.size());
       readings.addAll(Collections.nCopies(Math.min(faults, silent), List.of(before)));
     }
     int count = readings.size();
@@ -209,8 +291,8 @@ public final class NarrowedClock implements Clock {
     Arrays.fill(earliest, Micros.BEGINNING);
     Arrays.fill(latest, Micros.NEVER);
     int witness = 0;
-    for (List<Bounds> kept : readings) {
-      for (Bounds sample : kept) {
+    for (List<TimeBounds> kept : readings) {
+      for (TimeBounds sample : kept) {
         earliest[witness] = Math.max(earliest[witness], sample.earliest(now));
         latest[witness] = Math.min(latest[witness], sample.latest(now));
       }
@@ -221,7 +303,7 @@ public final class NarrowedClock implements Clock {
     long lower = earliest[count - 1 - faults];
     long upper = latest[faults];
     if (lower <= upper) {
-      proven = new Bounds(lower, now, upper, now);
+      proven = new TimeBounds(lower, now, upper, now);
     } else if (!contradicted) {
       LOG.warn(
           "More than {} of this node's witnesses have wrong clocks, so it uses its own interval.",
@@ -242,17 +324,21 @@ public final class NarrowedClock implements Clock {
     if (layout != host.layout()) {
       layout = host.layout();
       witnesses = ClockWitnesses.of(layout, host.self());
-      samples.keySet().retainAll(witnesses.nodes());
+      samples.keySet().removeIf(witness -> witness >= 0 && !witnesses.nodes().contains(witness));
     }
   }
 
   private static WireWriter message(boolean question, long askersRun, ClockInstant askedAt) {
-    return MessageTopic.CLOCK
-        .message()
-        .bool(question)
-        .int64(askersRun)
-        .int64(askedAt.beforeMicros())
-        .int64(askedAt.wallMicros())
-        .int64(askedAt.afterMicros());
+    return writeInstant(MessageTopic.CLOCK.message().bool(question).int64(askersRun), askedAt);
+  }
+
+  private static WireWriter writeInstant(WireWriter out, ClockInstant instant) {
+    return out.int64(instant.beforeMicros())
+        .int64(instant.wallMicros())
+        .int64(instant.afterMicros());
+  }
+
+  private static ClockInstant readInstant(WireReader in) {
+    return new ClockInstant(Micros.read(in), Micros.read(in), Micros.read(in));
   }
 }

@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -143,7 +144,31 @@ public final class Ingest {
 
   /** If the batch is broken it throws, and nothing of it is saved. */
   public int submit(EventBatch events, Consumer<Receipts> done) {
+    return submit(events, clock.read(), null, (receipts, accepted) -> done.accept(receipts));
+  }
+
+  /** The same for a batch that a gateway has passed on, with the stamp that it has given if any. */
+  public void submitFromGateway(EventBatch events, @Nullable Stamp given, GatewayReceipts done) {
     Clock.Reading now = clock.read();
+    Stamp kept = GatewayStamps.keep(given, now, promisedMicros(), host.layout().settings());
+    submit(
+        events, now, kept, (receipts, accepted) -> done.accept(receipts, accepted, kept != null));
+  }
+
+  /** Takes the receipts of a gateway's batch, and whether its stamp was kept. */
+  public interface GatewayReceipts {
+    void accept(Receipts receipts, int acceptedEvents, boolean stampKept);
+  }
+
+  public GatewayFrontiers gatewayFrontiers() {
+    return writer.gateways();
+  }
+
+  private int submit(
+      EventBatch events,
+      Clock.@Nullable Reading now,
+      @Nullable Stamp ofGateway,
+      ObjIntConsumer<Receipts> done) {
     Receipt.Refused blocker = blocker(now);
     throttle.steer();
     if (blocker == null && (isBackedUp() || !throttle.admits(events.sizeBytes()))) {
@@ -154,10 +179,11 @@ public final class Ingest {
       }
       host.counters().add(Refusal.OVERLOADED, count);
       host.counters().add(Counter.EVENTS_THROTTLED, isBackedUp() ? 0 : count);
-      done.accept(new Receipts(OVERLOADED, Map.of()));
+      done.accept(new Receipts(OVERLOADED, Map.of()), 0);
       return 0;
     }
-    Stamp stamp = now == null ? null : cutAt(promisedMicros(), now.narrowed());
+    Stamp ofNode = now == null ? null : cutAt(promisedMicros(), now.narrowed());
+    Stamp stamp = ofGateway != null && ofNode != null ? ofGateway : ofNode;
     Submission submission =
         new Submission(host, identity.getAsInt(), now == null ? null : now.own(), done);
     try {

@@ -49,6 +49,7 @@ final class LaneWriter {
   private final Lane lane;
   private final EntryBuilder entryBuilder;
   private final LongSupplier wantedFrontier;
+  private final GatewayFrontiers gateways;
 
   private final Alarm alarm;
   private final Settings settings;
@@ -78,6 +79,8 @@ final class LaneWriter {
     this.wantedFrontier = wantedFrontier;
 
     this.alarm = new Alarm(host.loop(), this::run);
+    gateways = new GatewayFrontiers(host);
+    gateways.onComplete(() -> alarm.ringBy(host.loop().nowMicros()));
     lane.onLead(() -> alarm.ringBy(host.loop().nowMicros()));
     alarm.ringBy(host.loop().nowMicros());
   }
@@ -91,14 +94,20 @@ final class LaneWriter {
                 > settings.paced(MAX_QUEUE_MICROS));
   }
 
+  GatewayFrontiers gateways() {
+    return gateways;
+  }
+
   boolean owesReceipts() {
     return !entryBuilder.isEmpty() || unconfirmedSubmissions > 0;
   }
 
   /** To be called when the next entry has grown. */
   void wake() {
-    if (entryBuilder.bytes() >= host.tuning().get(SizeLimit.ENTRY_BYTES)) {
+    if (isFull()) {
       run();
+    } else if (gateways.isWaiting()) {
+      alarm.ringBy(gateways.deadlineMicros());
     } else if (waitsForSlots()) {
       alarm.ringBy(slotAtMicros);
     } else {
@@ -107,6 +116,10 @@ final class LaneWriter {
       long due = Math.max(appendedAtMicros + wait, host.loop().nowMicros());
       alarm.ringBy(stepAtMicros > due && stepAtMicros - due < wait / 2 ? stepAtMicros : due);
     }
+  }
+
+  private boolean isFull() {
+    return entryBuilder.bytes() >= host.tuning().get(SizeLimit.ENTRY_BYTES);
   }
 
   /** A lone producer that waits for each receipt would gain nothing by it. */
@@ -139,7 +152,14 @@ final class LaneWriter {
     long promised = lane.promisedMicros();
     long limit = Math.max(promised, lane.soundUntilMicros());
     long wanted = Math.min(wantedFrontier.getAsLong(), limit);
-    long reached = Math.max(wanted, promised);
+    long allowed = gateways.limit(promised, wanted, now);
+    if (gateways.isWaiting()) {
+      alarm.ringBy(gateways.deadlineMicros());
+      if (!isFull()) {
+        return;
+      }
+    }
+    long reached = Math.max(allowed, promised);
     // A clock that has stepped back, or is behind the last leader's, still runs. A hold does not.
     boolean moving = wanted > promised || wanted != lastWantedMicros;
     lastWantedMicros = wanted;
@@ -147,9 +167,9 @@ final class LaneWriter {
       activity.sawEvents();
     }
     if (activity.sinceEventsMicros() > ROUND_AFTER_MICROS) {
-      long rounded = roundDown(wanted);
+      long rounded = roundDown(allowed);
       append(
-          Math.max(promised, rounded > promised ? rounded : wanted),
+          Math.max(promised, rounded > promised ? rounded : allowed),
           roundDown(clock.passedMicros()));
     } else {
       append(reached, clock.passedMicros());
@@ -163,7 +183,7 @@ final class LaneWriter {
     slotAtMicros =
         now
             + (wanted > promised
-                ? FrontierSteps.slotAfter(host.layout(), wanted) - wanted
+                ? FrontierSteps.slotAfter(host.layout(), reached) - wanted
                 : settings.paced(FrontierSteps.SLOT_MICROS));
     alarm.ringBy(Math.min(stepAtMicros, now + settings.paced(Timing.HEARTBEAT_MICROS)));
   }

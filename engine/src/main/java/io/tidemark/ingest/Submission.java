@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One producer's batch, from when it was judged until its receipts are out. */
@@ -21,12 +21,15 @@ final class Submission {
   private final int identity;
   private final long arrivedMicros;
   private final @Nullable Stamp ownClock;
-  private final Consumer<Receipts> done;
+
+  /** Is also given how many events were accepted. */
+  private final ObjIntConsumer<Receipts> done;
+
   private final Map<Integer, Receipt> exceptions = new HashMap<>();
   private final List<Refusal> refusals = new ArrayList<>();
   private int accepted;
 
-  Submission(Host host, int identity, @Nullable Stamp ownClock, Consumer<Receipts> done) {
+  Submission(Host host, int identity, @Nullable Stamp ownClock, ObjIntConsumer<Receipts> done) {
     this.ownClock = ownClock;
     this.host = host;
     this.identity = identity;
@@ -71,6 +74,6 @@ final class Submission {
         counters.add(Counter.EVENTS_UNKNOWN, accepted);
       }
     }
-    done.accept(new Receipts(outcome, exceptions, ownClock));
+    done.accept(new Receipts(outcome, exceptions, ownClock), accepted);
   }
 }

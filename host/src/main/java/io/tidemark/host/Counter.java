@@ -4,6 +4,10 @@ package io.tidemark.host;
 public enum Counter {
   EVENTS_SAVED("Copies that this node took in and confirmed as saved."),
   EVENTS_UNKNOWN("Copies that this node took in but could not confirm."),
+  GATEWAY_EVENTS("Copies that this node saved for gateways."),
+  GATEWAY_EVENTS_RESTAMPED(
+      "Of those, the ones that this node stamped, since the gateway's stamp was late or missing."),
+  GATEWAY_WAITS_EXPIRED("Times that this node's frontier went on without some gateway's."),
   HOLDS_REFUSED("Holds that were refused because this node, or their token, had too many."),
   REPEATED_COPIES("Copies that this owner did not count, because another of the same id counts."),
   CONFLICTING_COPIES("Repeated copies that differed in content."),
