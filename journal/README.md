@@ -169,6 +169,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [statements-as-changes.md](statements-as-changes.md) | How do all nodes come to have the same fields and views, and how does an event carry a field? |
 | [reading-alerts.md](reading-alerts.md) | How do alerts reach Java, the page and Kafka? |
 | [checking-alerts.md](checking-alerts.md) | How does `bench` time alerts, and check them without holding every event? |
+| [converter-failures.md](converter-failures.md) | When is a record that its converter fails on a dead letter, and when does it wait? |
 | [kafka-intake.md](kafka-intake.md) | How does the intake read Kafka by its public interfaces, and give each record one fate? |
 | [kafka-under-faults.md](kafka-under-faults.md) | Does the Kafka sink count each record once, while workers and nodes fail? |
 | [holds-on-every-node.md](holds-on-every-node.md) | On which nodes does the Kafka sink keep its holds? |

@@ -60,7 +60,7 @@ Whether each partition has a task is no longer asked of the group: that each has
 | A missing right to write transactions showed only at the first letter | The task asks as it starts |
 | A registry's outage made letters of sound records | The task waits, if the converter's failure has a network's as its cause |
 
-The last does not help Apicurio's Avro converter 2.5.3. Against a mock registry, a refused connection and a 503 both gave an exception of its own without a cause, and so a letter. Waiting on every failure would let one bad record stop all finals.
+The last does not help Apicurio's Avro converter 2.5.3. Against a mock registry, a refused connection and a 503 both gave an exception of its own without a cause, and so a letter. [A later change](converter-failures.md) makes that wait too.
 That converter gave a `long` and a decimal of scale 0 unchanged. A double, a decimal of scale 2, a number over 64 bits, cut bytes and an unknown schema were each one letter. No converter for Protobuf was run.
 
 Tried on a real broker, and sound: SASL with a wrong and a right password, the manual's rights granted one by one, a log whose start was deleted past the offset, and a running connector of 0.3.0's manual whose plugin was replaced. That one failed at its start, named `kafka.bootstrap.servers`, and went on at its offset once it had that.

@@ -17,4 +17,5 @@ These had no entry:
 | `tidemark.tethered` | A node ends when its standard input closes, which works even if its parent was killed. A service has no such input |
 | The source's `tidemark.final=totals` | Its records lack the pairs. At 48 nodes in six regions, totals were final after 195 to 199 ms at p99, and pairs after 240 to 246. It was not timed through Kafka |
 | The sink's `tidemark.ignore` | A misspelt field would otherwise be dropped, and counted as absent |
+| The intake's `tidemark.unsure.letters` | A record could [count and have a letter](converter-failures.md) |
 | `peer/run --dedupe`, `--fsync`, `--exactly-once` | Kafka and Flink are run as they come. [The peer's README](../peer/README.md) has what each costs |

@@ -8,6 +8,6 @@
 
 **Fix.** [The intake](../kafka-intake.md) calls the converter itself, and commits every letter with the offset that passes its record.
 
-**What it does not cover.** A typed record that was saved, and comes again after a crash to a converter that fails, can't be looked up. Its letter says that it may have counted.
+A typed record that was saved, and comes again after a crash to a converter that fails, can't be looked up. [It waits](../converter-failures.md).
 
-**Tests.** `ConverterFormatTest` and `DeadLettersTest`.
+**Tests.** `ConverterFormatTest` and `ConverterOutageTest`.

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  *     sets it, which wrote letters ahead of its offset
  * @param mappingHash the {@link EventRecords#mappingHash} of the last task
  * @param sentBefore no task has sent a record from this offset on. It is known only if the last one
- *     gave the partition up in order
+ *     gave the partition up in order, or has a converter
+ * @param unconverted {@link OffsetRuns} of records that no task's converter has read, and that so
+ *     were never sent. Some may be missing
  */
 record Bookmark(
     long offset,
@@ -25,14 +27,16 @@ record Bookmark(
     @Nullable SendLimit limit,
     long judgedBefore,
     @Nullable Long mappingHash,
-    @Nullable Long sentBefore) {
-  static final Bookmark NONE = new Bookmark(0, null, null, 0, null, null);
+    @Nullable Long sentBefore,
+    String unconverted) {
+  static final Bookmark NONE = new Bookmark(0, null, null, 0, null, null, "");
 
   private static final Pattern JUDGED = Pattern.compile("tidemark judged (\\d+)");
   private static final Pattern TOPIC = Pattern.compile("tidemark topic (\\S+) ([^\\s;]+)");
   private static final Pattern SENT = Pattern.compile("tidemark sent (-?\\d+) (-?\\d+) (-?\\d+)");
   private static final Pattern MAPPING = Pattern.compile("tidemark mapping (-?\\d+)");
   private static final Pattern STOPPED = Pattern.compile("tidemark stopped (\\d+)");
+  private static final Pattern UNCONVERTED = Pattern.compile("tidemark unconverted ([0-9a-z+,]+)");
 
   static Bookmark of(@Nullable OffsetAndMetadata committed) {
     if (committed == null) {
@@ -41,6 +45,7 @@ record Bookmark(
     String text = committed.metadata();
     Matcher topic = TOPIC.matcher(text);
     Matcher sent = SENT.matcher(text);
+    Matcher unconverted = UNCONVERTED.matcher(text);
     Long judged = find(JUDGED, text);
     return new Bookmark(
         committed.offset(),
@@ -48,7 +53,8 @@ record Bookmark(
         sent.find() ? new SendLimit(number(sent, 1), number(sent, 2), number(sent, 3)) : null,
         judged == null ? 0 : judged,
         find(MAPPING, text),
-        find(STOPPED, text));
+        find(STOPPED, text),
+        unconverted.find() ? unconverted.group(1) : "");
   }
 
   private static @Nullable Long find(Pattern pattern, String text) {
@@ -83,11 +89,14 @@ record Bookmark(
     if (sentBefore != null) {
       parts.add("tidemark stopped " + sentBefore);
     }
+    if (!unconverted.isEmpty()) {
+      parts.add("tidemark unconverted " + unconverted);
+    }
     return new OffsetAndMetadata(offset, String.join("; ", parts));
   }
 
   /** The same, if it is of that topic. Otherwise only its limit holds, which goes by time. */
   Bookmark on(TopicId current) {
-    return current.replaces(topic) ? new Bookmark(0, current, limit, 0, null, null) : this;
+    return current.replaces(topic) ? new Bookmark(0, current, limit, 0, null, null, "") : this;
   }
 }

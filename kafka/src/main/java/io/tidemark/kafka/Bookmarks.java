@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -50,6 +52,9 @@ final class Bookmarks {
     /** The same for this task. */
     long sentBefore;
 
+    /** Records that no task's converter has read. */
+    final NavigableSet<Long> unconverted = new TreeSet<>();
+
     /** As Kafka has it. */
     @Nullable SendLimit limit;
 
@@ -73,9 +78,15 @@ final class Bookmarks {
   private final KafkaOffsets kafka;
   private final long settingsHash;
   private final long mappingHash;
+  private final boolean hasConverter;
   private final Map<TopicPartition, Place> places = new HashMap<>();
 
-  Bookmarks(KafkaOffsets kafka, long settingsHash, long mappingHash) {
+  /**
+   * A record that a converter fails on can't be looked up. So a task that has one commits just
+   * which records it has {@link #converted}, before it sends them.
+   */
+  Bookmarks(KafkaOffsets kafka, long settingsHash, long mappingHash, boolean hasConverter) {
+    this.hasConverter = hasConverter;
     this.kafka = kafka;
     this.settingsHash = settingsHash;
     this.mappingHash = mappingHash;
@@ -137,6 +148,9 @@ final class Bookmarks {
     place.next = place.offset;
     place.judgedBefore = last.judgedBefore();
     place.limit = last.limit();
+    if (hasConverter) {
+      place.unconverted.addAll(OffsetRuns.parse(last.unconverted()));
+    }
     if (last.sentBefore() != null) {
       place.inheritedBefore = CompletableFuture.completedFuture(last.sentBefore());
     } else if (last.limit() != null) {
@@ -185,6 +199,7 @@ final class Bookmarks {
     place.next = offset;
     place.offset = Math.min(place.offset, offset);
     place.judgedBefore = Math.min(place.judgedBefore, offset);
+    place.unconverted.tailSet(offset).clear();
     place.announcedAtMicros = Micros.BEGINNING;
   }
 
@@ -194,8 +209,23 @@ final class Bookmarks {
   }
 
   boolean mayHaveBeenSent(TopicPartition partition, long offset) {
-    Long sentBefore = place(partition).allSentBefore();
-    return sentBefore == null || offset < sentBefore;
+    Place place = place(partition);
+    Long sentBefore = place.allSentBefore();
+    return (sentBefore == null || offset < sentBefore) && !place.unconverted.contains(offset);
+  }
+
+  /** The record may be sent once {@link #raiseLimits} has returned. */
+  void converted(TopicPartition partition, long offset) {
+    Place place = place(partition);
+    if (place.unconverted.remove(offset) || offset >= place.sentBefore) {
+      sending(partition, offset);
+      place.announcedAtMicros = Micros.BEGINNING;
+    }
+  }
+
+  /** Only for a record that can't {@linkplain #mayHaveBeenSent have been sent}. */
+  void unconverted(TopicPartition partition, long offset) {
+    place(partition).unconverted.add(offset);
   }
 
   /** For the ends that Kafka has failed to give. A later one is a bound too. */
@@ -235,7 +265,7 @@ final class Bookmarks {
       }
       SendLimit limit = before.raisedTo(untilMicros);
       if (!limit.equals(noted) || place.announcedAtMicros < nowMicros - MEMBER_MICROS) {
-        raised.put(partition, bookmark(place, place.offset, limit, null));
+        raised.put(partition, bookmark(place, place.offset, limit, false));
       }
     }
     if (raised.isEmpty()) {
@@ -266,9 +296,7 @@ final class Bookmarks {
     offsets.forEach(
         (partition, offset) -> {
           Place place = place(partition);
-          next.put(
-              partition,
-              bookmark(place, offset, place.limit, isLast ? place.allSentBefore() : null));
+          next.put(partition, bookmark(place, offset, place.limit, isLast));
         });
     if (next.isEmpty()) {
       return;
@@ -279,7 +307,11 @@ final class Bookmarks {
       } else {
         kafka.commitWithLetters(toCommit(next), letters);
       }
-      next.forEach((partition, bookmark) -> place(partition).offset = bookmark.offset());
+      next.forEach(
+          (partition, bookmark) -> {
+            place(partition).offset = bookmark.offset();
+            place(partition).unconverted.headSet(bookmark.offset()).clear();
+          });
       if (letters.isEmpty()) {
         kafka.commitCopies(toCommit(next));
       }
@@ -290,9 +322,15 @@ final class Bookmarks {
     }
   }
 
-  private Bookmark bookmark(
-      Place place, long offset, @Nullable SendLimit limit, @Nullable Long sentBefore) {
-    return new Bookmark(offset, place.topic, limit, place.judgedBefore, mappingHash, sentBefore);
+  private Bookmark bookmark(Place place, long offset, @Nullable SendLimit limit, boolean isLast) {
+    return new Bookmark(
+        offset,
+        place.topic,
+        limit,
+        place.judgedBefore,
+        mappingHash,
+        isLast || hasConverter ? place.allSentBefore() : null,
+        OffsetRuns.format(place.unconverted.tailSet(offset)));
   }
 
   private static Map<TopicPartition, OffsetAndMetadata> toCommit(

@@ -3,6 +3,7 @@ package io.tidemark.kafka;
 import static io.tidemark.kafka.EventRecords.malformed;
 
 import io.tidemark.json.JsonInput.Unfit;
+import io.tidemark.time.Micros;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.SocketException;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -30,16 +32,31 @@ import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.storage.Converter;
+import org.apache.kafka.connect.storage.StringConverter;
 import org.jspecify.annotations.Nullable;
 
 /** Typed records, such as Avro's, as one of Kafka Connect's converters gives them. */
 final class ConverterFormat implements RecordFormat {
   /** The fault may be the converter's own, so an earlier task may have read the same record. */
   static final class Failure extends DataException {
-    Failure(RuntimeException cause) {
+    private final transient BooleanSupplier isOfTheRecord;
+
+    private Failure(RuntimeException cause, BooleanSupplier isOfTheRecord) {
       super("The converter can't read the record: %.500s".formatted(cause), cause);
+      this.isOfTheRecord = isOfTheRecord;
+    }
+
+    /** Whether the converter is shown to work, and then fails on the record again. */
+    boolean isOfTheRecord() {
+      return isOfTheRecord.getAsBoolean();
     }
   }
+
+  /** What a converter is given. */
+  private record Input(ConsumerRecord<byte[], byte[]> record, byte[] bytes) {}
+
+  /** For so long, one trial of a new converter stands for all. */
+  private static final long TRIAL_MICROS = Micros.SECOND;
 
   /** They say that a registry of schemas is out of reach, and nothing about the record. */
   private static final List<Class<? extends Exception>> OUTAGES =
@@ -54,23 +71,20 @@ final class ConverterFormat implements RecordFormat {
           SSLException.class,
           TimeoutException.class);
 
+  private final Supplier<Converter> factory;
   private final Converter converter;
   private final String description;
+  private @Nullable Input lastRead;
+  private long triedAtMicros = Micros.BEGINNING;
+  private boolean passedTrial;
 
   /** A worker's class loader also finds the converters of its other plugins. */
   ConverterFormat(String setting, String className, Map<String, Object> settings) {
-    try {
-      var type = (Class<?>) ConfigDef.parseType(setting, className, ConfigDef.Type.CLASS);
-      converter = type.asSubclass(Converter.class).getConstructor().newInstance();
-    } catch (ConfigException | ClassCastException | ReflectiveOperationException e) {
-      throw new ConfigException(
-          setting, className, "There is no such converter. Give its full name, and add its jars.");
-    }
-    inItsLoader(
-        () -> {
-          converter.configure(settings, setting.equals(IntakeOptions.KEY_CONVERTER));
-          return converter;
-        });
+    factory = () -> make(setting, className, settings);
+    converter = factory.get();
+    // Without an address it has no registry to wait for.
+    passedTrial =
+        settings.values().stream().noneMatch(value -> String.valueOf(value).contains("://"));
     // Any other setting may be an address or a password, which must be free to change.
     Map<String, String> switches = new TreeMap<>();
     settings.forEach(
@@ -78,6 +92,23 @@ final class ConverterFormat implements RecordFormat {
     switches.values().retainAll(List.of("true", "false"));
     switches.remove("schemas.enable");
     description = converter.getClass().getName() + switches;
+  }
+
+  private static Converter make(String setting, String className, Map<String, Object> settings) {
+    Converter made;
+    try {
+      var type = (Class<?>) ConfigDef.parseType(setting, className, ConfigDef.Type.CLASS);
+      made = type.asSubclass(Converter.class).getConstructor().newInstance();
+    } catch (ConfigException | ClassCastException | ReflectiveOperationException e) {
+      throw new ConfigException(
+          setting, className, "There is no such converter. Give its full name, and add its jars.");
+    }
+    return inLoaderOf(
+        made,
+        () -> {
+          made.configure(settings, setting.equals(IntakeOptions.KEY_CONVERTER));
+          return made;
+        });
   }
 
   @Override
@@ -105,8 +136,11 @@ final class ConverterFormat implements RecordFormat {
   }
 
   private SchemaAndValue convert(ConsumerRecord<byte[], byte[]> record, byte[] bytes) {
+    var input = new Input(record, bytes);
     try {
-      return inItsLoader(() -> converter.toConnectData(record.topic(), record.headers(), bytes));
+      SchemaAndValue converted = convert(converter, input);
+      lastRead = bytes == null ? lastRead : input;
+      return converted;
     } catch (RuntimeException e) {
       var causes = new StringJoiner(", caused by ");
       for (Throwable cause = e; cause != null; cause = cause.getCause()) {
@@ -115,8 +149,45 @@ final class ConverterFormat implements RecordFormat {
           throw new RetriableException("The converter can't read records now. " + causes, e);
         }
       }
-      throw new Failure(e);
+      throw new Failure(e, () -> worksAnew() && !reads(converter, input));
     }
+  }
+
+  private static SchemaAndValue convert(Converter by, Input input) {
+    ConsumerRecord<byte[], byte[]> record = input.record();
+    return inLoaderOf(by, () -> by.toConnectData(record.topic(), record.headers(), input.bytes()));
+  }
+
+  private static boolean reads(Converter by, Input input) {
+    try {
+      convert(by, input);
+      return true;
+    } catch (RuntimeException unread) {
+      return false;
+    }
+  }
+
+  /**
+   * Some converters hide why they fail. But a new one has no schemas, so it reads a sound record
+   * only if its registry answers.
+   */
+  private boolean worksAnew() {
+    if (lastRead != null && triedAtMicros < MovingHold.monotonicMicros() - TRIAL_MICROS) {
+      try {
+        Converter fresh = factory.get();
+        passedTrial = reads(fresh, lastRead);
+        close(fresh);
+      } catch (RuntimeException unmade) {
+        passedTrial = false;
+      }
+      triedAtMicros = MovingHold.monotonicMicros();
+    }
+    return passedTrial;
+  }
+
+  @Override
+  public boolean mayFail() {
+    return !(converter instanceof StringConverter);
   }
 
   /** Not any {@code IOException}, since decoders throw those for bad bytes too. */
@@ -124,7 +195,7 @@ final class ConverterFormat implements RecordFormat {
     return OUTAGES.stream().anyMatch(type -> type.isInstance(failure));
   }
 
-  private <T> T inItsLoader(Supplier<T> call) {
+  private static <T> T inLoaderOf(Converter converter, Supplier<T> call) {
     Thread thread = Thread.currentThread();
     ClassLoader before = thread.getContextClassLoader();
     thread.setContextClassLoader(converter.getClass().getClassLoader());
@@ -165,6 +236,10 @@ final class ConverterFormat implements RecordFormat {
 
   @Override
   public void close() {
+    close(converter);
+  }
+
+  private static void close(Converter converter) {
     try {
       // Before Kafka 4.0, only some are.
       if ((Object) converter instanceof AutoCloseable closeable) {

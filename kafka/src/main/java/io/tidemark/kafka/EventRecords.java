@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.storage.StringConverter;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,10 @@ final class EventRecords implements AutoCloseable {
         keys.description() + " " + values.description() + " " + new TreeMap<>(renames) + kind);
   }
 
+  boolean hasConverter() {
+    return keys.mayFail() || values.mayFail();
+  }
+
   /** Throws a {@link DataException} for the dead-letter topic if the record is no event. */
   Event toEvent(ConsumerRecord<byte[], byte[]> record, Settings settings, Schema schema) {
     return read(record, settings, schema, ignored::contains, time);
@@ -85,12 +90,15 @@ final class EventRecords implements AutoCloseable {
 
   /**
    * The record as a task would send it that ignores all it may, and files by arrival. Nodes take
-   * that copy for as long as any other. Null if no such settings make an event of the record.
+   * that copy for as long as any other. Null if no such settings make an event of the record. The
+   * converters must have read it before.
    */
   @Nullable Event underLoosestSettings(ConsumerRecord<byte[], byte[]> record, Settings settings) {
     try {
       return read(
           record, settings, Schema.EMPTY, name -> !ALWAYS_READ.contains(name), FilingTime.ARRIVAL);
+    } catch (ConverterFormat.Failure e) {
+      throw new RetriableException("The converter fails on a record that it has just read.", e);
     } catch (DataException stillMalformed) {
       return null;
     }

@@ -41,6 +41,10 @@ public class IntakeOptions extends TidemarkOptions {
   static final String IGNORE = "tidemark.ignore";
   static final String RENAME = "tidemark.rename";
   static final String KIND = "tidemark.kind";
+  // It ends the wait for a record that may count, and that its converter will never read again. It
+  // is off because such a record may then count and have a letter. See
+  // journal/converter-failures.md.
+  static final String UNSURE_LETTERS = "tidemark.unsure.letters";
 
   private static final String ALL_CLIENTS = "kafka.";
   private static final String CONSUMER = "consumer.override.";
@@ -124,6 +128,12 @@ public class IntakeOptions extends TidemarkOptions {
               null,
               Importance.MEDIUM,
               "The kind of a record that has none.")
+          .define(
+              UNSURE_LETTERS,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              Importance.LOW,
+              "Whether a record that the converter fails on is a dead letter though it may count already. By default the intake waits for it.")
           .define(
               IGNORE,
               ConfigDef.Type.LIST,

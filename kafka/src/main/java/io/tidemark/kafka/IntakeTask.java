@@ -37,6 +37,9 @@ final class IntakeTask {
   /** By default, a worker gives its tasks 5 s to stop. */
   private static final long SETTLE_MICROS = 2 * Micros.SECOND;
 
+  /** So many records are polled for one that shows the converter to work. */
+  private static final int MAX_FOR_A_SIGN = 4_000;
+
   /** The process's tasks. Their late records share half of its heap. */
   private static final Set<IntakeTask> RUNNING = ConcurrentHashMap.newKeySet();
 
@@ -47,6 +50,7 @@ final class IntakeTask {
   private final StreamProgress<TopicPartition> progress;
   private final EndOffsetWatch ends;
   private final Bookmarks bookmarks;
+  private final ConverterFailures failures;
   private final LateRecords late;
   private final Committer committer;
   private final Set<TopicPartition> assigned = new HashSet<>();
@@ -76,7 +80,8 @@ final class IntakeTask {
     progress = new StreamProgress<>(slackMicros);
     ends = new EndOffsetWatch(kafka, progress, all -> requireNonNull(hold).requireFor(all));
     long settingsHash = SendLimit.hash(options.getList(IntakeOptions.IGNORE), options.time());
-    bookmarks = new Bookmarks(kafka, settingsHash, events.mappingHash());
+    bookmarks = new Bookmarks(kafka, settingsHash, events.mappingHash(), events.hasConverter());
+    failures = new ConverterFailures(options, bookmarks);
     late =
         new LateRecords(
             this::lookUp,
@@ -138,6 +143,9 @@ final class IntakeTask {
   /** Those that are still assigned are opened again, and go on where Kafka says. */
   private void forget(Set<TopicPartition> partitions) {
     batch.removeIf(record -> partitions.contains(partitionOf(record)));
+    if (batch.isEmpty()) {
+      failures.endWait();
+    }
     late.revoked(partitions);
     bookmarks.forget(partitions);
     partitions.stream().filter(assigned::contains).forEach(progress::assigned);
@@ -145,7 +153,8 @@ final class IntakeTask {
 
   /** The partitions of which it takes records now. */
   Set<TopicPartition> wanted() {
-    return batch.isEmpty() ? Set.copyOf(bookmarks.opened()) : Set.of();
+    boolean hasRoom = batch.isEmpty() || (failures.awaitsASign() && batch.size() < MAX_FOR_A_SIGN);
+    return hasRoom ? Set.copyOf(bookmarks.opened()) : Set.of();
   }
 
   /** Only for partitions that are {@link #wanted}. */
@@ -233,7 +242,7 @@ final class IntakeTask {
               .formatted(IntakeOptions.HOLD_MS));
     }
     options.requireOutagesWithin(connected.layout().settings().horizonMicros());
-    sender = new RecordSender(connected, events, bookmarks, late);
+    sender = new RecordSender(connected, events, bookmarks, late, failures);
     return true;
   }
 

@@ -21,5 +21,10 @@ interface RecordFormat {
   /** Differs for formats that may read the same bytes in other ways. It has no secret. */
   String description();
 
+  /** Whether it may fail on a record that it has read before. */
+  default boolean mayFail() {
+    return false;
+  }
+
   default void close() {}
 }

@@ -7,6 +7,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
+import io.tidemark.kafka.ConverterFailures.Failed;
 import io.tidemark.kafka.LateRecords.Late;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -43,12 +44,19 @@ final class RecordSender {
   private final EventRecords events;
   private final Bookmarks bookmarks;
   private final LateRecords late;
+  private final ConverterFailures failures;
   private @Nullable MovingHold hold;
 
   /** Each event that this task has sent, and that is due later, has had a definite receipt. */
   private long unansweredUntilMicros = Micros.BEGINNING;
 
-  RecordSender(TidemarkClient client, EventRecords events, Bookmarks bookmarks, LateRecords late) {
+  RecordSender(
+      TidemarkClient client,
+      EventRecords events,
+      Bookmarks bookmarks,
+      LateRecords late,
+      ConverterFailures failures) {
+    this.failures = failures;
     this.client = client;
     this.events = events;
     this.bookmarks = bookmarks;
@@ -75,12 +83,22 @@ final class RecordSender {
     RecordReader reader = new RecordReader();
     List<Parsed> parsed = new ArrayList<>();
     List<Malformed> malformed = new ArrayList<>();
+    List<Failed> failed = new ArrayList<>();
     for (ConsumerRecord<byte[], byte[]> record : records) {
       try {
         parsed.add(new Parsed(record, reader.read(record, client, events)));
+      } catch (ConverterFormat.Failure e) {
+        failed.add(new Failed(record, e));
       } catch (DataException e) {
-        malformed.add(malformed(record, e));
+        var why = new Receipt.Refused(Refusal.MALFORMED, String.valueOf(e.getMessage()));
+        malformed.add(new Malformed(record, why, loosest(record)));
       }
+    }
+    failures.requireFinal(failed, records);
+    failed.forEach(
+        one -> malformed.add(new Malformed(one.record(), failures.refusalOf(one), null)));
+    if (events.hasConverter()) {
+      parsed.forEach(one -> bookmarks.converted(partitionOf(one.record()), one.record().offset()));
     }
     List<Event> all = parsed.stream().map(Parsed::event).toList();
     future.prepareFor(all);
@@ -128,17 +146,6 @@ final class RecordSender {
 
   private @Nullable Event loosest(ConsumerRecord<byte[], byte[]> record) {
     return events.underLoosestSettings(record, client.layout().settings());
-  }
-
-  /** Before this attempt sends anything, since only an earlier one can have saved the record. */
-  private Malformed malformed(ConsumerRecord<byte[], byte[]> record, DataException why) {
-    String doubt =
-        why instanceof ConverterFormat.Failure
-                && bookmarks.mayHaveBeenSent(partitionOf(record), record.offset())
-            ? " It may have counted before, if the converter could read it then."
-            : "";
-    return new Malformed(
-        record, new Receipt.Refused(Refusal.MALFORMED, why.getMessage() + doubt), loosest(record));
   }
 
   /** Null if no node would ever have saved what this task's settings make of the record. */

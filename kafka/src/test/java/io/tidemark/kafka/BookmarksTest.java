@@ -111,16 +111,16 @@ class BookmarksTest {
   void theMetadataOfEarlierVersionsKeepsItsMeaning() {
     String text = "tidemark judged 9 1799 2ps 16384; tidemark topic c t; tidemark sent -5 70 -60";
     var expected =
-        new Bookmark(3, new TopicId("c", "t"), new SendLimit(-5, 70, -60), 9, null, null);
+        new Bookmark(3, new TopicId("c", "t"), new SendLimit(-5, 70, -60), 9, null, null, "");
 
     assertThat(Bookmark.of(new OffsetAndMetadata(3, text))).isEqualTo(expected);
     assertThat(Bookmark.of(expected.toCommit())).isEqualTo(expected);
     assertThat(Bookmark.of(new OffsetAndMetadata(3, "tidemark judged 9 17; tidemark sent 1 2 3 4")))
-        .isEqualTo(new Bookmark(3, null, new SendLimit(1, 2, 3), 9, null, null));
+        .isEqualTo(new Bookmark(3, null, new SendLimit(1, 2, 3), 9, null, null, ""));
   }
 
   private Bookmarks open(long mapping) {
-    var task = new Bookmarks(kafka, 0, mapping);
+    var task = new Bookmarks(kafka, 0, mapping, false);
     task.open(Set.of(PARTITION));
     return task;
   }

@@ -10,7 +10,6 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.junit.jupiter.api.Tag;
@@ -124,24 +123,6 @@ class DeadLettersTest extends TaskFixture {
 
     client.liftHold(0, "other").get();
     assertThat(deadLettersOnceCommitted(sink)).hasSize(4);
-  }
-
-  @Test
-  void aLetterOfARecordThatOnlyTheConverterRefusesSaysIfItMayHaveCounted() throws Exception {
-    startCluster(1);
-    var typed = Map.of("value.converter", ConverterFormatTest.Scripted.class.getName());
-    ConverterFormatTest.next = () -> Map.of("kind", "signal");
-    var saved = plain(0, now());
-    put(sink(typed, 0), saved);
-    kafka.highWatermark = CompletableFuture.completedFuture(1L);
-    ConverterFormatTest.next = ConverterFormatTest.failing(new IllegalStateException("No schema."));
-
-    Task next = sink(typed, 0);
-    put(next, saved, plain(0, now()));
-
-    assertThat(deadLettersOnceCommitted(next))
-        .map(letter -> letter.contains("may have counted"))
-        .containsExactly(true, false);
   }
 
   private static Runnable failWith(RuntimeException failure) {

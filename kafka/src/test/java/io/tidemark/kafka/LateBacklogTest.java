@@ -40,7 +40,8 @@ class LateBacklogTest extends TaskFixture {
     long sent = ((Held.At) client.holdAsFarAs(0, "other", 0).get()).from() - horizon;
     var beforeTheOutage =
         SendLimit.first(SendLimit.hash(List.of(), FilingTime.ARRIVAL), sent - 2 * horizon);
-    committed.put(partition(0), new Bookmark(0, null, beforeTheOutage, 0, null, null).toCommit());
+    committed.put(
+        partition(0), new Bookmark(0, null, beforeTheOutage, 0, null, null, "").toCommit());
     Task sink = sink(Map.of(), 0);
     Thread.sleep(1_000);
 

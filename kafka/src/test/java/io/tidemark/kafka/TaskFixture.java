@@ -171,6 +171,10 @@ abstract class TaskFixture {
       task.revoked(partitions);
     }
 
+    Set<TopicPartition> wanted() {
+      return task.wanted();
+    }
+
     void commit() {
       task.commit();
     }
