@@ -28,9 +28,22 @@ Each claim also says how many events are saved from the start, so a repeat looks
 |---|---|
 | Other options for the same bytes? | They are compared by a hash of the events that they give. Other events need `--again`, since the first ones stay |
 | `--again` right after the first run? | Its events would be dropped as repeats, with receipts that say `saved`. So it waits until the ids are free |
-| Which token may write? | Any that may send, into one shared table. With a table for each token, a rotated token would count a file twice. A false entry can keep another's file out, but `send` then names the token, and that token could already displace events by their ids |
+| Which token may write? | Any that may send, into one shared table. With a table for each token, a rotated token would count a file twice. But [only a token's own entries say what is saved](#whose-word-counts) |
 | An accepted loss? | It voids every count of saved events, so a repeat looks all up and sends what was lost |
 | An event in two files of one command? | Refused. One of the files may have been sent days ago, and only whole files are remembered |
+
+## Whose word counts
+
+At first any entry's count of saved events was believed. So a token that may send could have another's file skipped, with exit code 0.
+
+| Option | Against |
+|---|---|
+| A table for each token | A rotated token counts a file twice |
+| Stop at another token's entry | The user can't tell a true one from a false one, and `--again` counts a true one twice |
+| **Believe one's own counts, and take others' claims as places to look** | A repeat with another token looks up every event, and needs the right to read |
+
+Two more ways to lie had to be closed. A run stays in its own token's newest round, so nobody can open a new one for it. And since ids are used again, a claim can point at the events of another file or round. So `send` stops at a copy that differs from its row, or is older than the round.
+A false round can still make a *third* token count a file again, which the liar could do by sending the events itself.
 
 ## What was measured
 

@@ -856,10 +856,11 @@ components:
         losses: {type: integer, format: int64, description: "How many losses had been accepted when the sender began."}
     SentFile:
       type: object
-      required: [now, losses, entries]
+      required: [now, losses, token, entries]
       properties:
         now: {type: integer, format: int64, description: "This node's time, or 0 if it knows none."}
         losses: {type: integer, description: "How many losses have been accepted."}
+        token: {type: string, description: "The name of the caller's. Take `saved` only from its entries, since any token can write any."}
         entries:
           type: array
           items:

@@ -6,7 +6,6 @@ import io.tidemark.event.Event;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,10 +19,10 @@ import java.util.concurrent.TimeUnit;
 /** Asks the cluster which events an earlier run has saved. */
 interface EarlierCopies {
   /**
-   * For each event, the stamp of its copy with that {@code sent}. Empty means that none is saved,
-   * and none ever will be. Fails by {@link IOException} if that can't be known for all.
+   * For each event, its copy with that {@code sent}. Empty means that none is saved, and none ever
+   * will be. Fails by {@link IOException} if that can't be known for all.
    */
-  List<Optional<Stamp>> find(List<Event> events, long sent) throws IOException;
+  List<Optional<Event>> find(List<Event> events, long sent) throws IOException;
 
   record ByLookUps(TidemarkClient client) implements EarlierCopies {
     private static final int AT_ONCE = 64;
@@ -33,19 +32,19 @@ interface EarlierCopies {
     private static final long PATIENCE_MICROS = 30 * Micros.SECOND;
 
     @Override
-    public List<Optional<Stamp>> find(List<Event> events, long sent) throws IOException {
+    public List<Optional<Event>> find(List<Event> events, long sent) throws IOException {
       if (!client.mayRead()) {
         throw new IOException("That takes a token which may also read.");
       }
       var room = new Semaphore(AT_ONCE);
       var failed = new CompletableFuture<Boolean>();
-      List<CompletableFuture<Optional<Stamp>>> found = new ArrayList<>();
+      List<CompletableFuture<Optional<Event>>> found = new ArrayList<>();
       for (int i = 0; i < events.size() && !failed.isDone(); i++) {
         room.acquireUninterruptibly();
         found.add(
             lookUp(events.get(i), sent, deadlineMicros(sent))
                 .whenComplete(
-                    (stamp, failure) -> {
+                    (copy, failure) -> {
                       if (failure != null) {
                         failed.complete(true);
                       }
@@ -68,7 +67,7 @@ interface EarlierCopies {
           + PATIENCE_MICROS;
     }
 
-    private CompletableFuture<Optional<Stamp>> lookUp(Event event, long sent, long untilMicros) {
+    private CompletableFuture<Optional<Event>> lookUp(Event event, long sent, long untilMicros) {
       int partition = client.layout().partitionOf(event.key());
       var query = new Query.FindEvent(partition, event.key(), event.kind(), event.id(), sent);
       return client
@@ -76,7 +75,7 @@ interface EarlierCopies {
           .thenCompose(
               answer -> {
                 if (answer instanceof Answer.Found copy) {
-                  return CompletableFuture.completedFuture(Optional.of(copy.event().savedStamp()));
+                  return CompletableFuture.completedFuture(Optional.of(copy.event()));
                 } else if (answer instanceof Answer.Lost
                     || (answer instanceof Answer.NotFound absent && absent.isFinal())) {
                   return CompletableFuture.completedFuture(Optional.empty());
@@ -93,7 +92,7 @@ interface EarlierCopies {
               });
     }
 
-    private static CompletableFuture<Optional<Stamp>> failure(String why) {
+    private static CompletableFuture<Optional<Event>> failure(String why) {
       return CompletableFuture.failedFuture(new IOException(why));
     }
   }

@@ -1,9 +1,11 @@
 package io.tidemark.cli.use;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
 import io.tidemark.server.http.ingest.FileProgress;
 import io.tidemark.time.Micros;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -15,12 +17,16 @@ import java.util.stream.Stream;
  * their copies are stamped between that entry's time, less one uncertainty, and a horizon after its
  * {@code sent}.
  *
+ * <p>Any token can write any entry. So only the reader's own say what is saved. Those of other
+ * tokens only say where to look.
+ *
  * @param nowMicros by the node that answered
  * @param losses how many losses have been accepted
+ * @param token the name of the reader's
  * @param entries oldest first
  */
-record FileHistory(long nowMicros, long losses, List<Entry> entries) {
-  static final FileHistory NONE = new FileHistory(0, 0, List.of());
+record FileHistory(long nowMicros, long losses, String token, List<Entry> entries) {
+  static final FileHistory NONE = new FileHistory(0, 0, "", List.of());
 
   record Entry(long timeMicros, String token, FileProgress progress) {
     /** Whether an event that is sent under both entries surely counts once. */
@@ -34,12 +40,29 @@ record FileHistory(long nowMicros, long losses, List<Entry> entries) {
 
   /** The round that a sender goes on with, or begins. */
   long roundFor(SentFile file, boolean again) {
-    long newest =
-        where(one -> again || one.events() == file.events())
-            .mapToLong(entry -> entry.progress().round())
-            .max()
-            .orElse(-1);
-    return again ? newest + 1 : Math.max(0, newest);
+    if (again) {
+      return newestRound(entries.stream()) + 1;
+    }
+    List<Entry> same = where(one -> one.events() == file.events()).toList();
+    long own = newestRound(same.stream().filter(this::isOwn));
+    return own >= 0 ? own : Math.max(0, newestRound(same.stream()));
+  }
+
+  private static long newestRound(Stream<Entry> among) {
+    return among.mapToLong(entry -> entry.progress().round()).max().orElse(-1);
+  }
+
+  boolean isOwn(Entry entry) {
+    return entry.token().equals(token);
+  }
+
+  /** Ids are used again, so a false claim can point at the events of another file or round. */
+  boolean isOfRound(Event copy, Event event, SentFile file, long round, Settings settings) {
+    long beganMicros = of(file, round).get(0).timeMicros();
+    return copy.savedStamp().latest() + settings.maxUncertaintyMicros() >= beganMicros
+        && copy.amount() == event.amount()
+        && Objects.equals(copy.device(), event.device())
+        && copy.fields().equals(event.fields());
   }
 
   /** An entry that shows the file to have been sent as other events, and not yet again. */
@@ -58,6 +81,7 @@ record FileHistory(long nowMicros, long losses, List<Entry> entries) {
   /** All events before this one are saved. */
   long savedBefore(SentFile file, long round) {
     return of(file, round).stream()
+        .filter(this::isOwn)
         .map(Entry::progress)
         .filter(one -> one.losses() == losses)
         .mapToLong(one -> Math.min(one.saved(), file.count()))

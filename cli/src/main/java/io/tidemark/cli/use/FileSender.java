@@ -121,14 +121,18 @@ final class FileSender {
     // With --sent, a repeat gets its receipts again.
     skipBefore = context.sent() == null ? history.savedBefore(file, round) : 0;
     if (skipBefore == file.count()) {
-      Entry first = history.of(file, round).get(0);
+      Entry first =
+          history.of(file, round).stream().filter(history::isOwn).findFirst().orElseThrow();
       say(
           "was sent %s, so it is not sent now. To count it once more, add --again."
               .formatted(when(first)));
     } else if (!history.of(file, round).isEmpty()) {
+      Entry first = history.of(file, round).get(0);
       say(
-          "was begun %s. What was saved then counts once."
-              .formatted(when(history.of(file, round).get(0))));
+          (history.isOwn(first)
+                  ? "was begun %s. What was saved then counts once."
+                  : "may have been sent %s. What is saved counts once, and the rest is sent now.")
+              .formatted(when(first)));
     }
     if (skipBefore < file.count()) {
       awaitFreeIds();
@@ -273,10 +277,18 @@ final class FileSender {
               .formatted(TextFormats.count(open.size())));
     }
     try {
-      List<Optional<Stamp>> stamps = context.earlier().find(events, theirs.sent());
+      List<Optional<Event>> copies = context.earlier().find(events, theirs.sent());
       for (int i = 0; i < open.size(); i++) {
-        int place = open.get(i);
-        stamps.get(i).ifPresent(stamp -> found.put(place, stamp));
+        Event copy = copies.get(i).orElse(null);
+        if (copy == null) {
+          continue;
+        } else if (!history.isOwn(rival)
+            && !history.isOfRound(copy, events.get(i), file, round, context.settings())) {
+          throw stopped(
+              "is said to have been sent %s, but what is saved as '%s' is not of that run. If the file does not count yet, add --again."
+                  .formatted(when(rival), copy.id()));
+        }
+        found.put(open.get(i), copy.savedStamp());
       }
     } catch (IOException e) {
       throw stopped(

@@ -37,6 +37,7 @@ interface FileTable {
       return new FileHistory(
           json.get("now").asLong(),
           json.get("losses").asLong(),
+          json.get("token").asText(),
           json.get("entries")
               .valueStream()
               .map(

@@ -15,7 +15,7 @@ class FileHistoryTest {
   @Test
   void twoRunsNeedNoLookUpsOnlyIfNoCopiesCanLieOverTwoHorizonsApart() {
     Entry first = claim(100 * SECOND, 100 * SECOND, 0, 50);
-    var history = new FileHistory(0, 0, List.of(first));
+    var history = new FileHistory(0, 0, "t", List.of(first));
     long lastSafe = 129 * SECOND + SECOND / 2;
 
     assertThat(rivals(history, claim(lastSafe, lastSafe, 49, 100))).isEmpty();
@@ -30,17 +30,26 @@ class FileHistoryTest {
   void anAcceptedLossVoidsWhatWasCalledSaved() {
     List<Entry> done = List.of(new Entry(1, "t", new FileProgress(1, 2, 0, 100, 100, 0, 100, 0)));
 
-    assertThat(new FileHistory(0, 0, done).savedBefore(FILE, 0)).isEqualTo(100);
-    assertThat(new FileHistory(0, 1, done).savedBefore(FILE, 0)).isZero();
+    assertThat(new FileHistory(0, 0, "t", done).savedBefore(FILE, 0)).isEqualTo(100);
+    assertThat(new FileHistory(0, 1, "t", done).savedBefore(FILE, 0)).isZero();
   }
 
   @Test
   void runsWithOtherOptionsThatBeganTogetherBothStop() {
     Entry other = new Entry(2, "t", new FileProgress(9, 2, 0, 0, 100, 2, 0, 0));
-    var history = new FileHistory(0, 0, List.of(claim(1, 1, 0, 100), other));
+    var history = new FileHistory(0, 0, "t", List.of(claim(1, 1, 0, 100), other));
 
     assertThat(history.withOtherOptions(FILE, history.roundFor(FILE, false))).contains(other);
     assertThat(history.roundFor(FILE, true)).isOne();
+  }
+
+  @Test
+  void anotherTokenCannotOpenARoundForOneThatHasSentTheFile() {
+    Entry later = new Entry(2, "other", new FileProgress(1, 2, 7, 0, 100, 2, 0, 0));
+    List<Entry> entries = List.of(claim(1, 1, 0, 100), later);
+
+    assertThat(new FileHistory(0, 0, "t", entries).roundFor(FILE, false)).isZero();
+    assertThat(new FileHistory(0, 0, "new", entries).roundFor(FILE, false)).isEqualTo(7);
   }
 
   private static List<Entry> rivals(FileHistory history, Entry own) {

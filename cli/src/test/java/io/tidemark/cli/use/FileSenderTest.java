@@ -28,7 +28,7 @@ class FileSenderTest {
   private record FullTable(List<Entry> entries) implements FileTable {
     @Override
     public FileHistory read(SentFile file) {
-      return new FileHistory(System.currentTimeMillis() * Micros.MILLI, 0, entries);
+      return new FileHistory(System.currentTimeMillis() * Micros.MILLI, 0, "t", entries);
     }
 
     @Override
@@ -38,6 +38,7 @@ class FileSenderTest {
   }
 
   @TempDir Path scratch;
+  private Optional<Event> copy = Optional.empty();
 
   @Test
   void aFileThatGoesOutUnnotedIsRepeatedBySent() throws IOException {
@@ -57,6 +58,22 @@ class FileSenderTest {
         .doesNotContain("add --again");
   }
 
+  @Test
+  void anotherTokensClaimPassesOffNoOlderOrOtherEventAsTheFiles() throws IOException {
+    long time = 100 * Micros.SECOND;
+    var claim = List.of(new Entry(time, "other", new FileProgress(1, 2, 0, 0, 1, 1, 1, 0)));
+    Event real = Event.signal("s", "m").withStamp(new Stamp(time, time));
+
+    for (Event wrong : List.of(real.withStamp(new Stamp(1, 2)), real.withDevice("d"))) {
+      copy = Optional.of(wrong);
+      assertThat(send(claim, false, new Receipt.Unknown("?")))
+          .contains("is not of that run")
+          .doesNotContain("saved-earlier");
+    }
+    copy = Optional.of(real);
+    assertThat(send(claim, false, new Receipt.Unknown("?"))).contains("saved-earlier");
+  }
+
   /** Returns all that it prints. */
   private String send(List<Entry> entries, boolean again, Receipt receipt) throws IOException {
     var said = new StringWriter();
@@ -74,7 +91,7 @@ class FileSenderTest {
           new FileSender.Context(
               Settings.DEFAULTS,
               new FullTable(entries),
-              (events, sent) -> events.stream().map(one -> Optional.<Stamp>empty()).toList(),
+              (events, sent) -> events.stream().map(one -> copy).toList(),
               event -> CompletableFuture.completedFuture(receipt),
               outbox,
               report,

@@ -12,6 +12,8 @@ import io.tidemark.server.http.SharedClusters;
 import io.tidemark.server.http.ingest.FileProgress;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.runtime.Permission;
+import io.tidemark.server.security.Credentials;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -42,12 +44,17 @@ class RepeatedFileTest {
   @TempDir static Path dir;
   private static LocalCluster cluster;
 
-  private final HttpTestClient node = new HttpTestClient(cluster.address(0), null);
+  private final HttpTestClient node = new HttpTestClient(cluster.address(0), cluster.sslContext());
+  private final String[] auth = {"Authorization", "Bearer " + cluster.token()};
   private final long beganMicros = SharedClusters.now();
 
   @BeforeAll
   static void start() throws Exception {
-    var spec = new LocalSpec(dir.resolve("cluster")).nodes(3).settings(Map.of("horizon", "4s"));
+    var spec =
+        new LocalSpec(dir.resolve("cluster"))
+            .nodes(3)
+            .secure(true)
+            .settings(Map.of("horizon", "4s"));
     cluster = LocalCluster.start(spec).awaitReady();
   }
 
@@ -107,6 +114,44 @@ class RepeatedFileTest {
     assertThat(counted("ahead")).isEqualTo(ROWS);
   }
 
+  @Test
+  void anotherTokensFalseWordSkipsNothingAndItsTrueOneCountsNothingTwice() throws IOException {
+    Path file = write("lied", ROWS);
+    SentFile known = fingerprint(file, "lied");
+    long longAgo = beganMicros - 3 * HORIZON_MICROS;
+    table(Permission.SEND)
+        .add(known, new FileProgress(known.events(), known.ids(), 0, 0, ROWS, longAgo, ROWS, 0));
+
+    assertThat(sendWhole(file)).doesNotContain("is not sent now");
+    assertThat(counted("lied")).isEqualTo(ROWS);
+
+    outwaitTwoHorizons();
+    Run rotated = send(file, "--token=" + token(Permission.HOLD));
+
+    assertThat(rotated.exit()).as(rotated.said()).isZero();
+    assertThat(rotated.said()).contains("Looking them up");
+    assertThat(counted("lied")).isEqualTo(ROWS);
+    assertThat(send(file, "--token=" + token(Permission.HOLD)).said()).contains("is not sent now");
+  }
+
+  private static String token(Permission permission) {
+    return new Credentials(cluster.dir()).token(permission);
+  }
+
+  private static FileTable table(Permission permission) {
+    var access = new ClusterAccess(cluster.addresses(), token(permission), cluster.sslContext());
+    return new FileTable.OverHttp(new NodeHttp(access));
+  }
+
+  private static SentFile fingerprint(Path file, String key) throws IOException {
+    var print = new FileFingerprint(key);
+    try (InputStream in = print.watch(Files.newInputStream(file))) {
+      assertThat(in.readAllBytes()).isNotEmpty();
+    }
+    events(key, ROWS).forEach(print::add);
+    return print.finish(ROWS);
+  }
+
   private static List<Event> events(String key, int count) {
     return IntStream.range(0, count).mapToObj(i -> Event.authorization("p" + i, key, 7)).toList();
   }
@@ -120,14 +165,9 @@ class RepeatedFileTest {
 
   /** Leaves what a run would that was killed with some of its batches on their way. */
   private void saveEveryOtherRow(Path file, String key) throws IOException {
-    var print = new FileFingerprint(key);
-    try (InputStream in = print.watch(Files.newInputStream(file))) {
-      assertThat(in.readAllBytes()).isNotEmpty();
-    }
-    events(key, ROWS).forEach(print::add);
-    SentFile known = print.finish(ROWS);
+    SentFile known = fingerprint(file, key);
     long sent = SharedClusters.now();
-    new FileTable.OverHttp(new NodeHttp(new ClusterAccess(cluster.addresses(), null, null)))
+    table(Permission.ADMINISTER)
         .add(known, new FileProgress(known.events(), known.ids(), 0, 0, ROWS, sent, 0, 0));
     var half = HttpTestClient.JSON.createArrayNode();
     for (int i = 0; i < ROWS; i += 2) {
@@ -138,7 +178,7 @@ class RepeatedFileTest {
           .put("amount", 7)
           .put("sent", sent);
     }
-    SavedEventsFixture.save(node, half);
+    SavedEventsFixture.save(node, half, auth);
   }
 
   private static void outwaitTwoHorizons() {
@@ -150,7 +190,7 @@ class RepeatedFileTest {
     long count = 0;
     long endMicros = SharedClusters.now() + SECOND;
     for (long window = (beganMicros / SECOND - 1) * SECOND; window < endMicros; window += SECOND) {
-      var answer = node.get("/v1/windows/" + window + "/keys/" + key + "?wait=60s");
+      var answer = node.get("/v1/windows/" + window + "/keys/" + key + "?wait=60s", auth);
       if (answer.status() != 404) {
         JsonNode totals = answer.json().get("totals");
         assertThat(totals.get("status").asText()).isEqualTo("final");

@@ -74,10 +74,10 @@ public final class SavedEventsFixture {
   }
 
   /** Sends again what a busy machine refused or left open, as any producer would. */
-  public static void save(HttpTestClient node, ArrayNode events) {
+  public static void save(HttpTestClient node, ArrayNode events, String... headers) {
     SharedClusters.await(
         () -> {
-          HttpTestClient.Response response = node.post("/v1/events", events);
+          HttpTestClient.Response response = node.post("/v1/events", events, headers);
           assertThat(response.json().findValuesAsText("code"))
               .isSubsetOf("clock-untrusted", "overloaded", "unavailable");
           return response.status() == 200;

@@ -49,11 +49,12 @@ public final class FileCalls {
     call.lease().take(Resource.REPLY_BYTES, ENTRY_BYTES * known.uses().size());
     return engine
         .call(service -> service.status().nowMicros())
-        .thenApplyAsync(nowMicros -> toReply(known, nowMicros), call.connectionThread());
+        .thenApplyAsync(
+            nowMicros -> toReply(known, nowMicros, call.caller().name()), call.connectionThread());
   }
 
-  private static HttpReply toReply(KeyOutcome.Known known, long nowMicros) {
-    ObjectNode json = Json.object().put("now", Math.max(0, nowMicros));
+  private static HttpReply toReply(KeyOutcome.Known known, long nowMicros, String token) {
+    ObjectNode json = Json.object().put("now", Math.max(0, nowMicros)).put("token", token);
     ArrayNode entries = json.put("losses", known.losses()).putArray("entries");
     for (Proposal proposal : known.uses()) {
       var use = (KeyUse) proposal.change();
