@@ -60,6 +60,8 @@ Only present views count against 8 MiB. All statements still have a limit, of 96
 - **With `keep` below a view's step, raised keys were never cleared.** The last window had ended before what is kept, and an owner that had restarted could not compute it again. So a drop or a replacement ended the stream with `removed`.
   Now `keep` leaves what each view's newest window needs, which is at most one step more. The test is `ViewEdgesTest.aKeepBelowAViewsStepLeavesWhatItsRaisedKeysNeed`.
 - **Keys that 0.3.0 left raised stay so.** A `none` added to that history would never reach the readers who have passed it, and the others would get a different rest for the same id. The changelog has the step that releases them.
+- **The open step before a shorter one is still graded by no version.** Each way to grade it breaks another rule. Its whole window ends after the new version's first ones, a cut one is no multiple of the step, and windows of the new version from before the statement would come after streams have said `end`.
+  Only a backfill helps, for the events that fit the new window. Until there is one, `sql` names the time, and the changelog says how to avoid it.
 
 On three real nodes, one name went through six statements under 0.3.0 and about twenty after the upgrade, with three kills, a drop and a kill of all.
 `views alerts` and a late reader got the same 303 alerts, and so did the audit. 25 ids of this release and 13 of 0.3.0 each gave exactly the rest, and 25 reads of keys equalled their alerts.

@@ -7,6 +7,8 @@
 **Fix.** That window now ends where the new view begins ([why so](../replacing-a-view.md#a-last-window-that-is-cut-short)). Owners, the audit and the simulation's model each compute it in their own way.
 The simulation's seed 8 found a flaw in the first version: owners went on grading after that window, which lacks the ends of the stamps that straddle the cut, and halted.
 
+Since 0.4.0 that holds only for the statements of earlier releases. [New versions cut no window](../view-versions.md), and `sql` names the time that none grades.
+
 **Tests.** `ViewEdgesTest.aPaymentInALongOpenStepIsGradedThoughAShorterStepReplacesIt` and the one after it, `ViewReadersTest.aDayThatIsCutShortIsGivenToThoseWhoStartByItsEndAndToNoOthers`, `ViewAuditTest.theLogsGiveTheWindowsThatWereCutShort`, and clause 141 of `check/`.
 
 **Cost.** That one `window_end` is no multiple of the step. An owner that has taken events from within `max_uncertainty` of the cut before it hears of it computes the view again, and readers wait for that.
