@@ -68,10 +68,10 @@ class FileSenderTest {
       copy = Optional.of(wrong);
       assertThat(send(claim, false, new Receipt.Unknown("?")))
           .contains("is not of that run")
-          .doesNotContain("saved-earlier");
+          .doesNotContain("An earlier run had saved");
     }
     copy = Optional.of(real);
-    assertThat(send(claim, false, new Receipt.Unknown("?"))).contains("saved-earlier");
+    assertThat(send(claim, false, new Receipt.Unknown("?"))).contains("An earlier run had saved");
   }
 
   /** Returns all that it prints. */
