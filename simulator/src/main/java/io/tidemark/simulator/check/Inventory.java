@@ -31,6 +31,9 @@ public final class Inventory {
   private final int node;
   private final Set<Event> events = new HashSet<>();
 
+  /** Those of them that its logs have. */
+  private final Set<Event> logged = new HashSet<>();
+
   /** By lane: the frontier up to which its log has no gap. */
   private final Map<Integer, Long> loggedUntil = new HashMap<>();
 
@@ -90,6 +93,10 @@ public final class Inventory {
     return events;
   }
 
+  boolean hasLogged(Event copy) {
+    return logged.contains(copy);
+  }
+
   long loggedUntilMicros(int lane) {
     return loggedUntil.getOrDefault(lane, Micros.BEGINNING);
   }
@@ -104,6 +111,7 @@ public final class Inventory {
     copy.layout = layout;
     copy.changesKnownBeforeMicros = changesKnownBeforeMicros;
     copy.events.addAll(events);
+    copy.logged.addAll(logged);
     copy.loggedUntil.putAll(loggedUntil);
     copy.finalUntil.putAll(finalUntil);
     return copy;
@@ -129,7 +137,9 @@ public final class Inventory {
         READ_BYTES,
         entries -> {
           for (LaneEntry entry : entries) {
-            events.addAll(LaneHistory.eventsOf(entry));
+            List<Event> copies = LaneHistory.eventsOf(entry);
+            events.addAll(copies);
+            logged.addAll(copies);
             loggedUntil.put(lane.id(), entry.frontier());
           }
           if (entries.isEmpty()) {

@@ -45,6 +45,11 @@ public final class LossChecker {
   /** By when finals flowed again: the copies that had survived. */
   private final NavigableMap<Long, Set<Event>> survived = new TreeMap<>();
 
+  /**
+   * For each node that has got a backup: the last time before that at which a loss was accepted.
+   */
+  private final Map<Integer, Long> restoredAfterMicros = new TreeMap<>();
+
   private final NavigableSet<Long> struckAt = new TreeSet<>();
 
   LossChecker(World world, ReplicationChecker replication) {
@@ -78,6 +83,26 @@ public final class LossChecker {
     }
   }
 
+  /** A node's folder is replaced by an older one of its own. */
+  public void restore(int node) {
+    if (!survived.isEmpty()) {
+      restoredAfterMicros.put(node, survived.lastKey());
+    }
+  }
+
+  /**
+   * An owner keeps its backup's incomplete windows, so it may show for good what an earlier word
+   * has given up. No log has such a copy, and no survivor of that loss or of a later one has shown
+   * it.
+   */
+  private boolean isOnlyInBackup(Inventory one, Event copy) {
+    Long acceptedMicros = restoredAfterMicros.get(one.node());
+    return acceptedMicros != null
+        && !one.hasLogged(copy)
+        && survived.tailMap(acceptedMicros).values().stream().noneMatch(kept -> kept.contains(copy))
+        && replication.savedAt(copy) < acceptedMicros;
+  }
+
   /**
    * An operator has accepted the loss, and finals flow again.
    *
@@ -105,7 +130,9 @@ public final class LossChecker {
     }
     mayLackStatements = mayLackStatements.with(searchedUntilMicros, world.nowMicros());
     Set<Event> events = new HashSet<>(alsoSurvived);
-    survivors.forEach(one -> events.addAll(one.events()));
+    for (Inventory one : survivors) {
+      one.events().stream().filter(copy -> !isOnlyInBackup(one, copy)).forEach(events::add);
+    }
     survived.put(world.nowMicros(), events);
   }
 

@@ -325,6 +325,7 @@ final class Disasters {
           Backups.Backup backup = ofOneMoment ? common : backups.any();
           if (harm == Harm.RESTORED || harm == Harm.REVERTED) {
             LOG.info("Node {} gets {}", node, backup);
+            nodes.losses().restore(node);
           }
           switch (harm) {
             case EMPTIED, DEAD -> disk.wipe();
