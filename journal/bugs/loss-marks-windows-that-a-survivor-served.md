@@ -1,6 +1,6 @@
 # An accepted loss marked a few windows that a survivor still served as final
 
-**Open.**
+**Fixed** for a survivor that runs. For one that was restarted it is [a limit](../../docs/reference/guarantees.md).
 
 **How it shows.** One of four nodes is cut off during a change of placement. The other three are emptied, and the loss is accepted. Two windows of 100 ms become incomplete before the time up to which the survivor had shown its finals, less the usual margin.
 
@@ -26,5 +26,11 @@ The other way was to let the salvage reach back to where the remaining archives 
 Nor did that help a survivor that was paused or killed: an independent tester saw seven of ten idle windows marked. A killed one has those finals on no disk.
 To keep them, every idle window would have to be written before it is served, which is up to ten times the idle syncs.
 
-**Tests.** `UnstoredFinalsInLossTest.theyStayFinalIfAnEmptiedNodeHasHeardHowFarTheOthersHadStored` is expected to fail. One node is emptied 300 ms before the other two, so that it hears their gossip.
-With a horizon of 10 s, totals were marked from 7 s earlier than if all three are emptied at once.
+**Fix.** An owner stores its finals at the two moments at which it would forget them while it runs: when it freezes for a record, and before it skips ahead. It waits for that, unless the disk refuses. Neither happens in calm, so idle nodes sync no more than before.
+
+**The guess about the revert was wrong.** `aRevertBySecondsSpoilsNoMoreOfALongTerm` failed again, in its case with a busy leader and all witnesses away. It fails before the word, and not through what the loss keeps.
+There the lane goes back unnoticed, which the guarantees allow, and a window is final with 0 signals on a witness and with 123 elsewhere. The test had passed only because the witness forgot its final when it skipped ahead.
+That case no longer compares the owners before the word. All four cases now compare them after it, and require the busy key's windows to be incomplete.
+
+**Tests.** `UnstoredFinalsInLossTest`. One node is emptied 300 ms before the other two, so that it hears their gossip.
+With a horizon of 10 s, totals had been marked from 7 s earlier than if all three are emptied at once.

@@ -313,6 +313,20 @@ public final class Owner {
     return frozen ? salvage.survey() : Optional.empty();
   }
 
+  /** For each shard that is frozen and has been surveyed, the first time that it has not stored. */
+  public NavigableMap<Integer, Long> unstoredFromMicros() {
+    NavigableMap<Integer, Long> found = new TreeMap<>();
+    groups.stream()
+        .filter(ShardGroup::isFrozen)
+        .flatMap(group -> group.shards().stream())
+        .forEach(
+            shard ->
+                shard
+                    .unstoredTimes()
+                    .ifPresent(times -> found.put(shard.partition(), times.from())));
+    return found;
+  }
+
   /**
    * Reads the next of a partition's copies, repeats included, whose {@code earliest} is from the
    * cursor up to {@code untilMicros}. That may lie beyond the frontier. The outcome is empty at a

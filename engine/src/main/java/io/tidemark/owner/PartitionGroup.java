@@ -12,6 +12,7 @@ import io.tidemark.owner.state.ShardContext;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -45,6 +46,7 @@ final class PartitionGroup extends ShardGroup {
   private final Context context;
   private final InfluenceBounds influence;
   private final Clock clock;
+  private final List<ShardHandle> storingFinals = new ArrayList<>();
   private boolean neededForReady;
 
   /** When the shards were made, or if they had a catch-up, when that ended. */
@@ -161,17 +163,44 @@ final class PartitionGroup extends ShardGroup {
 
   /** Starts again near the present, if that saves more than it costs. */
   void skipAheadIfFarBehind() {
+    if (isStoringFinals()) {
+      return;
+    }
     long start = neededFrom(partitions()) - influence.warmUpMicros();
     if (start - influence.storePeriodMicros() > knownFrontierMicros()) {
       LOG.info(
           "Partitions {} are far behind, and skip to {}. Older windows will be copied.",
           partitions(),
           start);
-      restart();
+      restartOnceFinalsAreStored();
     } else if (mayTakeSnapshot() && !isOverloaded() && isFarBehindOtherOwners()) {
       LOG.info("Partitions {} are far behind their other owners, and start again.", partitions());
-      restart();
+      restartOnceFinalsAreStored();
     }
+  }
+
+  /** The other owners' disks may yet be lost, and only archives then keep these windows final. */
+  private void restartOnceFinalsAreStored() {
+    if (feeds().isEmpty()) {
+      restart();
+      return;
+    }
+    storingFinals.addAll(shards());
+    for (ShardHandle shard : shards()) {
+      shard.storeFinals(
+          () -> {
+            storingFinals.remove(shard);
+            if (!isStoringFinals() && has(shard.partition()) && feeds().isPresent()) {
+              restart();
+            }
+          });
+    }
+  }
+
+  /** Shards that have left the group meanwhile don't count. */
+  private boolean isStoringFinals() {
+    storingFinals.retainAll(shards());
+    return !storingFinals.isEmpty();
   }
 
   /**

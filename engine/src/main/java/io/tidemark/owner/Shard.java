@@ -292,6 +292,13 @@ final class Shard {
     }
   }
 
+  /** As {@link WindowFinalizer#storeFinals}. */
+  void storeFinals(Runnable done) {
+    if (stage instanceof Open open) {
+      open.finalizer().storeFinals(done);
+    }
+  }
+
   /** Names the times after its archive of which it has every copy. */
   void survey(Consumer<Range> done) {
     if (stage instanceof Open open) {

@@ -243,6 +243,14 @@ final class ShardHandle {
     context.loop.execute(() -> shard.read(request));
   }
 
+  /**
+   * As {@link Shard#storeFinals}. It must be open. It overtakes the events that wait, and {@code
+   * done} is not called if it closes first.
+   */
+  void storeFinals(Runnable done) {
+    context.loop.execute(() -> shard.storeFinals(() -> onNodeLoop(done)));
+  }
+
   /** Has the shard say what it has. It must be open, and be given no more events. */
   void survey() {
     tell(shard -> shard.survey(found -> onNodeLoop(() -> unstoredTimes = Optional.of(found))));

@@ -19,6 +19,7 @@ import io.tidemark.time.Cancellable;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -290,9 +291,21 @@ class FinalsAfterLossTest {
     }
     story.world.runFor(12 * SECOND);
     assertThat(story.nodes.notReady(0).toString()).contains("has gone back");
-    story.acceptLoss(reverted);
+    if (isBusy && areOthersAway) {
+      // With its witnesses away, the lane has given the busy key a second set of finals. The
+      // guarantees allow that, so no reader compares them until the loss has taken both back.
+      assertThat(story.readOnAllOwners(KEY, early)).containsOnly("FINAL 3");
+      story.finish(
+          new GoneCommand(story.nodes, new TreeSet<>(reverted), DiskLoss.Declaration.ACCEPT_LOSS));
+    } else {
+      story.acceptLoss(reverted);
+    }
     story.awaitWhole();
+    Inventory.takeAll(story.nodes, SECOND);
 
+    for (long window = lostWindow; window <= lostWindow + 2 * SECOND; window += SECOND) {
+      assertThat(story.readOnAllOwners("busy", window)).containsOnly("INCOMPLETE 0");
+    }
     assertThat(story.readOnAllOwners(KEY, early)).containsOnly("FINAL 3");
     assertThat(story.readOnAllOwners(KEY, lostWindow)).containsOnly("INCOMPLETE 0");
     // The checks of end() do not expect the finals that the lane gave before it was found out.

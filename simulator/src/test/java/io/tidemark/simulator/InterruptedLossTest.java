@@ -12,6 +12,7 @@ import io.tidemark.simulator.fault.GoneCommand;
 import io.tidemark.simulator.fault.HeldMessages;
 import io.tidemark.testkit.world.SimulatedDisk;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Things go wrong while a loss is being accepted. All times are simulated. */
 @Tag("slow")
@@ -27,6 +29,9 @@ class InterruptedLossTest {
   private static final List<Integer> ALL = List.of(0, 1, 2);
   private static final List<Integer> LOST = List.of(0, 1);
   private static final int SURVIVOR = 2;
+
+  /** The kind of the request to save a record. */
+  private static final int SAVE = 6;
 
   /** From before any node has heard the word until all have acted on the record. */
   static IntStream millisAfterTheWord() {
@@ -108,6 +113,51 @@ class InterruptedLossTest {
         .singleElement()
         .isIn("FINAL 1200", "INCOMPLETE 1200", "INCOMPLETE 0");
     story.end();
+  }
+
+  /** The first record is finished all the same, and that restarts the survivors' engines. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theDisksWithTheSalvageAreLostAndTheSurvivorsHadAnEventOnlyInMemory(boolean isInForce) {
+    var story = new LossStory(5, "1s");
+    List<Integer> lost = story.holders(0);
+    String key = story.keyWhoseOwners(owners -> !lost.containsAll(owners));
+    int survivor =
+        story.owners(key).stream().filter(one -> !lost.contains(one)).findAny().orElseThrow();
+    story.beginWindow();
+    long window = story.save(0, "payment", key, 1200);
+    story.world.runFor(200 * MILLI);
+    story.empty(lost);
+    assertThat(story.read(survivor, key, window)).isEqualTo("PROVISIONAL 1200");
+    boolean[] hasSaved = {false};
+    story
+        .world
+        .network()
+        .drop(
+            (from, to, message) -> {
+              boolean isSave = message[0] == MessageTopic.LOSS.code() && message[1] == SAVE;
+              hasSaved[0] |= isSave;
+              return isInForce
+                  ? message[0] == MessageTopic.LANE.code() && hasSaved[0]
+                  : isSave && to == Collections.max(lost);
+            });
+    GoneCommand first = story.beginToAccept(lost);
+    assertThat(story.world.runUntil(() -> hasSaved[0], 10 * SECOND)).isTrue();
+    story.world.runFor(isInForce ? 400 * MILLI : SECOND);
+    first.cancel();
+
+    story.harm(lost, (node, disk) -> disk.wipe());
+    story.world.network().heal();
+    story.world.runFor(4 * SECOND);
+    story.acceptLoss(lost);
+    story.awaitWhole();
+
+    assertThat(story.readOnAllOwners(key, window)).containsOnly("INCOMPLETE 1200");
+    story.end();
+    assertThat(story.world.machines())
+        .allSatisfy(
+            one ->
+                assertThat(one.disk().paths()).noneMatch(path -> path.startsWith("losses/owned/")));
   }
 
   @ParameterizedTest

@@ -9,7 +9,6 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.result.Status;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,10 +48,20 @@ class UnstoredFinalsInLossTest {
     world.runFor(300 * MILLI);
     cluster.empty(Set.of(others.get(1), others.get(2)));
 
-    List<Status> statuses = statusesAfterTheLoss(window);
-    KnownBug.expectFailure(
-        "loss-marks-windows-that-a-survivor-served",
-        () -> assertThat(statuses).containsOnly(Status.FINAL));
+    assertThat(statusesAfterTheLoss(window)).containsOnly(Status.FINAL);
+  }
+
+  @Test
+  void theyStayFinalIfTheSurvivorHasSkippedAheadBeforeTheWord() {
+    long window = cutOff();
+    // Until the others have stored so much more that a replay is not worth its cost.
+    world.runFor(30 * SECOND);
+
+    cluster.empty(Set.of(others.get(0)));
+    world.runFor(300 * MILLI);
+    cluster.empty(Set.of(others.get(1), others.get(2)));
+
+    assertThat(statusesAfterTheLoss(window)).containsOnly(Status.FINAL);
   }
 
   /** Returns a window that ended three seconds or more before that. */

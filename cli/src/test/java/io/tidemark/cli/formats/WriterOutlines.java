@@ -52,7 +52,8 @@ final class WriterOutlines {
           Map.entry("batch/.*", Format.BATCH),
           Map.entry("ingest/EntryBuilder|lane/(LaneEntry|RowEntries)", Format.LANE_ENTRY),
           Map.entry("lane/fenced/(LaneReplica|LaneEnding)", Format.MEMBERSHIP_RECORD),
-          Map.entry("lane/store/StagedEntries", Format.LOSSES_FILE),
+          Map.entry(
+              "lane/store/StagedEntries|recovery/loss/Owne(dEvents|rDump)", Format.LOSSES_FILE),
           Map.entry("lane/store/SyncedMark", Format.MARK_FILE),
           Map.entry("lane/store/.*", Format.JOURNAL),
           Map.entry("history/cold/DescriptionCopy", Format.DESCRIPTION_COPY),

@@ -69,6 +69,11 @@ public final class WindowFinalizer {
   private long nextSliceAtMicros = Long.MIN_VALUE;
   private long syncedBeforeMicros;
 
+  /** What {@link #storeFinals} has been asked for, and who waits for that. */
+  private long hurriedBeforeMicros = Micros.BEGINNING;
+
+  private final List<Runnable> awaitingStore = new ArrayList<>();
+
   /**
    * @param syncedBeforeMicros how far the archive is durable already
    * @param storeByMicros earlier windows are stored as soon as they are final, even if empty
@@ -102,6 +107,23 @@ public final class WindowFinalizer {
     if (!storing && context.loop.nowMicros() >= retryAtMicros) {
       storeNext();
     }
+    if (!awaitingStore.isEmpty() && (diskFull || !isStillToStore(hurriedBeforeMicros))) {
+      List<Runnable> waiting = List.copyOf(awaitingStore);
+      awaitingStore.clear();
+      waiting.forEach(Runnable::run);
+    }
+  }
+
+  /**
+   * Stores the windows that are final now, though empty ones would wait for a store period. It
+   * calls back once they are stored, or the disk refuses them.
+   */
+  public void storeFinals(Runnable done) {
+    if (marks.finalBeforeMicros() > marks.exactFromMicros()) {
+      hurriedBeforeMicros = marks.finalBeforeMicros();
+    }
+    awaitingStore.add(done);
+    advance();
   }
 
   private void countNext() {
@@ -298,7 +320,8 @@ public final class WindowFinalizer {
     } else if (marks.finalBeforeMicros() - marks.storedBeforeMicros()
             >= state.influence.storePeriodMicros()
         || isStillToStore(marks.exactFromMicros())
-        || isStillToStore(storeByMicros)) {
+        || isStillToStore(storeByMicros)
+        || isStillToStore(hurriedBeforeMicros)) {
       store(
           WindowFinals.none(state.partition, marks.finalBeforeMicros() - settings.windowMicros()),
           null);

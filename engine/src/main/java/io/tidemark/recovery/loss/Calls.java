@@ -42,7 +42,9 @@ final class Calls {
     /** Asks where a lane that has gone back is to be cut. */
     SEARCH_LOG,
     /** Asks what a node has witnessed of such a lane. */
-    READ_TRAIL;
+    READ_TRAIL,
+    /** Asks for one file of a node's {@link OwnerDump}. */
+    READ_DUMP;
 
     WireWriter message(long id) {
       return MessageTopic.LOSS.message().varint(ordinal()).int64(id);

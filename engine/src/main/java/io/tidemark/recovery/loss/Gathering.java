@@ -82,6 +82,9 @@ final class Gathering {
               : () -> readOwner(read, SnapshotCursor.at(read.times().from())));
     }
     plan.leftovers().forEach(entries -> waiting.add(() -> readLog(entries, entries.after())));
+    if (!plan.dumped().byPartition().isEmpty()) {
+      tokens.keySet().stream().sorted().forEach(node -> waiting.add(() -> readDump(node, 0)));
+    }
     readMore();
   }
 
@@ -112,22 +115,42 @@ final class Gathering {
         SnapshotChunk::read,
         chunk ->
             stage(
-                entryOf(read, chunk.events().toColumns()),
+                entryOf(read.partition(), chunk.events().toColumns(), Ranges.of(read.times())),
                 chunk.isLast() ? this::endRead : () -> readOwner(read, chunk.next())));
   }
 
   private void stageAll(SalvagePlan.OwnerRead read, Iterator<EventColumns> pages) {
     if (pages.hasNext()) {
-      stage(entryOf(read, pages.next()), () -> stageAll(read, pages));
+      stage(
+          entryOf(read.partition(), pages.next(), Ranges.of(read.times())),
+          () -> stageAll(read, pages));
     } else {
       endRead();
     }
   }
 
-  private Entry entryOf(SalvagePlan.OwnerRead read, EventColumns events) {
+  private void readDump(int node, int index) {
+    calls.ask(
+        node,
+        Calls.Kind.READ_DUMP,
+        out -> token(out, node).varint(index),
+        in -> in.list(OwnedEvents::read).stream().findFirst(),
+        found ->
+            found.ifPresentOrElse(
+                owned ->
+                    stage(
+                        entryOf(
+                            owned.partition(),
+                            owned.events().toColumns(),
+                            plan.dumped().of(owned.partition())),
+                        () -> readDump(node, index + 1)),
+                this::endRead));
+  }
+
+  private Entry entryOf(int partition, EventColumns events, Ranges times) {
     Entry entry = new Entry();
     for (int row = 0; row < events.count(); row++) {
-      entry.add(read.partition(), events, row, Ranges.of(read.times()));
+      entry.add(partition, events, row, times);
     }
     return entry;
   }

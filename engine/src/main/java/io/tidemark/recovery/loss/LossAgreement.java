@@ -210,7 +210,16 @@ public final class LossAgreement {
                   .word());
         }
       }
-      case FREEZE, LIST_STORE, LEARN, GATHER, READ_OWNER, READ_LOG, SEARCH_LOG, READ_TRAIL, SAVE ->
+      case FREEZE,
+          LIST_STORE,
+          LEARN,
+          GATHER,
+          READ_OWNER,
+          READ_LOG,
+          SEARCH_LOG,
+          READ_TRAIL,
+          READ_DUMP,
+          SAVE ->
           participant.onRequest(from, kind, id, in);
       case ANSWER -> calls.onAnswer(id, in);
       case REFUSAL -> {

@@ -248,13 +248,18 @@ final class LossPlan {
     lostEntries.forEach(entry -> lost.add(new LostEntries(lane, entry)));
 
     NavigableMap<Integer, Ranges> uncommitted = new TreeMap<>();
+    NavigableMap<Integer, Ranges> dumped = new TreeMap<>();
     List<SalvagePlan.OwnerRead> reads = new ArrayList<>();
     for (int partition = 0; partition < layout.partitions(); partition++) {
       Ranges staysFinal = leftToStore(tail).within(standingAlone.of(partition));
-      uncommitted.put(partition, unknownOf(tail, owned.of(partition)).without(staysFinal));
-      reads.addAll(readsOf(partition, salvaged.within(salvageFromMicros, Micros.NEVER)));
+      Ranges incomplete = unknownOf(tail, owned.of(partition)).without(staysFinal);
+      Ranges fromOwners = salvaged.within(salvageFromMicros, Micros.NEVER);
+      uncommitted.put(partition, incomplete);
+      dumped.put(partition, incomplete.within(fromOwners));
+      reads.addAll(readsOf(partition, fromOwners));
       reads.addAll(coldReadsOf(partition, salvaged));
     }
+    dumped.values().removeIf(Ranges::isEmpty);
     List<Integer> holders = tail.lane.nextHolders(tail.cut);
     long sinceMicros = tail.lane.nextSinceMicros(fenceMicros);
     boolean isClosed = layout.state(lane).compareTo(MemberState.LEAVING) >= 0;
@@ -269,6 +274,7 @@ final class LossPlan {
             reads,
             tail.lane.beyond(tail.cut),
             new PartitionTimes(uncommitted),
+            new PartitionTimes(dumped),
             changes.knownBeforeMicros());
     return new Ending(tail.lane.nextGeneration(), sinceMicros, holders, salvage);
   }

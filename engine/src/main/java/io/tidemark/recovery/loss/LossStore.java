@@ -41,6 +41,7 @@ public final class LossStore {
   private final Worker staging;
   private final boolean isUpgrade;
   private final int laterIdentity;
+  private final List<String> dumped;
   private LossState state;
   private LossState saved;
 
@@ -62,6 +63,7 @@ public final class LossStore {
       OuterFolders.changeIdentity(host.disk(), records.lastFork().get().identity());
     }
     laterIdentity = SavedIdentity.readLater(host.disk());
+    dumped = host.disk().list(OwnerDump.FOLDER);
     saver = new StateSaver<>(host, LossState.FILE, this::onSaved);
   }
 
@@ -332,6 +334,11 @@ public final class LossStore {
           };
       staging.attempt(delete, deleted -> {}, leftForTheNextStart -> {});
     }
+  }
+
+  /** The names of the files that {@link OwnerDump} had written when this engine started. */
+  List<String> dumped() {
+    return dumped;
   }
 
   /** For all work on staged entries. */

@@ -51,7 +51,7 @@ final class Participant {
     /** For each lane that it was asked to gather, the last entry once that is done. */
     final Map<Integer, Optional<SkipPoint>> gathered = new HashMap<>();
 
-    /** The requests that may wait for the cold store. Each is sent again meanwhile. */
+    /** The requests that may wait for a disk or the cold store. Each is sent again meanwhile. */
     final Set<Caller> atStore = new HashSet<>();
 
     Optional<Report> report = Optional.empty();
@@ -70,6 +70,7 @@ final class Participant {
   private final Host host;
   private final LossStore store;
   private final Calls calls;
+  private final OwnerDump dump;
   private Optional<Promise> current = Optional.empty();
 
   Participant(NodeParts node, LossStore store, Calls calls) {
@@ -77,6 +78,7 @@ final class Participant {
     this.store = store;
     this.calls = calls;
     host = node.host();
+    dump = new OwnerDump(node, store);
     host.loop().every(Timing.REFRESH_MICROS, this::remindCoordinator);
   }
 
@@ -111,6 +113,8 @@ final class Participant {
       gather(caller, promise.get(), in);
     } else if (kind == Calls.Kind.READ_OWNER) {
       readOwner(caller, in);
+    } else if (kind == Calls.Kind.READ_DUMP) {
+      readDump(caller, promise.get(), in.natural());
     } else if (kind == Calls.Kind.READ_LOG) {
       readLog(caller, in);
     } else if (kind == Calls.Kind.READ_TRAIL) {
@@ -137,7 +141,7 @@ final class Participant {
       node.owner().freeze();
       once(
           promise,
-          () -> store.isSaved() && owned().isPresent(),
+          () -> store.isSaved() && owned().isPresent() && dump.write(),
           () -> findForgottenEndings(caller, promise));
     }
   }
@@ -290,6 +294,17 @@ final class Participant {
                 .or(() -> ifLacking)
                 .ifPresentOrElse(chunk -> answer(caller, chunk::writeTo), () -> refuse(caller));
     node.owner().salvage(partition, cursor, untilMicros, reply);
+  }
+
+  private void readDump(Caller caller, Promise promise, int index) {
+    if (promise.atStore.add(caller)) {
+      dump.read(
+          index,
+          found -> {
+            promise.atStore.remove(caller);
+            answer(caller, out -> out.list(found.stream().toList(), (to, one) -> one.writeTo(to)));
+          });
+    }
   }
 
   private void readLog(Caller caller, WireReader in) {

@@ -16,6 +16,7 @@ import java.util.List;
  * @param resumeAtMicros the last entry's frontier
  * @param uncommitted the times of which events are taken from entries that no copy knows to be
  *     committed. A deposed leader may have such events in windows that are final without them
+ * @param dumped the times of which events are taken from each node's {@link OwnerDump}
  * @param proposalsFromMicros earlier proposals have been judged, or were never saved
  */
 record SalvagePlan(
@@ -28,6 +29,7 @@ record SalvagePlan(
     List<OwnerRead> ownerReads,
     List<LaneRemains.Leftover> leftovers,
     PartitionTimes uncommitted,
+    PartitionTimes dumped,
     long proposalsFromMicros) {
 
   /**
@@ -49,6 +51,7 @@ record SalvagePlan(
         in.list(one -> new OwnerRead(one.natural(), one.natural(), Range.read(one), one.bool())),
         in.list(
             one -> new LaneRemains.Leftover(one.natural(), one.varint(), one.varint(), one.bool())),
+        PartitionTimes.read(in),
         PartitionTimes.read(in),
         Micros.read(in));
   }
@@ -73,7 +76,7 @@ record SalvagePlan(
                     .varint(one.after())
                     .varint(one.upTo())
                     .bool(one.isCommitted()));
-    return uncommitted.writeTo(out).int64(proposalsFromMicros);
+    return dumped.writeTo(uncommitted.writeTo(out)).int64(proposalsFromMicros);
   }
 
   boolean needsColdStore() {
