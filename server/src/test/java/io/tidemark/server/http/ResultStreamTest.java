@@ -64,6 +64,21 @@ class ResultStreamTest {
   }
 
   @Test
+  void aResumedStreamGivesItsIdAgainBeforeAnEventWithoutOne() {
+    long yesterday = SavedEventsFixture.window() - 86_400 * Micros.SECOND;
+    String id = yesterday + "-6d";
+
+    String events =
+        SharedClusters.node(0)
+            .get("/v1/results?to=" + (yesterday + Micros.SECOND), "Last-Event-ID", id)
+            .body();
+
+    assertThat(events)
+        .startsWith("id: " + id + "\nevent: position\ndata:{}\n\n")
+        .contains("event: problem");
+  }
+
+  @Test
   void everyEventHasDataAndASpanBeforeTheClustersStartHasNoEnd() {
     HttpTestClient node = SharedClusters.node(0);
     long window = SavedEventsFixture.window();
@@ -155,7 +170,9 @@ class ResultStreamTest {
     }
     try (Stream<String> ids =
         SharedClusters.node(1).ids("/v1/results?key=never-used", "Last-Event-ID", place)) {
-      assertThat(windowOf(ids.findFirst().orElseThrow())).isGreaterThan(windowOf(place));
+      List<String> first = ids.limit(2).toList();
+      assertThat(first.get(0)).isEqualTo(place);
+      assertThat(windowOf(first.get(1))).isGreaterThan(windowOf(place));
     }
 
     assertThat(SharedClusters.node(2).firstEvents(FINALS, path, "Last-Event-ID", window + "-"))

@@ -40,6 +40,7 @@ public final class ResultEventStream implements HttpReply.Chunks {
   private final @Nullable ProvisionalKeys<String> shown;
 
   private ResultChunks current = new ResultChunks(List.of(), ResultJson::writeLine);
+  private boolean hasBegun;
   private boolean ended;
   private boolean hasResults;
 
@@ -122,6 +123,12 @@ public final class ResultEventStream implements HttpReply.Chunks {
 
   @Override
   public CompletableFuture<byte[]> next() {
+    boolean isFirst = !hasBegun;
+    hasBegun = true;
+    if (isFirst && lastSeen != null) {
+      // By the standard, a client forgets its id if a connection begins with an event without one.
+      return CompletableFuture.completedFuture(bytes(StreamEvents.position(lastSeen.format())));
+    }
     if (ended || !current.isDone()) {
       return current.next();
     }
