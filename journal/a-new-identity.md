@@ -51,6 +51,6 @@ Over 48 seeds with `--cold --disasters`, 12 had a rehearsal, and none broke a pr
 ## A second reading, on real processes
 
 A real node that started beside a rehearsal on the same addresses took the rehearsal's changes from a greeting, before its engine ran. The real cluster then had the drill's view, and its `keep` of one hour.
-While no engine runs, a folder now takes changes only from its own identity. An empty node may still carry them from one to the other, which was not tried.
+While no engine runs, a folder now takes changes only from its own identity. An empty node [carried them from one to the other](bugs/empty-node-carries-a-rehearsals-changes.md) all the same.
 
 Answers, cursors and streams' ids were the same in a rehearsal and in a child. A restore that was killed as its first folder changed identity ended with one identity. The heir deleted none of its parent's 56 objects before the word, and 53 after it.

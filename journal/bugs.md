@@ -368,6 +368,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [emptied-nodes-ignore-removed-list](bugs/emptied-nodes-ignore-removed-list.md): Emptied nodes founded the cluster anew, though their file listed a removed node
 - [emptied-participant-is-seated-by-old-record](bugs/emptied-participant-is-seated-by-old-record.md): Nodes that were emptied after a loss took their seats from its record, and gave final zeros
 - [emptied-while-running](bugs/emptied-while-running.md): A node whose folder was emptied gave receipts for a journal that no longer existed
+- [empty-node-carries-a-rehearsals-changes](bugs/empty-node-carries-a-rehearsals-changes.md): An empty node carried a rehearsal's changes to the real cluster
 - [end-of-span-skips-new-views-first-alerts](bugs/end-of-span-skips-new-views-first-alerts.md): A stream with `to` skipped the first window of a view that replaced its own
 - [ended-query-keeps-closed-shard](bugs/ended-query-keeps-closed-shard.md): An answered query kept a closed shard on the heap, and a catch-up ran out of memory
 - [engine-restart-keeps-memory](bugs/engine-restart-keeps-memory.md): The restart of an engine kept the old one on the heap, and the leases of its open calls
@@ -711,6 +712,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [restored-joiner-stays-joining](bugs/restored-joiner-stays-joining.md): A joining node stayed joining after a restore
 - [resumed-sink-sleeps-for-a-minute](bugs/resumed-sink-sleeps-for-a-minute.md): After a pause on a quiet topic, the Kafka sink stopped moving its holds
 - [resumed-span-ends-early-at-a-longer-step](bugs/resumed-span-ends-early-at-a-longer-step.md): A resumed span of alerts got 204 long before its `to`
+- [resumed-stream-begins-without-an-id](bugs/resumed-stream-begins-without-an-id.md): A resumed stream of results could begin without an id
 - [resumed-stream-holds-back-its-backlog](bugs/resumed-stream-holds-back-its-backlog.md): A stream with provisional results gave no final until it had searched its whole backlog
 - [resumed-stream-keeps-a-provisional-row](bugs/resumed-stream-keeps-a-provisional-row.md): A resumed stream did not take back a provisional row that no final replaces
 - [resumed-stream-skips-new-view](bugs/resumed-stream-skips-new-view.md): A stream of alerts that resumed after `CREATE OR REPLACE` skipped up to a day

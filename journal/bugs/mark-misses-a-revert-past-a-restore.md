@@ -1,6 +1,6 @@
 # `mark_dir` misses a revert to before a restore
 
-**Open.** Found by the simulator, in seed 100 of `--disasters` at the commit "Cut a lane that has gone back by its witnesses' trails".
+**Found by.** The simulator, in seed 100 of `--disasters` at the commit "Cut a lane that has gone back by its witnesses' trails".
 
 **How it shows.** Two of three nodes are emptied and the third is moved, so the accepted loss takes a new identity. Then all three disks are reverted to snapshots from before that. Two nodes notice nothing, and give finals that lack the events of the new identity.
 
@@ -8,6 +8,15 @@
 
 **A wrong guess.** That the snapshot found no mark, and missed those of other identities. Looking for those changed nothing in the run.
 
-**What could fix it.** `identities --end` is the operator's word that a parent is over, so the heir's nodes could then delete its marks. The simulator's check also knows only one cluster.
+**Fix.** A node records on its machine that an identity is over, and a folder of that identity is then an old copy. It knows that in two cases.
+A change in place takes a current folder, so it is no rehearsal: the node writes the fact before its first entry under the new identity. After a restore it needs `identities --end`, for which it asks the store once in each period of uploads.
 
-**Test.** None.
+| Option | |
+|---|---|
+| Delete the parent's marks | A folder with a missing mark can be adopted, and machines without `mark_dir` would gain nothing |
+| Write the fact at each start with such records | A rehearsal installs its parent's records before its own, and would end that one's parent, which may run on after a cut |
+| **A file `ended-IDENTITY`, written once the folder takes part** | Chosen. A node that is emptied, and catches up with the parent again, deletes it |
+
+**What is left.** A restore whose parent has not been declared ended has the same steps as a rehearsal. That is in [the guarantees](../../docs/reference/guarantees.md#what-remains-impossible).
+
+**Test.** `NewIdentityTest.aSnapshotFromBeforeAChangeInPlaceIsAnOldCopy` and `aSnapshotFromBeforeARestoreIsAnOldCopyOnceItsIdentityHasEnded`. Without the fix both gave a final 0 for a payment of 900, with marks and with notes. Seed 100 passes.

@@ -103,6 +103,7 @@ public final class ChangeLog {
   private long keysOfferedAtMicros;
 
   private SavedChanges saved;
+  private boolean isSaving = true;
   private Runnable onAdoption = () -> {};
 
   /** The peers whose lists of changes neither extend this node's nor are extended by it. */
@@ -221,6 +222,11 @@ public final class ChangeLog {
   public void learn(List<Proposal> history, long theirKnownBeforeMicros) {
     adopt(host.layout().upTo(history));
     advance(theirKnownBeforeMicros);
+  }
+
+  /** The host's layout is about to have changes that this folder's cluster may never have had. */
+  public void stopSaving() {
+    isSaving = false;
   }
 
   public Pending pending() {
@@ -476,6 +482,9 @@ public final class ChangeLog {
   }
 
   private void saveIfDue() {
+    if (!isSaving) {
+      return;
+    }
     long periodMicros = Math.min(MAX_UNSAVED_MICROS, host.layout().settings().horizonMicros());
     // A restart must ask again for the keys that have not come.
     long beforeMicros = awaitsKeys() ? keysKnownBeforeMicros() : knownBeforeMicros;

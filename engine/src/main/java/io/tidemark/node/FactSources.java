@@ -31,6 +31,7 @@ record FactSources(
             folder.code(),
             lanes.hasCurrentCopy(),
             requireNonNull(lanes.get(host.self())).caughtUp()),
-        new RecoveryFacts.Loss(agreement.givenUp(), agreement.unfinished()));
+        new RecoveryFacts.Loss(
+            agreement.givenUp(), agreement.unfinished().or(identity::awaitedRecords)));
   }
 }

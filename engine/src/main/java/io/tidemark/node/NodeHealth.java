@@ -247,6 +247,7 @@ final class NodeHealth {
     List<Symptom> reasons = new ArrayList<>();
     verdict.states().forEach(state -> state.symptom().ifPresent(reasons::add));
     changes.disagreement().map(Kind.CONFLICT::of).ifPresent(reasons::add);
+    identity.awaitedRecords().map(Kind.CATCHING_UP::of).ifPresent(reasons::add);
     Receipt.Refused blocker = ingest.blocker();
     if (blocker != null) {
       reasons.add(kindOf(blocker, verdict).of(blocker.detail()));

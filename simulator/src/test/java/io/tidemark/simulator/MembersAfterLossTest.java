@@ -133,7 +133,7 @@ class MembersAfterLossTest {
     long partedAtMicros = world.nowMicros();
     for (int node : cluster.running()) {
       Layout own = before.after(new Proposal(partedAtMicros, node / 3, BareCluster.join(5)));
-      cluster.on(node, one -> one.learn(own));
+      cluster.on(node, one -> one.learn(own, one.descent()));
     }
     world.runFor(20 * SECOND);
 
@@ -156,7 +156,7 @@ class MembersAfterLossTest {
     long partedAtMicros = cluster.world.nowMicros();
     for (int node : others) {
       Layout own = before.after(new Proposal(partedAtMicros, node, BareCluster.join(5)));
-      cluster.on(node, one -> one.learn(own));
+      cluster.on(node, one -> one.learn(own, one.descent()));
     }
     cluster.empty(lost);
     cluster.world.runFor(20 * SECOND);

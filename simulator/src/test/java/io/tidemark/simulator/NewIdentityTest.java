@@ -4,6 +4,9 @@ import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
@@ -16,6 +19,7 @@ import io.tidemark.host.Tuning;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.recovery.identity.ClusterDescription;
+import io.tidemark.recovery.identity.Descent;
 import io.tidemark.recovery.identity.NamedStore;
 import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.recovery.loss.Fork;
@@ -262,6 +266,96 @@ class NewIdentityTest extends LossStories {
     assertThat(finalSum(before)).isEqualTo(7);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSnapshotFromBeforeAChangeInPlaceIsAnOldCopy(boolean hasMarkDir) {
+    List<SimulatedDisk> ofParent = snapshotsOfStoppedCluster(hasMarkDir);
+    world.machine(2).start();
+    loseAndAccept(0, 1);
+    assertThat(records().forks()).singleElement().matches(fork -> !fork.isRestore());
+
+    assertThatARevertHidesNothing(ofParent);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSnapshotFromBeforeARestoreIsAnOldCopyOnceItsIdentityHasEnded(boolean hasMarkDir) {
+    List<SimulatedDisk> ofParent = snapshotsOfStoppedCluster(hasMarkDir);
+    int parent = identity();
+    startOnCopiesOf(ofParent);
+    runTheCommand(Set.of(), ++runs);
+    awaitWhole();
+    ClusterDescription.storeOf(store, parent).end(identity());
+    world.runFor(ColdStore.periodMicros(world.layout().settings()) + SECOND);
+
+    assertThatARevertHidesNothing(ofParent);
+  }
+
+  @Test
+  void aMachineThatGoesBackToTheParentWithAnEmptyFolderIsCurrentAgain() {
+    List<SimulatedDisk> ofParent = snapshotsOfStoppedCluster(true);
+    int parent = identity();
+    world.machine(2).start();
+    loseAndAccept(0, 1);
+    assertThat(world.machine(2).disk().addMarkDevice().paths())
+        .contains("ended-%08x".formatted(parent));
+
+    stop();
+    // These two stand for members on other machines, which have gone on as the parent.
+    List.of(0, 1).forEach(node -> world.machine(node).disk().addMarkDevice().lose("ended-"));
+    List.of(0, 1).forEach(node -> putBack(node, ofParent));
+    empty(2);
+    awaitWhole();
+    stop();
+    world.machine(2).start();
+    world.runFor(5 * SECOND);
+    assertThat(nodes[2].status().notReady()).noneMatch(why -> why.contains("out of date"));
+    assertThat(world.machine(2).disk().addMarkDevice().paths())
+        .noneMatch(path -> path.startsWith("ended-"));
+    List.of(0, 1).forEach(node -> world.machine(node).start());
+    awaitWhole();
+    assertThat(identity()).isEqualTo(parent);
+    assertThat(finalSum(save(2, "later", 5), 2)).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEmptyNodeCarriesNoChangeOfARehearsalToTheRealCluster(boolean hasAddedANode) {
+    found(Map.of());
+    uploadAll();
+    int parent = identity();
+    Site live = stop();
+    restore(parent, Map.of());
+    nodes[0].propose(new MemberChange.Configure(Map.of("keep", "20s")), any -> {});
+    world.runFor(5 * SECOND);
+    Layout rehearsed = world.layout();
+    assertThat(rehearsed.version()).isEqualTo(1);
+    if (hasAddedANode) {
+      var join = new MemberChange.Join(List.of(new MemberChange.Joiner("new", 0, Map.of())));
+      rehearsed = rehearsed.after(new Proposal(world.nowMicros(), 1, join));
+    }
+    Descent drill = nodes[0].descent();
+    stop();
+
+    // One greeting is all that it gets of the rehearsal.
+    turnTo(live);
+    empty(0);
+    world.runFor(SECOND);
+    assertThat(nodes[0].takesChangesFrom(drill)).isTrue();
+    nodes[0].learn(rehearsed, drill);
+    List.of(1, 2).forEach(node -> world.machine(node).start());
+    world.runFor(20 * SECOND);
+    assertThat(List.of(1, 2)).map(this::versionOn).containsOnly(0);
+    if (hasAddedANode) {
+      assertThat(nodes[0].lossCount()).as("which no greeting passes").isNegative();
+      assertThat(nodes[0].status().notReady()).anyMatch(why -> why.contains("restart this node"));
+      restart(0);
+    }
+    awaitWhole();
+    assertThat(List.of(0, 1, 2)).map(this::versionOn).containsOnly(0);
+    assertThat(identity()).isEqualTo(parent);
+  }
+
   @Test
   void aMajorityThatWasOnlyCutOffGoesOnAndKeepsWhatItHasConfirmed() {
     boot(9, 4 << 10, SMALL, settings(Map.of()));
@@ -399,6 +493,50 @@ class NewIdentityTest extends LossStories {
 
     assertThat(records().forks()).hasSize(2).startsWith(first);
     assertThat(finalSum(before)).isEqualTo(7);
+  }
+
+  private int versionOn(int node) {
+    return world.machine(node).host().layout().version();
+  }
+
+  /** They are of its very last moment, so that no mark or note is ahead of them. */
+  private List<SimulatedDisk> snapshotsOfStoppedCluster(boolean hasMarkDir) {
+    found(Map.of());
+    stop();
+    for (SimulatedMachine machine : world.machines()) {
+      if (hasMarkDir) {
+        machine.disk().addMarkDevice();
+      } else {
+        machine.disk().addNoteDevice();
+      }
+      machine.start();
+    }
+    awaitWhole();
+    save(0, "before", 7);
+    uploadAll();
+    stop();
+    // A start syncs what the crash has left unsynced.
+    world.network().drop((from, to, message) -> true);
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(SECOND);
+    stop();
+    world.network().heal();
+    return snapshots();
+  }
+
+  private void assertThatARevertHidesNothing(List<SimulatedDisk> ofParent) {
+    awaitEndOfLoss();
+    int child = identity();
+    long since = save(0, "since", 900);
+    uploadAll();
+    stop();
+    IntStream.range(0, nodes.length).forEach(node -> putBack(node, ofParent));
+    world.runFor(30 * SECOND);
+    assertThat(result(since)).isNotInstanceOf(Answer.OneResult.class);
+
+    runTheCommand(Set.of(), ++runs, child);
+    awaitWhole();
+    assertThat(finalSum(since)).isEqualTo(900);
   }
 
   private void assertThatItHasLostNothing(long removedWindow) {

@@ -117,7 +117,10 @@ class RollbackDateTest {
     for (int holder : reverted) {
       cluster.on(
           holder,
-          node -> node.learn(isRemovalKnown ? removed : world.machine(holder).host().layout()));
+          node ->
+              node.learn(
+                  isRemovalKnown ? removed : world.machine(holder).host().layout(),
+                  node.descent()));
       cluster.on(holder, node -> node.lanes().check(0, closing));
     }
     world.runFor(5 * SECOND);

@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
  * what it sees                                                     finding
  * a *.damaged file that the seal names is gone                     SET_ASIDE_REMOVED
  * a sound journal ends before its seal, mark_dir or the note says  OLD_COPY
- * the machine has noted a later seal                               SUPERSEDED
+ * the machine has noted a later seal, or that the identity is over SUPERSEDED
  * the seal is broken, or a program has set the mark's mtime back   COPY
  * a folder of format 8 was made after its newest entry             COPY
  * a folder of format 8 has no entry from after the machine's note  COPY
@@ -154,6 +154,9 @@ public final class FolderCheck {
       return FolderFinding.OLD_COPY;
     }
     boolean hasRecords = replay.hasRecords();
+    if (hasRecords && EndedIdentities.include(disk)) {
+      return FolderFinding.SUPERSEDED;
+    }
     boolean hasGoneBack = seal.isPresent() && hasRunSinceNote(disk, settings, seal.get(), replay);
     boolean isBehindNote =
         hasRecords

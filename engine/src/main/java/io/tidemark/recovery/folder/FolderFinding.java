@@ -13,7 +13,7 @@ public enum FolderFinding {
       "Its mark of what was synced is missing, so its data folder may be a copy"),
   OLD_COPY(Standing.OUTDATED, "Its data folder is an old copy, which lacks what it had synced"),
   SET_ASIDE_REMOVED(Standing.OUTDATED, "A *.damaged file that it still needed has been removed"),
-  /** See {@link SealNote}. */
+  /** See {@link SealNote} and {@link EndedIdentities}. */
   SUPERSEDED(
       Standing.OUTDATED,
       "Its data folder is a copy or an original that is out of date, since the node has run on a later one. If that is left, put it back");

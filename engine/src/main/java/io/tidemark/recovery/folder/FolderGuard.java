@@ -39,6 +39,7 @@ public final class FolderGuard implements JournalWatch.Listener {
   private final Map<Integer, LaneLog> logs;
   private final Worker worker;
   private final OuterFolders outer;
+  private final EndedIdentities ended;
   private final List<String> damagedPaths;
   private final Map<Integer, Long> lastAtStart = new TreeMap<>();
   private final List<Runnable> awaitingSeal = new ArrayList<>();
@@ -72,12 +73,14 @@ public final class FolderGuard implements JournalWatch.Listener {
   FolderGuard(
       Host host,
       Seal seal,
+      EndedIdentities ended,
       HeldFile clusterFile,
       JournalAppender appender,
       Map<Integer, LaneLog> logs)
       throws IOException {
     this.host = host;
     this.seal = seal;
+    this.ended = ended;
     this.clusterFile = clusterFile;
     this.appender = appender;
     this.logs = logs;
@@ -271,7 +274,9 @@ public final class FolderGuard implements JournalWatch.Listener {
 
   /** Blocks. It makes the journal's note too, since making a file takes longer than a receipt. */
   private Optional<String> note(Seal durable) {
-    return SealNote.write(outer, durable).or(() -> noteJournal(durable, durable.facts().synced()));
+    return SealNote.write(outer, durable)
+        .or(() -> noteJournal(durable, durable.facts().synced()))
+        .or(ended::note);
   }
 
   /** Blocks. Memory comes first, since no disk can hold that up. */

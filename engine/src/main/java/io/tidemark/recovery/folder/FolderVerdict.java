@@ -23,11 +23,13 @@ import org.jspecify.annotations.Nullable;
 final class FolderVerdict implements JournalWatch {
   private final Host host;
   private final JournalReplay replay;
+  private final EndedIdentities ended;
   private final Seal seal;
   private @Nullable FolderGuard guard;
 
   /** It blocks, and needs room only if it has news. */
-  FolderVerdict(Host host, JournalReplay replay) throws IOException {
+  FolderVerdict(Host host, JournalReplay replay, EndedIdentities ended) throws IOException {
+    this.ended = ended;
     this.host = host;
     this.replay = replay;
     seal = judge(host, replay);
@@ -89,14 +91,14 @@ final class FolderVerdict implements JournalWatch {
     }
     // A damaged segment has not been synced by this start, and its own mark says how far it was.
     SyncedMark synced = replay.damaged() ? SyncedMark.read(host.disk()) : replay.end();
-    return Optional.of(OuterMark.begin(markFolder.get(), seal.facts().markId(), synced));
+    return Optional.of(OuterMark.begin(markFolder.get(), seal.facts().markId(), synced, ended));
   }
 
   @Override
   public Listener applyTo(
       Map<Integer, LaneLog> logs, JournalAppender appender, HeldFile clusterFile)
       throws IOException {
-    guard = new FolderGuard(host, seal, clusterFile, appender, logs);
+    guard = new FolderGuard(host, seal, ended, clusterFile, appender, logs);
     return guard;
   }
 

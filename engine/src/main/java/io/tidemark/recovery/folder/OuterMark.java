@@ -27,11 +27,13 @@ final class OuterMark implements JournalWatch.Witness {
   private static final int UNSYNCED_SLOT = 2;
   private static final long SLOT_BYTES = 512;
 
+  private final EndedIdentities ended;
   private HeldFile held;
   private int nextSlot;
   private boolean isAlone;
 
-  private OuterMark(HeldFile held) {
+  private OuterMark(HeldFile held, EndedIdentities ended) {
+    this.ended = ended;
     this.held = held;
   }
 
@@ -76,8 +78,9 @@ final class OuterMark implements JournalWatch.Witness {
   }
 
   /** Sets the mark to that place, even if it was further. */
-  static OuterMark begin(Disk folder, long id, SyncedMark mark) throws IOException {
-    return new OuterMark(fill(folder, path(id), mark));
+  static OuterMark begin(Disk folder, long id, SyncedMark mark, EndedIdentities ended)
+      throws IOException {
+    return new OuterMark(fill(folder, path(id), mark), ended);
   }
 
   /** From then on, no other data folder of this node passes for current. */
@@ -91,6 +94,7 @@ final class OuterMark implements JournalWatch.Witness {
         held.disk().delete(other);
       }
     }
+    ended.mark();
     isAlone = true;
   }
 

@@ -62,7 +62,6 @@ public final class ClusterIdentity {
   }
 
   private final Host host;
-  private final int epoch;
   private final Worker worker;
   private final Network network = new Outgoing();
 
@@ -74,6 +73,11 @@ public final class ClusterIdentity {
   private SavedIdentity saved;
   private State state;
   private boolean saving;
+  private int epoch;
+
+  /** The identity whose layout this engine has, while it lacks that one's records. */
+  private Optional<Descent> awaited = Optional.empty();
+
   private int offered = NONE;
 
   /** Whether it has been told that no member had entries when the identity was drawn. */
@@ -130,8 +134,35 @@ public final class ClusterIdentity {
     return network;
   }
 
+  /**
+   * The host has the changes of that identity, which may be a rehearsal. Under this folder's epoch
+   * they would pass for the parent's. So the node shows an epoch that no cluster has, which every
+   * peer answers with its records, and takes nothing else until it has restarted with some.
+   */
+  public void awaitRecordsOf(Descent other) {
+    epoch = other.identity();
+    awaited = Optional.of(other);
+  }
+
+  public Optional<Descent> awaited() {
+    return awaited;
+  }
+
+  /** Why the node stands still after {@link #awaitRecordsOf}, in words for an operator. */
+  public Optional<String> awaitedRecords() {
+    return awaited.map(
+        other ->
+            "This node has taken its list of members from the identity %08x, and waits for a node of that. If that was a rehearsal, restart this node."
+                .formatted(other.identity()));
+  }
+
   /** Returns false if the message must be dropped. */
   public boolean admits(int from, byte[] message) {
+    if (awaited.isPresent()
+        && message[0] != MessageTopic.LOSS_RECORDS.code()
+        && !needsNoIdentity(from, message[0])) {
+      return false;
+    }
     int theirs = MessageTrailer.identityOf(message);
     if (theirs == number() && isConfirmed() && others.isEmpty()) {
       return true;

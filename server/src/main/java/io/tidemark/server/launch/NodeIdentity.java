@@ -180,7 +180,7 @@ record NodeIdentity(
     Path folder = file.dataFolderFor(name);
     try {
       return new Descent(
-          SavedIdentity.readPresent(FolderDisk.forReading(folder)), Micros.BEGINNING);
+          SavedIdentity.readPresent(FolderDisk.forReading(folder)), Micros.BEGINNING, false);
     } catch (IOException | DiskUnavailableException e) {
       throw failedStart(folder, e);
     }

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.tidemark.cluster.Layout;
 import io.tidemark.host.ClockSource;
 import io.tidemark.host.Counters;
 import io.tidemark.host.DiskUnavailableException;
@@ -17,6 +18,7 @@ import io.tidemark.host.Timing;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeService;
+import io.tidemark.recovery.identity.Descent;
 import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.Caller;
@@ -93,6 +95,10 @@ final class RunningNode implements NodeContext {
   private final Closeable folderLock;
 
   private volatile @Nullable Node engine;
+
+  /** Of the peer from which the layout came, since that outlasts an engine. */
+  private Descent layoutDescent;
+
   private volatile IntPredicate mayRunElsewhere = node -> true;
   private volatile @Nullable Channel clientListener;
   private final ChannelGroup clients;
@@ -135,9 +141,10 @@ final class RunningNode implements NodeContext {
     network = new PeerNetwork(setup);
     network.greetAs(identity::cluster, identity::losses);
     network.greetWarily(peer -> mayRunElsewhere.test(peer));
+    layoutDescent = identity.descent();
     network.greetWithDescent(identity::descent);
     network.showLayoutsTo(
-        layout::adopt, peer -> !identity.isFrozen() && identity.descent().admits(peer));
+        this::adoptWithoutEngine, peer -> !identity.isFrozen() && identity.descent().admits(peer));
     clients = new DefaultChannelGroup(thread);
     ClockSource clock = clock(entry.simulatedClock());
     faults =
@@ -265,7 +272,8 @@ final class RunningNode implements NodeContext {
 
   private void stopEngine() {
     if (engine != null) {
-      network.showLayoutsTo(setup.layout()::adopt, engine.descent()::admits);
+      layoutDescent = engine.layoutDescent();
+      network.showLayoutsTo(this::adoptWithoutEngine, engine.descent()::admits);
     }
     host.stop();
     engine = null;
@@ -359,9 +367,14 @@ final class RunningNode implements NodeContext {
     network.moved(node, HostPort.parse(peerAddress), HostPort.parseClient(clientAddress));
   }
 
+  private void adoptWithoutEngine(Layout newer, Descent peer) {
+    setup.layout().adopt(newer);
+  }
+
   private CompletableFuture<Channel> open() {
     try {
       Node node = Node.open(host);
+      node.hasLayoutOf(layoutDescent);
       network.deliverTo((from, message) -> host.network().receive(from, message, node::receive));
       network.reportLostConnectionsTo(node::connectionLost);
       network.greetAs(node::foundingIdentity, node::lossCount);

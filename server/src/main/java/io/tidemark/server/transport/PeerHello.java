@@ -139,7 +139,7 @@ public record PeerHello(
             : Optional.empty();
     boolean current = in.remaining() > 0 && in.bool();
     long lastLoss = in.remaining() > 0 ? in.int64() : NO_LOSS;
-    Descent descent = in.remaining() > 0 ? new Descent(in.int32(), in.int64()) : Descent.UNKNOWN;
+    Descent descent = in.remaining() > 0 ? readDescent(in, identity) : Descent.UNKNOWN;
     return new PeerHello(
         clusterId,
         identity,
@@ -160,6 +160,11 @@ public record PeerHello(
         current,
         lastLoss,
         descent);
+  }
+
+  private static Descent readDescent(WireReader in, int founding) {
+    int present = in.int32();
+    return new Descent(present, in.int64(), present != SavedIdentity.NONE && present != founding);
   }
 
   public byte[] encode() {

@@ -27,7 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -62,7 +62,7 @@ public final class PeerNetwork implements Network {
   private Receiver receiver = (from, message) -> {};
   private long nearLossAtMicros = Micros.BEGINNING;
   private IntConsumer onConnectionLost = peer -> {};
-  private Consumer<Layout> learner;
+  private BiConsumer<Layout, Descent> learner;
   private Predicate<Descent> takesLayouts = any -> true;
   private Supplier<Descent> descent = () -> Descent.UNKNOWN;
   private IntSupplier losses = () -> 0;
@@ -80,7 +80,7 @@ public final class PeerNetwork implements Network {
     this.setup = setup;
     loop = setup.loop();
     counters = setup.counters();
-    learner = setup.layout()::adopt;
+    learner = (layout, peer) -> setup.layout().adopt(layout);
     setup.layout().onChange(this::dropRemovedPeers);
     impairments = new Impairments(setup);
     delayLine = new DelayLine(loop);
@@ -152,7 +152,7 @@ public final class PeerNetwork implements Network {
   }
 
   /** Who takes a newer layout that a peer shows. Until this is called, it is adopted directly. */
-  public void showLayoutsTo(Consumer<Layout> engine, Predicate<Descent> onlyIf) {
+  public void showLayoutsTo(BiConsumer<Layout, Descent> engine, Predicate<Descent> onlyIf) {
     takesLayouts = onlyIf;
     learner = engine;
   }
@@ -330,7 +330,7 @@ public final class PeerNetwork implements Network {
     }
     Layout newer = PeerHello.withHistory(setup.layout().get(), history);
     try {
-      learner.accept(newer);
+      learner.accept(newer, sender.descent());
     } catch (Throwable bug) {
       setup.halt().halt("A change to the members broke the node.", bug);
     }

@@ -464,12 +464,12 @@ public final class SimulatedCluster {
     int theirs =
         nodes.containsKey(caller) ? process(caller).foundingIdentity() : SavedIdentity.NONE;
     node.greetedBy(world.layout().cluster().name(caller), theirs);
+    Descent descent = nodes.containsKey(caller) ? process(caller).descent() : Descent.UNKNOWN;
     int theirLosses = nodes.containsKey(caller) ? process(caller).lossCount() : 0;
     if ((theirs == node.foundingIdentity() || node.foundingIdentity() == SavedIdentity.NONE)
         && theirLosses >= node.lossCount()
-        && node.takesChangesFrom(
-            nodes.containsKey(caller) ? process(caller).descent() : Descent.UNKNOWN)) {
-      node.learn(world.machine(caller).host().layout());
+        && node.takesChangesFrom(descent)) {
+      node.learn(world.machine(caller).host().layout(), descent);
     }
   }
 
