@@ -25,6 +25,23 @@ public interface Network {
   }
 
   /**
+   * As {@link #send}, for a copy of what is past. It travels apart from live messages, at the rate
+   * that those leave, so it may take long. Nothing keeps the order between the two kinds.
+   */
+  default void sendBulk(int to, Slices message, int payloadBytes) {
+    send(to, message, payloadBytes);
+  }
+
+  default void sendBulk(int to, byte[] message) {
+    sendBulk(to, Slices.of(message), message.length);
+  }
+
+  /** As {@link #backlogBytes}, which does not count bulk. */
+  default long bulkBacklogBytes(int to) {
+    return 0;
+  }
+
+  /**
    * Says that a final waits for what is sent to that node up to the end of this turn. The network
    * may then spend bytes so that a lost packet does not delay it. Nothing else about the messages
    * changes.

@@ -431,11 +431,27 @@ public final class ClusterIdentity {
   private final class Outgoing implements Network {
     @Override
     public void send(int to, Slices message, int payloadBytes) {
-      if (state != State.WAITING
-          || message.firstByte() == MessageTopic.SURVEY.code()
-          || needsNoIdentity(to, message.firstByte())) {
+      if (maySend(to, message)) {
         host.network().send(to, MessageTrailer.append(message, epoch, number()), payloadBytes);
       }
+    }
+
+    @Override
+    public void sendBulk(int to, Slices message, int payloadBytes) {
+      if (maySend(to, message)) {
+        host.network().sendBulk(to, MessageTrailer.append(message, epoch, number()), payloadBytes);
+      }
+    }
+
+    private boolean maySend(int to, Slices message) {
+      return state != State.WAITING
+          || message.firstByte() == MessageTopic.SURVEY.code()
+          || needsNoIdentity(to, message.firstByte());
+    }
+
+    @Override
+    public long bulkBacklogBytes(int to) {
+      return host.network().bulkBacklogBytes(to);
     }
 
     @Override

@@ -50,6 +50,18 @@ public final class EpochGate implements Network {
     }
   }
 
+  @Override
+  public void sendBulk(int to, Slices message, int payloadBytes) {
+    if (!store.isFrozen() || maySendWhileFrozen(MessageTopic.of(message.firstByte()))) {
+      host.network().sendBulk(to, message, payloadBytes);
+    }
+  }
+
+  @Override
+  public long bulkBacklogBytes(int to) {
+    return host.network().bulkBacklogBytes(to);
+  }
+
   /** A folder that was given up must not hand a lost change to a node that has been emptied. */
   private boolean maySendWhileFrozen(MessageTopic topic) {
     return OPEN_WHILE_FROZEN.contains(topic)
