@@ -8,4 +8,7 @@
 
 **Fix.** They count only in a row that is no event, and each name counts once.
 
-**Test.** `EventReaderTest.aRowThatIsNoEventAndHasHalfOfTheNamesEndsAPipe`.
+**It came back** when any name in a cell that is read began to end the reading: with the columns `id` and `country`, the first payment from Indonesia, `ID`, did. Our own generated events showed it. Added fields now count like ignored cells.
+Taking a row with a number for an event was rejected, since a header may be `Shop;2024`.
+
+**Test.** `EventReaderTest.aRowWithAColumnsNameEndsAPipeIfThatIsReadOrTheRowIsNoEvent` and `anAddedFieldMayHoldAColumnsName`.

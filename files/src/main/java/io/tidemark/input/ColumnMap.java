@@ -110,6 +110,11 @@ final class ColumnMap {
     return true;
   }
 
+  /** Whether the cell gives a member that every event has, and not only an added field. */
+  boolean isBuiltIn(int cell) {
+    return cell >= 0 && Arrays.stream(cellByMember, 0, FIRST_FIELD).anyMatch(own -> own == cell);
+  }
+
   private int cellFor(String header) {
     return cellByHeader.computeIfAbsent(header, unused -> cellByHeader.size());
   }

@@ -76,11 +76,11 @@ final class CsvSource implements RawRow.Source {
     }
   }
 
-  /** For when the latest row is no event. In a pipe, its ignored cells may then show a header. */
+  /** For when the latest row is no event. In a pipe, its other cells may then show a header. */
   InputRow.Faulty stopIfHeader(InputRow.Faulty row) {
-    return stopped || builder.unreadName == null
+    return stopped || builder.otherName == null
         ? row
-        : new InputRow.Faulty(row.line(), row.id(), stopAtHeader(builder.unreadName));
+        : new InputRow.Faulty(row.line(), row.id(), stopAtHeader(builder.otherName));
   }
 
   private String stopAtHeader(String cell) {
@@ -99,10 +99,10 @@ final class CsvSource implements RawRow.Source {
     private boolean blank;
     private boolean repeatsHeader;
 
-    /** A cell that has a column's name: one that is read, and of a pipe one that is not. */
-    private @Nullable String readName;
+    /** A cell that has a column's name: one of a built-in member, and of a pipe any other. */
+    private @Nullable String builtInName;
 
-    private @Nullable String unreadName;
+    private @Nullable String otherName;
 
     /** The parser takes a quote after a space for text, and so may end its cell too early. */
     private int spacedQuoteCell;
@@ -117,8 +117,8 @@ final class CsvSource implements RawRow.Source {
       fault = null;
       blank = true;
       repeatsHeader = true;
-      readName = null;
-      unreadName = null;
+      builtInName = null;
+      otherName = null;
       spacedQuoteCell = 0;
     }
 
@@ -154,9 +154,12 @@ final class CsvSource implements RawRow.Source {
       boolean isName = header.has(value) && !isKind.test(value);
       if (cell >= 0) {
         cells[cell] = value;
-        readName = isName ? value : readName;
+      }
+      // An added field holds free text, such as the country ID.
+      if (isName && columns.isBuiltIn(cell)) {
+        builtInName = value;
       } else if (isName && live) {
-        unreadName = value;
+        otherName = value;
       }
     }
 
@@ -165,8 +168,8 @@ final class CsvSource implements RawRow.Source {
       boolean fits = getFieldCount() == cellByColumn.length;
       if (blank || (repeatsHeader && fits)) {
         return null;
-      } else if (readName != null) {
-        fault = stopAtHeader(readName);
+      } else if (builtInName != null) {
+        fault = stopAtHeader(builtInName);
       } else if (spacedQuoteCell > 0) {
         fault =
             stop(

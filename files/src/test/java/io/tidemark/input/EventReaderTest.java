@@ -368,6 +368,16 @@ class EventReaderTest {
   }
 
   @Test
+  void anAddedFieldMayHoldAColumnsName() throws IOException {
+    modes.add(Mode.LIVE);
+    fields = List.of(new Field("country", Field.Type.STRING));
+
+    read("id,key,kind,country\na,m,signal,ID\nb,m,signal,US\ncountry,key,kind,id\n");
+
+    assertLines("2: a", "3: b", "4: .*another order");
+  }
+
+  @Test
   void aColumnOfRowNumbersHasNoNameToCount() throws IOException {
     modes.add(Mode.LIVE);
     Map<String, String> read = Map.of("key", "Shop", "amount", "Total");
