@@ -9,6 +9,7 @@ import contract_changes as changes
 import contract_cli as cli
 import contract_clients as clients
 import contract_extremes as extremes
+import contract_gateways as gateways
 import contract_http as http
 import contract_limits as limits
 import contract_refusals as refusals
@@ -109,6 +110,7 @@ LONG = [
     (156, "The largest requests of the widest events fit in a small heap", strains.wide_requests, (3, (), (), strains.TINY_HEAP)),
     (157, "A flip in a journal's last block is undone, and costs nothing in a power cut", strains.last_block_rots, (3,)),
     (158, "Harm to open chunks fails the audit, or else costs no event", strains.open_chunks_rot, (3,)),
+    (180, "Behind gateways that are killed, paused and lied to, each saved event counts once", gateways.through_faults, gateways.CLUSTER),
 ]
 
 

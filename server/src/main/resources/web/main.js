@@ -4,6 +4,7 @@ import { showClocks } from "./clocks.js";
 import { showDiagnosis } from "./diagnosis.js";
 import { byId, say } from "./dom.js";
 import { offerFaults } from "./faults.js";
+import { refreshGateways } from "./gateways.js";
 import { showMembers } from "./members.js";
 import { setTimes, showBusiest } from "./merchants.js";
 import { showNoStatus, showStatus } from "./progress.js";
@@ -61,4 +62,5 @@ repeat(2000, async () => status && refreshViews(), (error) => say("views-note", 
 repeat(500, () => refreshAlerts(status?.frontier), (error) => say("alerts-note", error.message));
 repeat(500, refreshPlot, (error) => say("plot-note", error.message));
 await repeat(1000, refreshCluster, (error) => say("clocks-note", error.message));
+repeat(2000, () => refreshGateways(status, nodes), (error) => say("gateways-note", error.message));
 await repeat(1000, refreshBusiest, (error) => say("busiest-note", error.message));

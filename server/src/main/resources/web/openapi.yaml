@@ -4,6 +4,7 @@ info:
   version: "1"
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
+    A gateway passes calls on to a node, but answers 421 to those that concern one node.
     Any node answers any call, and retrying is always safe: an event must have `sent` or its own
     stamp, which a retry leaves as they were. Times are integer microseconds since
     the Unix epoch, and money is integer cents. A call that fails as a whole answers with an
@@ -353,6 +354,19 @@ paths:
         "200":
           description: The nodes. Their clocks are given relative to their median.
           content: {application/json: {schema: {$ref: "#/components/schemas/Members"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/gateways:
+    get:
+      operationId: getGateways
+      x-right: read
+      summary: Asks every node about its gateways. This takes up to 2 seconds.
+      parameters:
+        - {name: local, in: query, description: "Only `links`, which are this node's.", schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: Counts are those of the connections that are open now.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Gateways"}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/members:
@@ -1049,6 +1063,33 @@ components:
           required: [earliest, latest]
           properties: {earliest: {type: integer, format: int64}, latest: {type: integer, format: int64}}
 
+    Gateways:
+      type: object
+      properties:
+        connected: {type: integer}
+        witnesses: {type: integer, description: Those whose clocks some node counts.}
+        outvoted: {type: integer, description: Those whose clocks most witnesses contradict.}
+        events: {type: integer, format: int64}
+        restamped: {type: integer, format: int64, description: Events that a node stamped again.}
+        passed_over: {type: integer, format: int64, description: Times that a node went on without a gateway.}
+        regions: {type: object, additionalProperties: {$ref: "#/components/schemas/Gateways"}, description: The six sums above for each region.}
+        worst: {type: array, maxItems: 10, items: {$ref: "#/components/schemas/Gateway"}, description: "The outvoted, and then by the share stamped again."}
+        unanswered: {type: array, items: {type: string}, description: The nodes that are not in these sums.}
+        links: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
+    Gateway:
+      type: object
+      required: [name, region, witness, outvoted, events, restamped, passed_over]
+      properties:
+        name: {type: string}
+        region: {type: string}
+        node: {type: [string, "null"], description: The one that takes its events.}
+        sending: {type: boolean, description: Whether this link takes its events.}
+        awaited: {type: boolean, description: Whether this node waits for its frontier.}
+        witness: {type: boolean}
+        outvoted: {type: boolean}
+        events: {type: integer, format: int64}
+        restamped: {type: integer, format: int64}
+        passed_over: {type: integer, format: int64}
     Status:
       type: object
       required: [node, ready, frontier, held_back_by]
@@ -1065,6 +1106,7 @@ components:
         owner_regions: {type: array, items: {type: string}, description: The regions that compute keys when all are well.}
         ready: {type: boolean}
         not_ready: {type: array, items: {type: string}, description: Why not.}
+        gateway_links: {type: integer, description: How many gateways are connected to this node.}
         found_code: {type: [string, "null"], description: "What `/v1/found` needs. Null unless the node waits for a cluster to be founded."}
         identity: {type: [string, "null"], description: "Its cluster's, as eight hexadecimal digits. Null while it belongs to none."}
         parent: {type: [string, "null"], description: "The identity from which that one was restored. Null if it was founded."}

@@ -51,7 +51,7 @@ final class EventsCommand implements Callable<Integer> {
       throw new ParameterException(
           command.commandLine(), "--region is " + onlyRegion + "; it must be from 0 to 5.");
     }
-    Workload workload = scaling.read(file, null, Map.of());
+    Workload workload = scaling.read(file, null, null, Map.of());
     Settings settings = Settings.of(workload.settings());
     var plan = new RunPlan(workload, settings, startSeconds * Micros.SECOND, Micros.MILLI, 0);
     var traffic = new TrafficModel(plan);

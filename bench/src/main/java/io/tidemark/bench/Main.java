@@ -33,6 +33,7 @@ import picocli.CommandLine.Spec;
       "%nExamples:",
       "  tidemark bench workloads/steady.json --nodes 12 --rate 200000",
       "  tidemark bench workloads/failures.json --nodes 24 --rate 200000 --wan",
+      "  tidemark bench workloads/everyday.json --gateways 400 --nodes 18 --rate 1000000 --wan",
       "  tidemark bench workloads/steady.json --cluster cluster.toml --part 0/6 \\",
       "      --start-at 1799070000 --out 0.part"
     })
@@ -59,6 +60,19 @@ public final class Main implements Callable<Integer> {
       paramLabel = "N",
       description = "How many nodes. Default: the workload's.")
   private @Nullable Integer nodes;
+
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description =
+          "How many gateways take the events, in front of the nodes. Default: the workload's, or none.")
+  private @Nullable Integer gateways;
+
+  @Option(
+      names = "--gateways-per-process",
+      paramLabel = "K",
+      description = "Default: 1, or 50 if there are over 12.")
+  private @Nullable Integer gatewaysPerProcess;
 
   @Option(
       names = "--per-process",
@@ -90,7 +104,8 @@ public final class Main implements Callable<Integer> {
   @Option(
       names = "--port",
       paramLabel = "P",
-      description = "The first of 2N ports. Default: free ones.")
+      description =
+          "The first of two ports for each node, and one for each gateway. Default: free ones.")
   private @Nullable Integer port;
 
   // Off by default, as a run's data can fill a disk. It leaves the evidence, a gain that was not
@@ -123,12 +138,14 @@ public final class Main implements Callable<Integer> {
     if (part != null) {
       return part.run(file, scaling, log) ? 0 : 1;
     }
-    Workload workload = scaling.read(file, nodes, settings);
+    Workload workload = scaling.read(file, nodes, gateways, settings);
     settings.putAll(workload.settings());
     int sharing = Objects.requireNonNullElse(perProcess, workload.nodes() > MAX_PROCESSES ? 25 : 1);
     settings.putIfAbsent("pace", String.valueOf(LocalSpec.usualPace(workload.nodes())));
     long linger = scaling.lingerMicros(workload, Settings.of(settings).pace());
-    var options = new LocalRun.Options(sharing, wan, secure, settings, dir, port, keepData, linger);
+    var options =
+        new LocalRun.Options(
+            sharing, gatewaysPerProcess, wan, secure, settings, dir, port, keepData, linger);
     Map<String, Object> flags =
         Map.of("per_process", sharing, "wan", wan, "secure", secure, "set", settings);
     return BenchReport.print(

@@ -8,12 +8,15 @@ import io.tidemark.bench.parts.PartRun;
 import io.tidemark.bench.workload.RunPlan;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.GatewayEntry;
+import io.tidemark.server.runtime.GatewaysFile;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,7 +30,8 @@ final class PartOptions {
       names = "--cluster",
       required = true,
       paramLabel = "FILE",
-      description = "Its cluster file. If it is secure, tokens/ must lie beside it.")
+      description =
+          "Its cluster file. Beside it lie tokens/, if it is secure, and gateways.toml, if events go to those.")
   private Path cluster;
 
   @Option(
@@ -58,8 +62,13 @@ final class PartOptions {
       throw new IllegalArgumentException("--part is '" + part + "'. Write I/N, such as 0/6.");
     }
     ClusterFile file = ClusterFile.read(cluster);
+    List<GatewayEntry> gateways = GatewaysFile.read(cluster);
     Workload workload =
-        scaling.read(workloadFile, Math.max(Workload.REGIONS, file.cluster().size()), Map.of());
+        scaling.read(
+            workloadFile,
+            Math.max(Workload.REGIONS, file.cluster().size()),
+            gateways.size(),
+            Map.of());
     RunPlan plan =
         new RunPlan(
             workload,
@@ -70,16 +79,17 @@ final class PartOptions {
     return PartRun.run(
         plan,
         new LoadPart(Integer.parseInt(numbers.group(1)), Integer.parseInt(numbers.group(2))),
-        access(file),
+        access(file, gateways),
         out,
         log);
   }
 
-  private RegionClients.Endpoint access(ClusterFile file) {
+  private RegionClients.Endpoint access(ClusterFile file, List<GatewayEntry> gateways) {
     return file.security() == null
-        ? new RegionClients.Endpoint(file, null, null)
+        ? new RegionClients.Endpoint(file, gateways, null, null)
         : new RegionClients.Endpoint(
             file,
+            gateways,
             new Credentials(requireNonNull(cluster.toAbsolutePath().getParent()))
                 .token(Permission.ADMINISTER),
             Credentials.trusting(file.security().authority()));

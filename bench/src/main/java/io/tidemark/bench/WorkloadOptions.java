@@ -34,7 +34,7 @@ final class WorkloadOptions {
       names = "--linger-ms",
       paramLabel = "MS",
       description =
-          "How long producers gather a batch. Default: 3, rising to 8 at 400 nodes, times the pace.")
+          "How long producers gather a batch. Default: 3, rising to 8 at 400 nodes or gateways, times the pace.")
   private @Nullable Integer lingerMs;
 
   @Option(
@@ -43,12 +43,13 @@ final class WorkloadOptions {
       description = "Each region's nodes take so many zones in turn. Default: the workload's.")
   private @Nullable Integer zones;
 
-  /** {@code nodes} may be null. */
-  Workload read(Path file, @Nullable Integer nodes, Map<String, String> settings)
+  /** {@code nodes} and {@code gateways} may be null. */
+  Workload read(
+      Path file, @Nullable Integer nodes, @Nullable Integer gateways, Map<String, String> settings)
       throws IOException {
     return WorkloadFile.parse(
         text(file),
-        new Workload.Flags(nodes, rate, seconds, seed, zones, settings),
+        new Workload.Flags(nodes, rate, seconds, seed, zones, gateways, settings),
         name -> {
           try {
             return Files.readString(file.resolveSibling(name));
@@ -73,7 +74,7 @@ final class WorkloadOptions {
           "--linger-ms is " + lingerMs + "; it must be from 1 to " + MAX_LINGER_MS + ".");
     }
     return lingerMs == null
-        ? pace * RunPlan.usualLingerMicros(workload.nodes())
+        ? pace * RunPlan.usualLingerMicros(workload.entrances())
         : lingerMs * Micros.MILLI;
   }
 }

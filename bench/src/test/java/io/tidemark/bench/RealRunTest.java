@@ -59,6 +59,24 @@ class RealRunTest {
   }
 
   @Test
+  void aRunThroughGatewaysChecksEveryAnswerWhileSomeArePausedAndKilled() throws IOException {
+    Path workload =
+        workload(
+            "'gateways': 12, 'faults': [{'at': 1, 'for': 0.3, 'do': 'pause', 'tier': 'gateways', 'nodes': 2, 'pick': 1}, {'at': 1.5, 'for': 0.5, 'do': 'kill', 'tier': 'gateways', 'nodes': 2, 'pick': 1}]");
+
+    JsonNode report =
+        report(workload, "--per-process", 6, "--gateways-per-process", 12, "--dir", dir);
+
+    assertAllRight(report);
+    assertThat(report.at("/faults/1/tier").asText()).isEqualTo("gateways");
+    assertThat(report.at("/gateways/cpu_s_per_million").asDouble())
+        .isPositive()
+        .isLessThan(report.get("cpu_s_per_million").asDouble());
+    assertThat(report.at("/gateways/restamped_share").isNumber()).isTrue();
+    assertThat(dir.toFile().list()).containsExactly("workload.json");
+  }
+
+  @Test
   void partsMergeIntoTheSameReport() throws Exception {
     JsonNode report = reportOfParts(workload(""));
 

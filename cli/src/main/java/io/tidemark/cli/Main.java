@@ -7,6 +7,7 @@ import io.tidemark.cli.demo.DemoCommand;
 import io.tidemark.cli.importing.ImportCommand;
 import io.tidemark.cli.operate.DownCommand;
 import io.tidemark.cli.operate.FaultCommand;
+import io.tidemark.cli.operate.GatewayCommand;
 import io.tidemark.cli.operate.InitCommand;
 import io.tidemark.cli.operate.NodeCommand;
 import io.tidemark.cli.operate.StartCommand;
@@ -80,6 +81,7 @@ public final class Main {
           ClockCommand.class,
           InitCommand.class,
           NodeCommand.class,
+          GatewayCommand.class,
           FoundCommand.class);
 
   @Option(

@@ -280,13 +280,8 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
 
     @Override
     public void onRejected(Frame.ErrorCode problem, String detail) {
-      Refusal refusal =
-          switch (problem) {
-            case MALFORMED -> Refusal.MALFORMED;
-            case OVERLOADED -> Refusal.OVERLOADED;
-            default -> Refusal.UNAVAILABLE;
-          };
-      onReply(new Receipts(new Receipt.Refused(refusal, detail), Map.of()));
+
+      onReply(new Receipts(new Receipt.Refused(problem.refusal(), detail), Map.of()));
     }
 
     @Override

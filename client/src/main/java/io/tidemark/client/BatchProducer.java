@@ -1,7 +1,6 @@
 package io.tidemark.client;
 
 import io.tidemark.binary.Frame;
-import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Schema;
 import java.util.concurrent.Semaphore;
 
@@ -9,6 +8,7 @@ import java.util.concurrent.Semaphore;
 final class BatchProducer {
   private final ClientLoop loop;
   private final ClusterMetadata nodes;
+  private final SendTargets targets;
   private final InFlightLimiter limiter;
   private final NodeSelector nodeSelector;
   private final long deadlineMicros;
@@ -17,14 +17,29 @@ final class BatchProducer {
   private volatile boolean draining;
 
   BatchProducer(ClientLoop loop, ClusterMetadata nodes, ClientConfig config) {
+    this(loop, nodes, nodes, config, new Semaphore(config.maxBytesInFlight));
+  }
+
+  /** One that sends to other targets. The two share their room, so drain both. */
+  BatchProducer towards(SendTargets others, ClientConfig config) {
+    return new BatchProducer(loop, nodes, others, config, room);
+  }
+
+  private BatchProducer(
+      ClientLoop loop,
+      ClusterMetadata nodes,
+      SendTargets targets,
+      ClientConfig config,
+      Semaphore room) {
+    this.targets = targets;
     this.loop = loop;
     this.nodes = nodes;
-    this.limiter = new InFlightLimiter(nodes.layout().nodes(MemberState.ACTIVE), loop);
-    nodes.onChange(() -> limiter.setTargets(nodes.layout().nodes(MemberState.ACTIVE)));
-    this.nodeSelector = new NodeSelector(nodes, limiter, loop);
+    this.limiter = new InFlightLimiter(targets.active(), loop);
+    targets.onChange(() -> limiter.setTargets(targets.active()));
+    this.nodeSelector = new NodeSelector(targets, limiter, loop);
     this.deadlineMicros = config.deadline.toNanos() / 1000;
     this.maxBytes = config.maxBytesInFlight;
-    this.room = new Semaphore(maxBytes);
+    this.room = room;
   }
 
   /** The largest batch that can ever be sent. */
@@ -88,7 +103,7 @@ final class BatchProducer {
   }
 
   NodeConnection connectionTo(int node) {
-    return nodes.forSending(node).connection();
+    return targets.forSending(node).connection();
   }
 
   long deadlineMicros() {

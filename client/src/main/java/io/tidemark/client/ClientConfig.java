@@ -23,7 +23,11 @@ public final class ClientConfig {
   Duration linger = Duration.ofMillis(2);
   Duration deadline = Duration.ofSeconds(25);
 
-  /** Takes the addresses of one or more nodes, such as {@code http://127.0.0.1:7400}. */
+  /**
+   * Takes the addresses of one or more nodes, such as {@code http://127.0.0.1:7400}. Or it takes
+   * those of gateways of one region, or of a load balancer in front of them, and then calls no
+   * others.
+   */
   public ClientConfig(List<String> seeds) {
     if (seeds.isEmpty()) {
       throw new IllegalArgumentException("Give the address of at least one node.");

@@ -12,12 +12,17 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as one client sees it. Each node gets two links, so that a receipt never queues
@@ -25,8 +30,11 @@ import java.util.stream.Stream;
  *
  * <p>Nodes announce changes to the members on every open connection, and the client then fetches
  * the directory again. While no connection is open, it asks by itself now and then.
+ *
+ * <p>If its first seed is a gateway, it calls no address but the seeds', and has those pass its
+ * connections to nodes on.
  */
-final class ClusterMetadata {
+final class ClusterMetadata implements SendTargets {
   private static final long REFRESH_PERIOD_MICROS = 5 * Micros.SECOND;
 
   /** What a seed has told us. */
@@ -38,6 +46,11 @@ final class ClusterMetadata {
   private final int region;
   private final List<NodeLink> forSending = new ArrayList<>();
   private final List<NodeLink> forReading = new ArrayList<>();
+  private final @Nullable GatewayTargets gateways;
+
+  /** By node, the seed through which it was last called. */
+  private final Map<Integer, Integer> ways = new HashMap<>();
+
   private final List<Runnable> listeners = new ArrayList<>();
   private volatile Layout layout;
 
@@ -68,6 +81,10 @@ final class ClusterMetadata {
           "There is no region '%s'; choose one of %s."
               .formatted(config.region, cluster.regions().names()));
     }
+    gateways =
+        seed.welcome().isGateway()
+            ? new GatewayTargets(loop, config.seeds, this::openGateway)
+            : null;
     addLinks();
     loop.execute(() -> loop.every(REFRESH_PERIOD_MICROS, this::refreshIfOutOfTouch));
   }
@@ -96,8 +113,27 @@ final class ClusterMetadata {
     return layout;
   }
 
-  /** The listener is called on the loop, after {@link #layout} has changed. */
-  void onChange(Runnable listener) {
+  /** Empty unless this client is behind gateways. */
+  Optional<GatewayTargets> gateways() {
+    return Optional.ofNullable(gateways);
+  }
+
+  @Override
+  public int[][] groupsByDistance() {
+    Layout now = layout;
+    return Arrays.stream(now.cluster().regions().byDistanceFrom(region))
+        .mapToObj(now::nodesIn)
+        .filter(members -> members.length > 0)
+        .toArray(int[][]::new);
+  }
+
+  @Override
+  public boolean isActive(int node) {
+    return layout.state(node) == MemberState.ACTIVE;
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
     listeners.add(listener);
   }
 
@@ -114,7 +150,8 @@ final class ClusterMetadata {
     return seed.welcome();
   }
 
-  NodeLink forSending(int node) {
+  @Override
+  public NodeLink forSending(int node) {
     return forSending.get(node);
   }
 
@@ -133,7 +170,9 @@ final class ClusterMetadata {
   }
 
   private Stream<NodeLink> links() {
-    return Stream.concat(forSending.stream(), forReading.stream());
+    return Stream.of(
+            forSending, forReading, gateways == null ? List.<NodeLink>of() : gateways.links())
+        .flatMap(List::stream);
   }
 
   private void addLinks() {
@@ -150,13 +189,47 @@ final class ClusterMetadata {
         config.simulateDistance && node < cluster.size()
             ? cluster.regions().roundTripMicros(region, cluster.region(node)) / 2
             : 0;
-    NodeConnection connection =
+    return follow(
         new NodeConnection(
             loop,
             config,
-            addressOf(node),
+            gateways == null ? addressOf(node) : nextWayTo(node),
+            gateways == null ? OptionalInt.empty() : OptionalInt.of(node),
             delay,
-            welcome -> welcome.node() == node && welcome.cluster() == seed.welcome().cluster());
+            welcome ->
+                welcome.node() == node
+                    && !welcome.isGateway()
+                    && welcome.cluster() == seed.welcome().cluster()));
+  }
+
+  /**
+   * Nodes are spread over the seeds, so that a read's second try does not share its first's way.
+   */
+  private String nextWayTo(int node) {
+    int way =
+        ways.merge(
+            node,
+            ThreadLocalRandom.current().nextInt(config.seeds.size()),
+            (last, first) -> (last + 1) % config.seeds.size());
+    return config.seeds.get(way);
+  }
+
+  private NodeConnection openGateway(String address) {
+    long delay =
+        config.simulateDistance
+            ? layout.cluster().regions().roundTripMicros(region, region) / 2
+            : 0;
+    return follow(
+        new NodeConnection(
+            loop,
+            config,
+            address,
+            delay,
+            welcome -> welcome.cluster() == seed.welcome().cluster()));
+  }
+
+  /** Has a new connection declare this client's fields, and bring news of the layout. */
+  private NodeConnection follow(NodeConnection connection) {
     connection.declare(fields);
     connection.onNewLayout(
         announced -> {
@@ -215,6 +288,9 @@ final class ClusterMetadata {
    * passed this client's last change without it: an accepted loss has taken that back.
    */
   private CompletableFuture<Boolean> confirm(NodeConnection connection) {
+    if (connection.isToGateway()) {
+      return confirm(forReading(connection.welcome().join().node() % knownNodes()).connection());
+    }
     long known = recency();
     return connection
         .call(Frame.CONFIRM, new WireWriter().varint(known), Confirmation::read)
@@ -255,7 +331,8 @@ final class ClusterMetadata {
   }
 
   private void reintroduce() {
-    List<String> known = byDistance().mapToObj(this::addressOf).toList();
+    List<String> known =
+        gateways != null ? config.seeds : byDistance().mapToObj(this::addressOf).toList();
     introduce(loop, config, addressFor(nextToIntroduce++, config.seeds, known))
         .thenAccept(
             other -> {

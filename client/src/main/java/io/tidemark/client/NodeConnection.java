@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -43,6 +44,7 @@ final class NodeConnection {
   private final String address;
   private final @Nullable String token;
   private final Predicate<Welcome> isExpected;
+  private final OptionalInt throughTo;
   private final long delayMicros;
   private final FrameSocket socket;
   private final Cancellable watchdog;
@@ -65,6 +67,18 @@ final class NodeConnection {
       String address,
       long delayMicros,
       Predicate<Welcome> isExpected) {
+    this(loop, config, address, OptionalInt.empty(), delayMicros, isExpected);
+  }
+
+  /** {@code throughTo} is the node to which the gateway at that address is to pass it all on. */
+  NodeConnection(
+      ClientLoop loop,
+      ClientConfig config,
+      String address,
+      OptionalInt throughTo,
+      long delayMicros,
+      Predicate<Welcome> isExpected) {
+    this.throughTo = throughTo;
     this.loop = loop;
     this.address = address;
     this.token = config.token;
@@ -103,6 +117,10 @@ final class NodeConnection {
 
   boolean isOpen() {
     return !closed && welcome.isDone();
+  }
+
+  boolean isToGateway() {
+    return wasWelcomed() && welcome.join().isGateway();
   }
 
   /** If not, no call has left. */
@@ -219,10 +237,9 @@ final class NodeConnection {
 
   private void sayHello() {
     socket.write(ByteBuffer.allocate(Integer.BYTES).putInt(Frame.MAGIC).array());
-    write(
-        Frame.HELLO,
-        Frame.CONNECTION,
-        new WireWriter().varint(Frame.VERSION).optional(token).toBytes());
+    WireWriter hello = new WireWriter().varint(Frame.VERSION).optional(token);
+    throughTo.ifPresent(hello::varint);
+    write(Frame.HELLO, Frame.CONNECTION, hello.toBytes());
   }
 
   private void write(Frame type, long id, byte[] body) {

@@ -1,7 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.MemberState;
 import io.tidemark.query.NodeBackoff;
 import io.tidemark.time.Loop;
 import java.util.Arrays;
@@ -18,13 +16,13 @@ final class NodeSelector {
   /** A node, and the step of the round at which it was found. */
   record Choice(int node, int step) {}
 
-  private final ClusterMetadata nodes;
+  private final SendTargets nodes;
   private final InFlightLimiter limiter;
   private final NodeBackoff backoff;
   private int[][] regions;
   private volatile int home;
 
-  NodeSelector(ClusterMetadata nodes, InFlightLimiter limiter, Loop loop) {
+  NodeSelector(SendTargets nodes, InFlightLimiter limiter, Loop loop) {
     this.nodes = nodes;
     this.limiter = limiter;
     this.backoff = new NodeBackoff(loop);
@@ -41,13 +39,9 @@ final class NodeSelector {
    * The home is drawn again when its region changes, so that new nodes get their share of clients.
    */
   private void followLayout() {
-    Layout layout = nodes.layout();
+
     int[] nearBefore = regions == null ? null : regions[0];
-    regions =
-        Arrays.stream(layout.cluster().regions().byDistanceFrom(nodes.region()))
-            .mapToObj(layout::nodesIn)
-            .filter(members -> members.length > 0)
-            .toArray(int[][]::new);
+    regions = nodes.groupsByDistance();
     if (!Arrays.equals(nearBefore, regions[0])) {
       home = regions[0][ThreadLocalRandom.current().nextInt(regions[0].length)];
     }
@@ -61,7 +55,7 @@ final class NodeSelector {
   }
 
   boolean isActive(int node) {
-    return nodes.layout().state(node) == MemberState.ACTIVE;
+    return nodes.isActive(node);
   }
 
   /** That node, though it may be failing. Empty if it has no room, or is {@code busy}. */

@@ -4,7 +4,6 @@ import io.tidemark.cluster.Schema;
 import io.tidemark.time.Micros;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 
 /**
  * Asks one node after another until one is sure that it has every answered statement. A node that
@@ -61,11 +60,7 @@ final class SchemaFetcher {
 
   /** Any node of each region in turn, the nearest first. */
   private int nodeFor(int turn) {
-    int[][] regions =
-        IntStream.of(nodes.layout().cluster().regions().byDistanceFrom(nodes.region()))
-            .mapToObj(nodes.layout()::nodesIn)
-            .filter(members -> members.length > 0)
-            .toArray(int[][]::new);
+    int[][] regions = nodes.groupsByDistance();
     int[] members = regions[turn % regions.length];
     return members[ThreadLocalRandom.current().nextInt(members.length)];
   }

@@ -64,6 +64,12 @@ public final class TidemarkClient implements AutoCloseable {
   private final ClientLoop loop;
   private final ClusterMetadata nodes;
   private final BatchProducer producer;
+
+  /**
+   * For events that name no node. It is {@link #producer}, unless this client is behind gateways.
+   */
+  private final BatchProducer usualProducer;
+
   private final SchemaFetcher schemas;
 
   private final long lingerMicros;
@@ -83,6 +89,8 @@ public final class TidemarkClient implements AutoCloseable {
     this.loop = loop;
     this.nodes = new ClusterMetadata(loop, config, seed);
     this.producer = new BatchProducer(loop, nodes, config);
+    this.usualProducer =
+        nodes.gateways().map(gateways -> producer.towards(gateways, config)).orElse(producer);
     this.schemas = new SchemaFetcher(loop, nodes);
 
     this.lingerMicros = config.linger.toNanos() / 1000;
@@ -241,8 +249,8 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   /**
-   * The node in this client's region that {@link #send} tries first. It may change as nodes join
-   * and leave.
+   * A node in this client's region, which {@link #send} tries first unless it is behind gateways.
+   * It may change as nodes join and leave.
    */
   public int homeNode() {
     return producer.nodeSelector().home();
@@ -255,7 +263,7 @@ public final class TidemarkClient implements AutoCloseable {
    * is in flight.
    */
   public CompletableFuture<Receipt> send(Event event) {
-    return send(new Destination(homeNode(), false), event);
+    return send(new Destination(usualProducer.nodeSelector().home(), false), event);
   }
 
   /**
@@ -264,15 +272,17 @@ public final class TidemarkClient implements AutoCloseable {
    * frontier has passed waits for the chosen one until its time is up.
    */
   public CompletableFuture<Receipt> send(int firstNode, Event event) {
+    Objects.checkIndex(firstNode, nodes.knownNodes());
     return send(new Destination(firstNode, true), event);
   }
 
   private CompletableFuture<Receipt> send(Destination destination, Event event) {
     require(nodes.rights().maySend(), "send");
-    Objects.checkIndex(destination.node(), nodes.knownNodes());
+
     EventAccumulator batcher =
         batchers.computeIfAbsent(
-            destination, to -> new EventAccumulator(producer, to, lingerMicros));
+            destination,
+            to -> new EventAccumulator(to.isChosen() ? producer : usualProducer, to, lingerMicros));
     if (!layout().schema().covers(event)) {
       // Its field may be from another client, which has heard more.
       try {
@@ -294,16 +304,39 @@ public final class TidemarkClient implements AutoCloseable {
    * @return false, with nothing sent, if too much is in flight
    */
   public boolean trySend(int firstNode, byte[] run, int count, BatchListener listener) {
-    require(nodes.rights().maySend(), "send");
     Objects.checkIndex(firstNode, nodes.knownNodes());
+    return trySend(producer, new Destination(firstNode, true), run, count, listener);
+  }
+
+  /** Whether the first seed that answered is a gateway. */
+  public boolean isBehindGateways() {
+    return nodes.gateways().isPresent();
+  }
+
+  /**
+   * Like {@link #trySend}, starting at the gateway with that place among the seeds. The listener is
+   * told of places too, which go round the seeds again if those are fewer than three.
+   */
+  public boolean trySendToGateway(int firstSeed, byte[] run, int count, BatchListener listener) {
+    GatewayTargets gateways =
+        nodes
+            .gateways()
+            .orElseThrow(() -> new TidemarkException("This client is not behind gateways."));
+    Objects.checkIndex(firstSeed, gateways.links().size());
+    return trySend(usualProducer, new Destination(firstSeed, false), run, count, listener);
+  }
+
+  private boolean trySend(
+      BatchProducer by, Destination first, byte[] run, int count, BatchListener listener) {
+    require(nodes.rights().maySend(), "send");
     if (count < 1 || count > Frame.MAX_SUBMIT_EVENTS || run.length > producer.maxBatchBytes()) {
       throw new IllegalArgumentException(
           "The batch has %d events in %d bytes; it needs 1 to %d, in at most %d bytes."
               .formatted(count, run.length, Frame.MAX_SUBMIT_EVENTS, producer.maxBatchBytes()));
     }
-    boolean room = producer.tryReserve(run.length);
+    boolean room = by.tryReserve(run.length);
     if (room) {
-      producer.deliver(new Destination(firstNode, true), run, count, listener);
+      by.deliver(first, run, count, listener);
     }
     return room;
   }
@@ -554,16 +587,23 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   /**
-   * Connects ahead to this region's nodes, and to the owners that reads and subscriptions ask
-   * first.
+   * Connects ahead to this region's nodes or to the gateways, and to the owners that reads and
+   * subscriptions ask first.
    */
   public CompletableFuture<Void> warmUp() {
     return onLoop(
         () ->
             CompletableFuture.allOf(
                 Stream.concat(
-                        Arrays.stream(layout().nodesIn(nodes.region())).mapToObj(nodes::forSending),
-                        IntStream.range(0, layout().partitions())
+                        nodes
+                            .gateways()
+                            .map(gateways -> gateways.links().stream())
+                            .orElseGet(
+                                () ->
+                                    Arrays.stream(layout().nodesIn(nodes.region()))
+                                        .mapToObj(nodes::forSending)),
+                        IntStream.range(
+                                0, mayRead() || !isBehindGateways() ? layout().partitions() : 0)
                             .flatMap(this::firstAsked)
                             .mapToObj(nodes::forReading))
                     .map(link -> link.connection().welcome().exceptionally(unreachable -> null))
@@ -590,6 +630,7 @@ public final class TidemarkClient implements AutoCloseable {
       new Thread(this::close, "tidemark-client-close").start();
       return;
     }
+    usualProducer.drain();
     producer.drain();
     loop.execute(
         () -> {

@@ -29,13 +29,16 @@ import io.tidemark.server.security.AccessLog;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One of the client protocols in front of a live node, on connections within this thread. Nothing
@@ -165,6 +168,11 @@ final class ClientPort {
     @Override
     public Optional<Instant> certificateExpiry() {
       return Optional.empty();
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readFrom(int node, String target, @Nullable String token) {
+      return CompletableFuture.failedFuture(new IOException("No other node has a port."));
     }
 
     @Override

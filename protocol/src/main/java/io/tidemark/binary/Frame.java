@@ -1,5 +1,6 @@
 package io.tidemark.binary;
 
+import io.tidemark.event.Refusal;
 import io.tidemark.wire.Format;
 import io.tidemark.wire.WireWriter;
 
@@ -69,7 +70,16 @@ public enum Frame {
     UNSUPPORTED_VERSION,
     FORBIDDEN,
     /** The node, or the token, is at one of its limits. Try again, or another node. */
-    OVERLOADED
+    OVERLOADED;
+
+    /** What it means for each event of a batch. */
+    public Refusal refusal() {
+      return switch (this) {
+        case MALFORMED -> Refusal.MALFORMED;
+        case OVERLOADED -> Refusal.OVERLOADED;
+        default -> Refusal.UNAVAILABLE;
+      };
+    }
   }
 
   /** All that goes before a body of the given length. */

@@ -101,7 +101,7 @@ public final class FinalsCheck {
     Histogram widths = ProducerStatistics.newHistogram();
     Map<Long, Long> lagBySecond = new HashMap<>();
     for (int tick = plan.tickOf(plan.workload().warmupMicros()); tick < plan.ticks(); tick++) {
-      for (int node = 0; node < plan.workload().nodes(); node++) {
+      for (int node = 0; node < plan.workload().entrances(); node++) {
         CopyStamp copy = seen.receiptLog().batch(node, tick);
         if (copy != null) {
           widths.recordValue(copy.latest() - copy.earliest());

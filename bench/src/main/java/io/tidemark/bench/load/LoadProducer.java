@@ -64,7 +64,7 @@ final class LoadProducer {
         new BatchListener() {
           @Override
           public void onAttempt(int node, int @Nullable [] positions, @Nullable Receipts receipts) {
-            account.attempted(node, positions, receipts, WallClock.nowMicros());
+            account.attempted(site.entranceOf(node), positions, receipts, WallClock.nowMicros());
           }
 
           @Override
@@ -82,12 +82,7 @@ final class LoadProducer {
           }
         };
     open.incrementAndGet();
-    if (!site.sender()
-        .trySend(
-            RegionClients.Endpoint.nodeFor(site.sender().layout(), batch.node(), batch.tick()),
-            run,
-            batch.size(),
-            listener)) {
+    if (!site.trySend(batch, run, listener)) {
       account.neverSent();
       open.decrementAndGet();
     }

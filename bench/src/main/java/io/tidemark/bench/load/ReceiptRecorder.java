@@ -251,17 +251,26 @@ final class ReceiptRecorder {
               && (stamp.latest() < dueMicros || stamp.earliest() > nowMicros)
               && !plan.clockFaultNear(dueMicros, nowMicros);
       Stamp own = ownClock == null ? stamp : ownClock;
-      boolean leavesOwn = stamp.earliest() < own.earliest() || stamp.latest() > own.latest();
+      // A gateway stamps by its node's clock. Its own only tells when, unless the node has stamped
+      // again.
+      boolean isGateway = plan.workload().gateways() > 0;
+      boolean leavesOwn =
+          !isGateway && (stamp.earliest() < own.earliest() || stamp.latest() > own.latest());
       if (misses || leavesOwn || stamp.uncertainty() > plan.settings().maxUncertaintyMicros()) {
         seen.failures()
             .add(
                 FailureKind.BROKEN_BOUNDS,
                 1,
                 () ->
-                    "node %d gave %s to events sent at %d and confirmed at %d"
-                        .formatted(node, stamp, dueMicros, nowMicros));
+                    "%s %d gave %s to events sent at %d and confirmed at %d"
+                        .formatted(
+                            isGateway ? "gateway" : "node", node, stamp, dueMicros, nowMicros));
       }
-      return new CopyStamp(stamp.earliest(), stamp.latest(), node, own.midpoint());
+      return new CopyStamp(
+          stamp.earliest(),
+          stamp.latest(),
+          isGateway && ownClock == null ? CopyStamp.NO_NODE : node,
+          own.midpoint());
     }
 
     private void count(Receipt.Refused refused, int position, long nowMicros) {

@@ -22,13 +22,15 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Settles doubts by looking for just those copies in the lane of the node that they were sent to.
- * It only ever adds to the receipt log, so the disks can't explain away a saved event that was
- * lost.
+ * Settles doubts by looking for just those copies in the lane of the node that they were sent to,
+ * or in all lanes if that was a gateway. It only ever adds to the receipt log, so the disks can't
+ * explain away a saved event that was lost.
  */
 final class LaneSearch {
   private final Observations seen;
@@ -46,10 +48,14 @@ final class LaneSearch {
 
   /** The cluster must have stopped. */
   static void resolve(Collection<UnknownCopies> unknowns, LocalCluster local, Observations seen) {
-    unknowns.stream()
-        .collect(Collectors.groupingBy(UnknownCopies::node))
-        .entrySet()
-        .parallelStream()
+    boolean anyLane = seen.plan().workload().gateways() > 0 && !unknowns.isEmpty();
+    Map<Integer, List<UnknownCopies>> byLane =
+        anyLane
+            ? IntStream.range(0, local.cluster().size())
+                .boxed()
+                .collect(Collectors.toMap(lane -> lane, lane -> List.copyOf(unknowns)))
+            : unknowns.stream().collect(Collectors.groupingBy(UnknownCopies::node));
+    byLane.entrySet().parallelStream()
         .forEach(
             ofLane -> {
               LaneSearch search = new LaneSearch(seen, ofLane.getKey(), ofLane.getValue());

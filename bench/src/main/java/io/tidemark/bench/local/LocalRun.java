@@ -10,6 +10,7 @@ import io.tidemark.bench.load.LoadRun;
 import io.tidemark.bench.load.RegionClients;
 import io.tidemark.bench.load.WallClock;
 import io.tidemark.bench.load.WorkloadStatements;
+import io.tidemark.bench.meter.GatewayMeter;
 import io.tidemark.bench.meter.RunUsage;
 import io.tidemark.bench.meter.UsageMeter;
 import io.tidemark.bench.record.FailureKind;
@@ -19,6 +20,7 @@ import io.tidemark.bench.report.RunResult;
 import io.tidemark.bench.traffic.TrafficModel;
 import io.tidemark.bench.workload.RunPlan;
 import io.tidemark.bench.workload.Workload;
+import io.tidemark.bench.workload.WorkloadFault;
 import io.tidemark.cli.operate.ProgressBar;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.SavedIdentity;
@@ -55,6 +57,7 @@ public final class LocalRun {
   /** {@code parent} is where the run makes its own folder; it and {@code port} may be null. */
   public record Options(
       int perProcess,
+      @Nullable Integer gatewaysPerProcess,
       boolean wan,
       boolean secure,
       Map<String, String> settings,
@@ -68,6 +71,7 @@ public final class LocalRun {
   private final PrintWriter log;
   private final Settings settings;
   private final List<ClockSpec> clocks;
+  private final List<ClockSpec> gatewayClocks;
   private final Collection<UnknownCopies> unknowns = new ConcurrentLinkedQueue<>();
 
   private volatile @Nullable LocalCluster local;
@@ -79,10 +83,14 @@ public final class LocalRun {
     this.log = log;
     settings = Settings.of(options.settings);
     long now = WallClock.nowMicros();
-    clocks =
-        workload.clocks().draw(workload.nodesEver(), workload.seed()).stream()
-            .map(clock -> clock.driftingFrom(now))
-            .toList();
+    clocks = drawClocks(workload, workload.nodesEver(), now);
+    gatewayClocks = drawClocks(workload, workload.gateways(), now);
+  }
+
+  private static List<ClockSpec> drawClocks(Workload workload, int count, long nowMicros) {
+    return workload.clocks().draw(count, workload.seed()).stream()
+        .map(clock -> clock.driftingFrom(nowMicros))
+        .toList();
   }
 
   public RunResult run() throws IOException, InterruptedException {
@@ -112,19 +120,29 @@ public final class LocalRun {
             .settings(options.settings)
             .wan(options.wan)
             .secure(options.secure)
-            .clocks(clocks);
+            .clocks(clocks)
+            .gateways(workload.gateways())
+            .gatewayClocks(gatewayClocks)
+            .gatewayGroups(gateway -> GatewayFaults.stopsOf(workload, gateway));
+    Optional.ofNullable(options.gatewaysPerProcess).ifPresent(spec::gatewaysPerProcess);
     Optional.ofNullable(options.port).ifPresent(spec::port);
-    log.printf("Starting %d nodes in %s%n", workload.nodes(), dir);
+    log.printf(
+        "Starting %d nodes%s in %s%n",
+        workload.nodes(),
+        workload.gateways() == 0 ? "" : " and " + workload.gateways() + " gateways",
+        dir);
     long started = WallClock.nowMicros();
 
     var progress = ProgressBar.ofNodes(log, workload.nodes(), System.nanoTime());
     local = LocalCluster.start(spec);
     local.awaitReady(progress);
+    local.gateways().terminate(GatewayFaults.victims(workload, WorkloadFault.Type.ADD));
     return (WallClock.nowMicros() - started) / 1e6;
   }
 
   private RegionClients.Endpoint access() {
-    return new RegionClients.Endpoint(local().file(), local().token(), local().sslContext());
+    return new RegionClients.Endpoint(
+        local().file(), local().gateways().entries(), local().token(), local().sslContext());
   }
 
   private LocalCluster local() {
@@ -157,7 +175,9 @@ public final class LocalRun {
           "Checking every final; %,d copies without a receipt are looked up in the lanes.%n",
           inDoubt);
       LaneSearch.resolve(unknowns, local(), seen);
-      CheckStatistics findings = FinalsCheck.run(seen, finals, new SimulatedTime(clocks));
+      CheckStatistics findings =
+          FinalsCheck.run(
+              seen, finals, new SimulatedTime(workload.gateways() > 0 ? gatewayClocks : clocks));
       return new RunResult(
           seen,
           findings,
@@ -185,7 +205,8 @@ public final class LocalRun {
             seen.plan(),
             this::access,
             IntStream.range(0, workload.nodesEver()).boxed().toList(),
-            local()::pids);
+            local()::pids,
+            new GatewayMeter(this::access, List.of(), local().gateways()::pids));
     try (WorkloadFaultInjector injector =
             new WorkloadFaultInjector(local(), seen.plan(), meter, clocks, seen.failures(), log);
         LoadRun load = new LoadRun(sites, statements, seen, finals, true, unknowns::add)) {
@@ -197,7 +218,20 @@ public final class LocalRun {
           .add(
               FailureKind.MISHAPS,
               local().running(node) ? 0 : 1,
-              () -> local().cluster().name(node) + " ended by itself:\n" + endOfLog(node));
+              () ->
+                  local().cluster().name(node)
+                      + " ended by itself:\n"
+                      + endOfLog(local().log(node)));
+    }
+    for (int gateway : local().gateways().stopped()) {
+      seen.failures()
+          .add(
+              FailureKind.MISHAPS,
+              GatewayFaults.victims(workload, WorkloadFault.Type.REMOVE).contains(gateway) ? 0 : 1,
+              () ->
+                  local().gateways().entries().get(gateway).name()
+                      + " ended by itself:\n"
+                      + endOfLog(local().gateways().log(gateway)));
     }
     if (settings.cold().url().isPresent()) {
       log.println("Waiting until the cold store has all of the run.");
@@ -225,9 +259,9 @@ public final class LocalRun {
     return (double) ObjectStores.bytesOf(settings.cold().url().orElseThrow(), identity);
   }
 
-  private String endOfLog(int node) {
+  private static String endOfLog(Path log) {
     try {
-      List<String> lines = Files.readAllLines(local().log(node));
+      List<String> lines = Files.readAllLines(log);
       return String.join(
           "\n", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size()));
     } catch (IOException e) {

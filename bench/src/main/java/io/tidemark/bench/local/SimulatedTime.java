@@ -5,7 +5,10 @@ import io.tidemark.bench.record.CopyStamp;
 import io.tidemark.server.runtime.ClockSpec;
 import java.util.List;
 
-/** Takes a node's known clock error out of what its own clock read when a copy arrived. */
+/**
+ * Takes a node's or a gateway's known clock error out of what its own clock read when a copy
+ * arrived.
+ */
 record SimulatedTime(List<ClockSpec> clocks) implements TrueTime {
   @Override
   public long of(CopyStamp copy) {

@@ -66,7 +66,10 @@ final class WorkloadFaultInjector implements AutoCloseable {
     faults = local.faults();
     for (WorkloadFault fault : plan.workload().faults()) {
       start(fault, () -> announce(fault, log));
-      if (fault.type() == WorkloadFault.Type.CUT) {
+      if (fault.ofGateways()) {
+        var victims = new GatewayFaults(local.gateways(), fault);
+        start(fault, () -> during(fault, victims::begin, victims::end));
+      } else if (fault.type() == WorkloadFault.Type.CUT) {
         start(fault, () -> cut(fault));
       } else if (fault.type().changesMembers()) {
         start(fault, () -> changeMembers(fault, log));
@@ -104,13 +107,17 @@ final class WorkloadFaultInjector implements AutoCloseable {
   private void announce(WorkloadFault fault, PrintWriter log) throws InterruptedException {
     await(fault.at() - READING_LEAD_MICROS);
     if (fault.type().stopsProcess()) {
-      meter.read(fault.victims());
+      meter.read(fault.ofGateways() ? List.of() : fault.victims());
     }
     await(fault.at());
     String victims =
-        fault.victims().size() > 4 || fault.type() == WorkloadFault.Type.ADD
-            ? fault.victims().size() + " nodes"
-            : fault.victims().stream().map(local.cluster()::name).collect(Collectors.joining(", "));
+        fault.ofGateways()
+            ? fault.victims().size() + " gateways"
+            : fault.victims().size() > 4 || fault.type() == WorkloadFault.Type.ADD
+                ? fault.victims().size() + " nodes"
+                : fault.victims().stream()
+                    .map(local.cluster()::name)
+                    .collect(Collectors.joining(", "));
     log.printf(
         Locale.ROOT,
         "%5d s %s of %s for %s%n",
@@ -244,6 +251,7 @@ final class WorkloadFaultInjector implements AutoCloseable {
         .anyMatch(
             fault ->
                 fault.type() == type
+                    && !fault.ofGateways()
                     && fault.victims().contains(node)
                     && fault.at() <= elapsed
                     && elapsed < fault.endMicros());

@@ -40,9 +40,14 @@ final class NodeMetrics {
     if (!access.file().present().contains(node)) {
       return CompletableFuture.completedFuture(Map.of());
     }
+    return at(access.file().clientUrl(node));
+  }
+
+  /** The same of whatever is at that address, such as a gateway. */
+  CompletableFuture<Map<String, Double>> at(String url) {
+    RegionClients.Endpoint access = current.get();
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(access.file().clientUrl(node) + "/metrics"))
-            .timeout(TIMEOUT);
+        HttpRequest.newBuilder(URI.create(url + "/metrics")).timeout(TIMEOUT);
     if (access.token() != null) {
       request.header("Authorization", "Bearer " + access.token());
     }

@@ -30,7 +30,7 @@ final class RecoveryMeter {
     for (int place = 0; place < faults.size(); place++) {
       WorkloadFault fault = faults.get(place);
       for (int node : fault.victims()) {
-        if (fault.type().needsCatchUp() && nodes.contains(node)) {
+        if (fault.type().needsCatchUp() && !fault.ofGateways() && nodes.contains(node)) {
           victims.add(
               watch(
                   new Recovery(place, node, Double.NaN, Double.NaN),

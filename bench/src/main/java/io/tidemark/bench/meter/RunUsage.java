@@ -26,7 +26,8 @@ public record RunUsage(
     double generatorCpuSeconds,
     Map<String, Double> stageMs,
     List<Double> rssMbByMinute,
-    List<Recovery> recoveries) {
+    List<Recovery> recoveries,
+    GatewayUsage gateways) {
 
   /** Joins the usage of two parts' nodes. */
   public RunUsage plus(RunUsage other) {
@@ -47,7 +48,8 @@ public record RunUsage(
         IntStream.range(0, Math.max(rssMbByMinute.size(), other.rssMbByMinute.size()))
             .mapToObj(minute -> Math.max(rssMb(minute), other.rssMb(minute)))
             .toList(),
-        Stream.concat(recoveries.stream(), other.recoveries.stream()).toList());
+        Stream.concat(recoveries.stream(), other.recoveries.stream()).toList(),
+        gateways.plus(other.gateways));
   }
 
   RunUsage with(List<Recovery> all) {
@@ -64,7 +66,8 @@ public record RunUsage(
         generatorCpuSeconds,
         stageMs,
         rssMbByMinute,
-        all);
+        all,
+        gateways);
   }
 
   /** Replaces all that the report divides by time or by events with NaN, which it gives as null. */
@@ -83,7 +86,8 @@ public record RunUsage(
         unknown,
         stageMs,
         rssMbByMinute,
-        recoveries);
+        recoveries,
+        new GatewayUsage(unknown, gateways.peakRssMb(), unknown, unknown, unknown));
   }
 
   public double rssMb(int minute) {

@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what some nodes use, at both ends of the measured period and now and then between. */
@@ -36,6 +37,7 @@ public final class UsageMeter {
   private final RunPlan plan;
   private final NodeMetrics metrics;
   private final RecoveryMeter recoveries;
+  private final GatewayMeter gateways;
   private final List<Integer> nodes;
   private final @Nullable Supplier<List<Long>> pids;
   private final ProcessUsage footprint = new ProcessUsage();
@@ -55,7 +57,9 @@ public final class UsageMeter {
       RunPlan plan,
       Supplier<RegionClients.Endpoint> access,
       List<Integer> nodes,
-      @Nullable Supplier<List<Long>> pids) {
+      @Nullable Supplier<List<Long>> pids,
+      GatewayMeter gateways) {
+    this.gateways = gateways;
     this.plan = plan;
     this.nodes = nodes;
     this.pids = pids;
@@ -74,8 +78,10 @@ public final class UsageMeter {
       pids.get().forEach(pid -> footprint.readProc(pid, minute()));
     }
     return CompletableFuture.allOf(
-        which.stream()
-            .map(node -> metrics.of(node).thenAccept(values -> enter(node, values)))
+        Stream.concat(
+                which.stream()
+                    .map(node -> metrics.of(node).thenAccept(values -> enter(node, values))),
+                Stream.of(gateways.read(metrics)))
             .toArray(CompletableFuture<?>[]::new));
   }
 
@@ -166,6 +172,7 @@ public final class UsageMeter {
 
   private synchronized void zero() {
     footprint.zeroCounts();
+    gateways.footprint().zeroCounts();
     generatorCpu.zero();
     stageMs.clear();
     List.of(
@@ -173,7 +180,10 @@ public final class UsageMeter {
             Counter.GOSSIP_BYTES_SENT,
             Counter.PAYLOAD_BYTES_SENT,
             Counter.CROSS_REGION_BYTES_SENT,
-            Counter.LANE_TAKEOVERS)
+            Counter.LANE_TAKEOVERS,
+            Counter.GATEWAY_EVENTS,
+            Counter.GATEWAY_EVENTS_RESTAMPED,
+            Counter.GATEWAY_WAITS_EXPIRED)
         .forEach(counter -> requireNonNull(counters.get(counter)).zero());
   }
 
@@ -191,7 +201,13 @@ public final class UsageMeter {
         generatorCpu.total(),
         new TreeMap<>(stageMs),
         footprint.rssMbByMinute(),
-        List.of());
+        List.of(),
+        new GatewayUsage(
+            gateways.footprint().cpuSeconds(),
+            gateways.footprint().peakRssMb(),
+            total(Counter.GATEWAY_EVENTS),
+            total(Counter.GATEWAY_EVENTS_RESTAMPED),
+            total(Counter.GATEWAY_WAITS_EXPIRED)));
   }
 
   private synchronized double total(Counter counter) {

@@ -6,6 +6,7 @@ import io.tidemark.bench.load.LoadRun;
 import io.tidemark.bench.load.RegionClients;
 import io.tidemark.bench.load.WallClock;
 import io.tidemark.bench.load.WorkloadStatements;
+import io.tidemark.bench.meter.GatewayMeter;
 import io.tidemark.bench.meter.RunUsage;
 import io.tidemark.bench.meter.UsageMeter;
 import io.tidemark.bench.record.FailureKind;
@@ -46,7 +47,18 @@ public final class PartRun {
     FinalsChecksums checksums = new FinalsChecksums(seen.traffic().busiestKeys());
     UnknownReceiptResolver resolver = new UnknownReceiptResolver(site.reader(), seen);
     UsageMeter meter =
-        new UsageMeter(plan, () -> access, ownNodes(plan, part, site.reader().layout()), null);
+        new UsageMeter(
+            plan,
+            () -> access,
+            ownNodes(plan, part, site.reader().layout()),
+            null,
+            new GatewayMeter(
+                () -> access,
+                IntStream.range(0, plan.workload().gateways())
+                    .filter(part::sendsTo)
+                    .boxed()
+                    .toList(),
+                List::of));
     try (LoadRun load =
         new LoadRun(List.of(site), statements, seen, checksums, false, resolver::add)) {
       load.await(() -> resolver.pursue(load.completeBeforeMicros()), log);

@@ -77,6 +77,6 @@ final class ReceiptLogCodec {
   }
 
   private static int[] nodesOf(LoadPart part, RunPlan plan) {
-    return IntStream.range(0, plan.workload().nodes()).filter(part::sendsTo).toArray();
+    return IntStream.range(0, plan.workload().entrances()).filter(part::sendsTo).toArray();
   }
 }

@@ -45,7 +45,7 @@ public final class ReceiptLog {
   public ReceiptLog(TrafficModel traffic) {
     this.traffic = traffic;
     plan = traffic.plan();
-    nodes = plan.workload().nodes();
+    nodes = plan.workload().entrances();
     pages = new long[plan.ticks() / TICKS_PER_PAGE + 1][];
     pageEarliest = new long[pages.length];
     pageLatest = new long[pages.length];

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.bench.check.CheckStatistics;
 import io.tidemark.bench.check.MissedPairs;
+import io.tidemark.bench.meter.GatewayUsage;
 import io.tidemark.bench.meter.Recovery;
 import io.tidemark.bench.meter.RunUsage;
 import io.tidemark.bench.record.FailureKind;
@@ -96,6 +97,9 @@ public final class BenchReport {
     all.put("nodes", workload.nodes())
         .put("rate", Math.round(workload.rate().highest()))
         .put("seed", workload.seed());
+    if (workload.gateways() > 0) {
+      all.put("gateways", workload.gateways());
+    }
     all.put("seconds", workload.lengthMicros() / 1e6)
         .put("warmup_seconds", workload.warmupMicros() / 1e6)
         .put("linger_ms", plan.lingerMicros() / Micros.MILLI);
@@ -204,10 +208,23 @@ public final class BenchReport {
         .forEach((part, ms) -> parts.put(part, round(ms, 1)));
   }
 
+  private void gateways(GatewayUsage usage) {
+    out.putObject("gateways")
+        .put("cpu_s_per_million", round(known(usage.cpuSeconds()) / tally.saved * 1e6, 3))
+        .put("cpu_cores", round(known(usage.cpuSeconds()) / plan.measuredSeconds(), 2))
+        .put("peak_rss_mb", round(known(usage.peakRssMb()), 0))
+        .put("restamped_share", round(usage.restamped() / usage.events(), 5))
+        .put("expired_waits_per_s", round(usage.expiredWaits() / plan.measuredSeconds(), 1));
+  }
+
   private void usage(RunUsage usage) {
     double nodeSeconds = workload.nodes() * plan.measuredSeconds();
-    out.put("cpu_s_per_million", round(known(usage.cpuSeconds()) / tally.saved * 1e6, 3));
-    out.put("cpu_cores", round(known(usage.cpuSeconds()) / plan.measuredSeconds(), 2));
+    double cpuSeconds = known(usage.cpuSeconds()) + usage.gateways().cpuSeconds();
+    out.put("cpu_s_per_million", round(cpuSeconds / tally.saved * 1e6, 3));
+    out.put("cpu_cores", round(cpuSeconds / plan.measuredSeconds(), 2));
+    if (workload.gateways() > 0) {
+      gateways(usage.gateways());
+    }
     out.put("peak_rss_mb", round(known(usage.peakRssMb()), 0));
     out.put("messages_per_node_s", round(usage.messages() / nodeSeconds, 1));
     out.put("connections_per_node", round(usage.connections(), 0));
@@ -243,6 +260,9 @@ public final class BenchReport {
     into.put("do", fault.type().label())
         .put("at", fault.at() / 1e6)
         .put("for", (fault.endMicros() - fault.at()) / 1e6);
+    if (fault.ofGateways()) {
+      into.put("tier", "gateways");
+    }
     into.put("slowest_window_ms", Latency.of(totals.ending(from, to)).max());
     into.put("slowest_pairs_ms", Latency.of(pairs.ending(from, to)).max());
     into.set("victims", JSON.valueToTree(fault.victims()));

@@ -49,7 +49,7 @@ public final class BatchGenerator {
     double mean =
         workload.rate().highest()
             * workload.shareOf(region)
-            / workload.nodesIn(region)
+            / workload.entrancesIn(region)
             * plan.lingerMicros()
             / Micros.SECOND;
     capacity = (int) (mean + 3 * Math.sqrt(mean)) + 1;
@@ -57,7 +57,7 @@ public final class BatchGenerator {
     gathering =
         new GeneratedBatch
             [plan.tickOf(2 * (TrafficModel.COMPANION_SLOTS + 1) * TrafficModel.SLOT_MICROS) + 3]
-            [workload.nodes()];
+            [workload.entrances()];
   }
 
   /** Whether there is anything to send at this tick or later. */

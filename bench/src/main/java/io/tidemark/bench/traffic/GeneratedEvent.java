@@ -127,7 +127,8 @@ public final class GeneratedEvent {
   /** The node that it is sent to first. */
   public int node() {
     return region()
-        + Workload.REGIONS * StatelessRandom.below(own(Property.NODE), workload.nodesIn(region()));
+        + Workload.REGIONS
+            * StatelessRandom.below(own(Property.NODE), workload.entrancesIn(region()));
   }
 
   public boolean isSignal() {
@@ -210,8 +211,8 @@ public final class GeneratedEvent {
   }
 
   int resendNode() {
-    return (node() + 1 + StatelessRandom.below(own(Property.RESEND_NODE), workload.nodes() - 1))
-        % workload.nodes();
+    return (node() + 1 + StatelessRandom.below(own(Property.RESEND_NODE), workload.entrances() - 1))
+        % workload.entrances();
   }
 
   /**

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A file of {@code workloads/}, read and scaled. Times are microseconds from the start of the run.
  *
  * @param lengthMicros how long new events are sent, warm-up included
+ * @param gateways 0 if producers send to nodes
  * @param zones how many each region has, or 0
  * @param settings the cluster's: those of the file, with those of the command line over them
  * @param sql the statements that are run before the load, or nothing
@@ -21,6 +22,7 @@ public record Workload(
     long lengthMicros,
     long warmupMicros,
     int nodes,
+    int gateways,
     int zones,
     Map<String, String> settings,
     RateSchedule rate,
@@ -47,6 +49,7 @@ public record Workload(
       @Nullable Double seconds,
       @Nullable Long seed,
       @Nullable Integer zones,
+      @Nullable Integer gateways,
       Map<String, String> settings) {
     public static final Flags NONE = new Flags(null, null, null, null);
 
@@ -55,7 +58,7 @@ public record Workload(
         @Nullable Double rate,
         @Nullable Double seconds,
         @Nullable Long seed) {
-      this(nodes, rate, seconds, seed, null, Map.of());
+      this(nodes, rate, seconds, seed, null, null, Map.of());
     }
   }
 
@@ -95,7 +98,7 @@ public record Workload(
   /** The nodes whose process some fault kills or pauses. */
   public Set<Integer> stoppedNodes() {
     return faults.stream()
-        .filter(fault -> fault.type().stopsProcess())
+        .filter(fault -> fault.type().stopsProcess() && !fault.ofGateways())
         .flatMap(fault -> fault.victims().stream())
         .collect(Collectors.toSet());
   }
@@ -104,12 +107,17 @@ public record Workload(
   public int nodesEver() {
     return nodes
         + faults.stream()
-            .filter(fault -> fault.type() == WorkloadFault.Type.ADD)
+            .filter(fault -> fault.type() == WorkloadFault.Type.ADD && !fault.ofGateways())
             .mapToInt(fault -> fault.victims().size())
             .sum();
   }
 
-  public int nodesIn(int region) {
-    return (nodes - region + REGIONS - 1) / REGIONS;
+  /** How many machines producers send to: the gateways, if there are any, or else the nodes. */
+  public int entrances() {
+    return gateways > 0 ? gateways : nodes;
+  }
+
+  public int entrancesIn(int region) {
+    return (entrances() - region + REGIONS - 1) / REGIONS;
   }
 }

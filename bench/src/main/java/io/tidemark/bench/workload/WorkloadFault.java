@@ -14,10 +14,17 @@ import java.util.TreeMap;
  *
  * @param size its {@code ms} in microseconds, or its {@code ppm}; 0 if it has neither
  * @param region the one that the file names, or {@link Workload#ANY_REGION}
- * @param victims for an {@code add}, the numbers that the new nodes get
+ * @param victims for an {@code add} of nodes, the numbers that those get
+ * @param ofGateways whether the victims are gateways, and not nodes
  */
 public record WorkloadFault(
-    long at, long endMicros, Type type, long size, int region, List<Integer> victims) {
+    long at,
+    long endMicros,
+    Type type,
+    long size,
+    int region,
+    List<Integer> victims,
+    boolean ofGateways) {
   public enum Type {
     KILL,
     RESTART,
@@ -53,6 +60,10 @@ public record WorkloadFault(
 
     public boolean losesData() {
       return this == WIPE || this == ROLLBACK;
+    }
+
+    public boolean fitsGateways() {
+      return !losesData() && this != CUT && this != SLOW;
     }
 
     public boolean hurtsClock() {

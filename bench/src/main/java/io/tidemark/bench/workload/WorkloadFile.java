@@ -31,6 +31,7 @@ import java.util.function.UnaryOperator;
 public final class WorkloadFile {
   private static final int MAX_SECONDS = 100_000;
   private static final int MAX = Integer.MAX_VALUE;
+  private static final int MAX_GATEWAYS = 10_000;
   private static final int MAX_HOT_ENTRIES = 100;
   private static final long DATA_LOSS_GAP_MICROS = 30 * Micros.SECOND;
   private static final double ROUNDING = 1e-9;
@@ -41,6 +42,8 @@ public final class WorkloadFile {
   private final long seed;
   private final int nodesInFile;
   private final int nodes;
+  private final int gatewaysInFile;
+  private final int gateways;
   private final int zones;
   private final Map<String, String> settings;
   private final long length;
@@ -55,6 +58,12 @@ public final class WorkloadFile {
             flags.seed(), file.whole("seed", Long.MIN_VALUE, Long.MAX_VALUE));
     nodesInFile = (int) file.whole("nodes", Workload.REGIONS, 100_000);
     nodes = Objects.requireNonNullElse(flags.nodes(), nodesInFile);
+    int listedGateways = file.count("gateways", 0, MAX_GATEWAYS, 0);
+    gatewaysInFile = listedGateways > 0 ? listedGateways : nodesInFile;
+    gateways = Objects.requireNonNullElse(flags.gateways(), listedGateways);
+    require(
+        gateways == 0 || (gateways >= Workload.REGIONS && gateways <= MAX_GATEWAYS),
+        "--gateways must be 0, or from 6, one in each region, to " + MAX_GATEWAYS + ".");
     zones =
         Objects.requireNonNullElse(
             flags.zones(), file.count("zones", 0, Cluster.MAX_STANDARD_ZONES, 0));
@@ -114,6 +123,7 @@ public final class WorkloadFile {
         length,
         warmupMicros(file),
         nodes,
+        gateways,
         zones,
         Collections.unmodifiableMap(settings),
         rate.times(factor),
@@ -274,13 +284,27 @@ public final class WorkloadFile {
   private WorkloadFault fault(StrictJsonObject fault, int position) {
     WorkloadFault.Type type = type(fault);
     long at = seconds(fault.number("at", 0, MAX_SECONDS));
-    long end = at + seconds(fault.number("for", 0, MAX_SECONDS));
+    long wantedEnd = at + seconds(fault.number("for", 0, MAX_SECONDS));
+    long end = flags.seconds() == null ? wantedEnd : Math.min(wantedEnd, length);
     int region = region(fault);
     int count = fault.count("nodes", 1, MAX, MAX);
     if (count == MAX && region == Workload.ANY_REGION) {
       throw fault.bad("nodes", "or region is needed");
     }
     long pick = fault.has("pick") ? fault.whole("pick", Long.MIN_VALUE, Long.MAX_VALUE) : position;
+    if (isOfGateways(fault, type)) {
+      List<Integer> candidates = new WorkloadNodes(gateways).in(region);
+      int wanted =
+          count == 1 || count == MAX ? count : scaled(count, (double) gateways / gatewaysInFile);
+      return new WorkloadFault(
+          at,
+          end,
+          type,
+          size(fault, type),
+          region,
+          WorkloadFault.chooseVictims(seed, pick, candidates, wanted),
+          true);
+    }
     boolean ofOneLane = fault.flag("of_one_lane");
     int wanted =
         count == 1 || count == MAX || ofOneLane
@@ -303,13 +327,21 @@ public final class WorkloadFile {
     if (type.losesData() && victims.size() != 1) {
       throw fault.bad("nodes", "must be 1 for a wipe or a rollback");
     }
-    return new WorkloadFault(
-        at,
-        flags.seconds() == null ? end : Math.min(end, length),
-        type,
-        size(fault, type),
-        region,
-        victims);
+    return new WorkloadFault(at, end, type, size(fault, type), region, victims, false);
+  }
+
+  private boolean isOfGateways(StrictJsonObject fault, WorkloadFault.Type type) {
+    String tier = fault.has("tier") ? fault.text("tier") : "nodes";
+    if (tier.equals("nodes")) {
+      return false;
+    } else if (!tier.equals("gateways")) {
+      throw fault.bad("tier", "is '" + tier + "', but must be nodes or gateways");
+    } else if (gateways == 0) {
+      throw fault.bad("tier", "is gateways, so the run needs --gateways");
+    } else if (!type.fitsGateways()) {
+      throw fault.bad("do", "is '" + type.label() + "', which can't be done to gateways");
+    }
+    return true;
   }
 
   private List<Integer> holdersOfALane(long pick, int region) {
@@ -338,6 +370,9 @@ public final class WorkloadFile {
   }
 
   private static void requireApart(WorkloadFault a, WorkloadFault b) {
+    if (a.ofGateways() != b.ofGateways()) {
+      return;
+    }
     long gap = Math.max(a.at() - b.endMicros(), b.at() - a.endMicros());
     String both =
         "The %s at %s and the %s at %s"

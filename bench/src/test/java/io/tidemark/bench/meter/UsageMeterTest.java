@@ -21,7 +21,12 @@ class UsageMeterTest {
     RunPlan plan = new RunPlan(workload, Settings.DEFAULTS, start, 0, 0);
 
     RunUsage usage =
-        new UsageMeter(plan, () -> new RegionClients.Endpoint(null, null, null), List.of(), null)
+        new UsageMeter(
+                plan,
+                () -> new RegionClients.Endpoint(null, List.of(), null, null),
+                List.of(),
+                null,
+                new GatewayMeter(() -> null, List.of(), List::of))
             .finish(new FailureLog());
 
     assertThat(List.of(usage.cpuSeconds(), usage.messages(), usage.crossRegionBytes()))

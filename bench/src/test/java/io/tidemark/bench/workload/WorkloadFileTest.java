@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,5 +114,23 @@ class WorkloadFileTest {
     assertThatThrownBy(() -> WorkloadFile.parse(WorkloadFixtures.json(change), Flags.NONE))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void aFaultOfGatewaysIsScaledAndDrawnAmongThem() {
+    String json =
+        WorkloadFixtures.json(
+            "'nodes': 400, 'faults': [{'at': 1, 'for': 1, 'do': 'kill', 'tier': 'gateways', 'nodes': 100}]");
+
+    Workload workload =
+        WorkloadFile.parse(json, new Workload.Flags(6, null, null, null, null, 120, Map.of()));
+
+    assertThat(workload.faults().get(0).victims())
+        .hasSize(30)
+        .allMatch(gateway -> gateway < 120)
+        .anyMatch(gateway -> gateway >= 6);
+    assertThat(workload.stoppedNodes()).isEmpty();
+    assertThatThrownBy(() -> WorkloadFile.parse(json, Workload.Flags.NONE))
+        .hasMessageContaining("needs --gateways");
   }
 }

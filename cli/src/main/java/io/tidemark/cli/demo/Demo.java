@@ -41,13 +41,13 @@ final class Demo {
     DemoLoad load;
     DemoLoad.ReceiptTotals receiptTotals;
     long last;
-    try (var client = TidemarkClient.connect(new ClientConfig(local.addresses()))) {
+    try (var client = TidemarkClient.connect(new ClientConfig(entrances()))) {
       Settings settings = client.layout().settings();
       long now = System.currentTimeMillis() * Micros.MILLI;
       Position start = Position.at(settings.windowOf(now - settings.horizonMicros()));
       introduce(rate, settings.windowOf(now) + 2 * settings.windowMicros());
       client.subscribe(Interest.ALL_FINALS, start, finalsSum);
-      load = new DemoLoad(client, rate);
+      load = new DemoLoad(client, local.gateways().entries().size(), rate);
       try (ResultStream rows = watch(client, start);
           AlertStream alerts = CardTesting.watch(client, keyboard::show)) {
         load.start();
@@ -64,6 +64,10 @@ final class Demo {
     local.stop();
     out.println("Auditing the nodes' disks.\n");
     return Reconciliation.announce(receiptTotals, load::hasMade, finalsSum, last, local, out);
+  }
+
+  private List<String> entrances() {
+    return local.gateways().entries().isEmpty() ? local.addresses() : local.gateways().addresses();
   }
 
   private String obey(String line, DemoLoad load) {
@@ -98,7 +102,7 @@ final class Demo {
         """,
         local.cluster().size(),
         TextFormats.count(rate),
-        local.address(0),
+        entrances().get(0),
         window,
         DemoLoad.BUSIEST,
         local.dir(),

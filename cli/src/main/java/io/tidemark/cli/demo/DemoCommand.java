@@ -38,6 +38,12 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(names = "--nodes", paramLabel = "N", description = "Each is a process. Default: 6.")
   private int nodes = 6;
 
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description = "So many take the events and the reads. Default: none.")
+  private int gateways;
+
   @Option(names = "--rate", paramLabel = "R", description = "Events a second. Default: 2000.")
   private int rate = 2_000;
 
@@ -85,7 +91,7 @@ public final class DemoCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     PrintWriter err = command.commandLine().getErr();
     Path dir = Files.createTempDirectory("tidemark-demo-");
-    var spec = new LocalSpec(dir).nodes(nodes).wan(wan);
+    var spec = new LocalSpec(dir).nodes(nodes).gateways(gateways).wan(wan);
     err.printf("Starting %s nodes in %s.%n", nodes, dir);
     boolean keep = false;
     try (LocalCluster local = LocalCluster.start(port == null ? spec : spec.port(port))) {

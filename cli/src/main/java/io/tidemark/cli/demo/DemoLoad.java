@@ -1,5 +1,6 @@
 package io.tidemark.cli.demo;
 
+import io.tidemark.client.BatchListener;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.event.AddedField;
 import io.tidemark.event.Event;
@@ -18,7 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** Made-up card traffic, sent to every node in turn, and a record of its receipts. */
+/** Made-up card traffic, sent to any gateway, or else to any node, and a record of its receipts. */
 final class DemoLoad {
   /** Authorizations and their cents. A doubtful one may or may not have been saved. */
   record ReceiptTotals(
@@ -37,6 +38,7 @@ final class DemoLoad {
 
   private final TidemarkClient client;
   private final AddedField card;
+  private final int gateways;
   private final int eventsPerSecond;
 
   /** The merchant of each stolen card that is still to be tried. */
@@ -53,7 +55,8 @@ final class DemoLoad {
   private ReceiptTotals receiptTotals = new ReceiptTotals(0, 0, 0, 0, Micros.BEGINNING);
   private int unsettled;
 
-  DemoLoad(TidemarkClient client, int eventsPerSecond) {
+  DemoLoad(TidemarkClient client, int gateways, int eventsPerSecond) {
+    this.gateways = gateways;
     this.client = client;
     this.card = client.field("card");
     this.eventsPerSecond = eventsPerSecond;
@@ -101,13 +104,19 @@ final class DemoLoad {
               .withSent(now));
     }
     events.forEach(run::add);
-    int node = random.nextInt(client.layout().cluster().size());
+
     synchronized (this) {
-      if (!events.isEmpty()
-          && client.trySend(node, run.toBytes(), run.count(), done -> settle(events, done))) {
+      if (!events.isEmpty() && trySend(run, done -> settle(events, done))) {
         unsettled++;
       }
     }
+  }
+
+  private boolean trySend(EventWriter run, BatchListener listener) {
+    return gateways > 0
+        ? client.trySendToGateway(random.nextInt(gateways), run.toBytes(), run.count(), listener)
+        : client.trySend(
+            random.nextInt(client.layout().cluster().size()), run.toBytes(), run.count(), listener);
   }
 
   /** A few merchants are busy, and most are quiet. */

@@ -176,6 +176,14 @@ public final class MembersClient {
     return this;
   }
 
+  /** The sums of all nodes' gateways. Empty if the node in use does not give them. */
+  public Optional<JsonNode> gateways() {
+    return Optional.ofNullable(
+            get(urls.get(current), "/v1/gateways").exceptionally(failure -> null).join())
+        .filter(response -> response.statusCode() == 200)
+        .map(MembersClient::bodyOf);
+  }
+
   private CompletableFuture<HttpResponse<String>> get(String url, String path) {
     return http.sendAsync(
         request(url, path).timeout(READ_TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());

@@ -3,8 +3,11 @@ package io.tidemark.cli.operate;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalFaults;
 import io.tidemark.server.runtime.SetupException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,7 +26,7 @@ import picocli.CommandLine.Parameters;
 public final class FaultCommand {
   @Mixin private DirOption dir;
 
-  @Command(name = "clock", description = "Breaks a node's clock, or resets it.")
+  @Command(name = "clock", description = "Breaks the clock of a node or a gateway, or resets it.")
   void clock(
       @Parameters(paramLabel = "NODE") String name,
       @Option(names = "--jump-ms", paramLabel = "N", description = "Steps it.") Long jump,
@@ -42,16 +45,15 @@ public final class FaultCommand {
           "Say what to do: --jump-ms, --drift-ppm, --freeze, --widen-ms or --reset.");
     }
     LocalCluster local = dir.open();
-    int node = local.file().numberOf(name);
-    LocalFaults faults = local.faults();
-    if (reset) {
-      faults.resetClock(node);
-    }
-    Optional.ofNullable(jump).ifPresent(ms -> faults.jumpClock(node, ms));
-    Optional.ofNullable(drift).ifPresent(ppm -> faults.driftClock(node, ppm));
-    Optional.ofNullable(widen).ifPresent(ms -> faults.widenClock(node, ms));
-    if (freeze) {
-      faults.freezeClock(node);
+    Map<String, Object> fault = new HashMap<>(Map.of("reset", reset, "freeze", freeze));
+    Optional.ofNullable(jump).ifPresent(ms -> fault.put("jump_ms", ms));
+    Optional.ofNullable(drift).ifPresent(ppm -> fault.put("drift_ppm", ppm));
+    Optional.ofNullable(widen).ifPresent(ms -> fault.put("widen_ms", ms));
+    OptionalInt gateway = local.gateways().numberOf(name);
+    if (gateway.isEmpty()) {
+      local.faults().breakClock(local.file().numberOf(name), fault);
+    } else if (!local.gateways().breakClock(gateway.getAsInt(), fault).join()) {
+      throw new SetupException(name + " did not take the fault. Is it running?");
     }
   }
 

@@ -11,6 +11,8 @@ import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
 import io.tidemark.cluster.Survival;
 import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.GatewayEntry;
+import io.tidemark.server.runtime.GatewaysFile;
 import io.tidemark.server.runtime.HostPort;
 import io.tidemark.server.runtime.NodeEntry;
 import io.tidemark.server.runtime.SecurityConfig;
@@ -25,10 +27,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -38,11 +42,14 @@ import picocli.CommandLine.Option;
       "%nExamples:",
       "  tidemark init --dir prod --hosts 10.0.0.7,10.1.0.7,10.2.0.7",
       "  tidemark init --dir prod --hosts a.example@london,b.example@tokyo,c.example@virginia",
+      "  tidemark init --dir prod --gateways 10.0.1.1@london,10.0.1.2@london --gateway-alias ingest.example",
       "  tidemark init --dir prod --renew london-0"
     })
 public final class InitCommand implements Callable<Integer> {
   /** The round trip to a region that is not one of the six, until the operator gives it. */
   private static final int GUESSED_MS = 100;
+
+  private static final List<String> LOOPBACK = List.of("127.0.0.1", "127.0.0.1", "127.0.0.1");
 
   @Option(names = "--dir", required = true, paramLabel = "D", description = "Where they go.")
   private Path dir;
@@ -53,7 +60,7 @@ public final class InitCommand implements Callable<Integer> {
       paramLabel = "HOST[@REGION[@ZONE]]",
       description =
           "One for each node: at least three, or one for development. A region may have any name. Without one, they take the usual six in turn. Default: three on loopback.")
-  private List<String> hosts = List.of("127.0.0.1", "127.0.0.1", "127.0.0.1");
+  private List<String> hosts = LOOPBACK;
 
   @Option(
       names = "--port",
@@ -89,14 +96,23 @@ public final class InitCommand implements Callable<Integer> {
       names = "--renew",
       paramLabel = "NODE",
       description =
-          "Only makes a new key and certificate for this node, at its address in D's cluster file.")
+          "Only makes a new key and certificate for this node, at its address in D's cluster file. For a gateway, give gateways/NAME.")
   private @Nullable String renew;
+
+  @Mixin private GatewayOptions gateways;
 
   @Override
   public Integer call() throws IOException {
     Path path = dir.resolve(ClusterFile.NAME);
     if (renew != null) {
-      renew(ClusterFile.read(path), renew);
+      renew(path, renew);
+    } else if (Files.exists(path) && gateways.areGiven() && hosts.equals(LOOPBACK)) {
+      ClusterFile file = ClusterFile.read(path);
+      gateways.write(
+          path,
+          file.security(),
+          gateways.describe(
+              GatewaysFile.read(path), file.listed().regions().names(), file.nodes(), port));
     } else if (Files.exists(path)) {
       throw new SetupException(path + " exists already. Edit it, or choose another --dir.");
     } else {
@@ -118,6 +134,7 @@ public final class InitCommand implements Callable<Integer> {
     values.keySet().removeIf(RegionChanges::isOne);
     var cluster = new Cluster(members, regions, Settings.of(values));
     long bound = Micros.parse(clockBound);
+    List<GatewayEntry> listed = gateways.describe(List.of(), regions.names(), nodes, port);
     Files.createDirectories(dir);
     SecurityConfig security = insecure ? null : new Credentials(dir).create(cluster, nodes);
     new ClusterFile(UUID.randomUUID().toString(), cluster, nodes, false, false, bound, security)
@@ -145,7 +162,9 @@ public final class InitCommand implements Callable<Integer> {
           "Each client needs tls/ca.pem and one of tokens/. Keep tls/ca.key offline.");
     }
     List<String> small = ClockWitnesses.regionsThatBorrow(layout);
-    if (!small.isEmpty()) {
+    if (gateways.areGiven()) {
+      gateways.write(path, security, listed);
+    } else if (!small.isEmpty()) {
       System.err.println(
           "Each node narrows its clock with those of some peers, its witnesses. Here they "
               + ClockCommand.describeSmallRegions(small));
@@ -224,12 +243,23 @@ public final class InitCommand implements Callable<Integer> {
         new HostPort(bare, first + 1), new HostPort(bare, first), null, data.resolve(name), null);
   }
 
-  private void renew(ClusterFile file, String node) throws IOException {
+  private static void renew(Path path, String node) throws IOException {
+    ClusterFile file = ClusterFile.read(path);
     if (file.security() == null) {
       throw new SetupException("This cluster has no certificates to renew.");
     }
-    CertificateAuthority.load(file.security())
-        .issue(node, file.node(file.numberOf(node)).client().host());
+    Optional<GatewayEntry> gateway =
+        GatewaysFile.read(path).stream()
+            .filter(one -> SecurityConfig.subjectOfGateway(one.name()).equals(node))
+            .findFirst();
+    if (gateway.isPresent()) {
+      CertificateAuthority.load(file.security()).issue(gateway.get());
+    } else if (SecurityConfig.isGateway(node)) {
+      throw new SetupException("There is no such gateway in " + GatewaysFile.beside(path) + ".");
+    } else {
+      CertificateAuthority.load(file.security())
+          .issue(node, file.node(file.numberOf(node)).client().host());
+    }
     System.err.printf(
         "Wrote %s and %s.%n", file.security().certificate(node), file.security().key(node));
   }

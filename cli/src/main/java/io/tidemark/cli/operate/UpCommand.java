@@ -6,6 +6,7 @@ import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.local.OperatorNeededException;
 import io.tidemark.server.runtime.ClockSpec;
+import io.tidemark.server.runtime.GatewayEntry;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.runtime.SetupException;
@@ -46,6 +47,19 @@ public final class UpCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "How many nodes, in six regions: one, or at least three.")
   private @Nullable Integer nodes;
+
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description =
+          "How many gateways, in the nodes' regions. Their ports follow the nodes'. Default: as before, or none.")
+  private @Nullable Integer gateways;
+
+  @Option(
+      names = "--gateways-per-process",
+      paramLabel = "K",
+      description = "Default: 1, or 50 if there are over 12.")
+  private @Nullable Integer gatewaysPerProcess;
 
   @Option(
       names = "--zones",
@@ -125,6 +139,8 @@ public final class UpCommand implements Callable<Integer> {
     Optional.ofNullable(nodes).ifPresent(spec::nodes);
     Optional.ofNullable(perProcess).ifPresent(spec::perProcess);
     Optional.ofNullable(port).ifPresent(spec::port);
+    Optional.ofNullable(gateways).ifPresent(spec::gateways);
+    Optional.ofNullable(gatewaysPerProcess).ifPresent(spec::gatewaysPerProcess);
     Optional.ofNullable(wan).ifPresent(spec::wan);
     Optional.ofNullable(clocksOf).ifPresent(file -> spec.clocks(drawClocks(file)));
     return spec;
@@ -170,6 +186,15 @@ public final class UpCommand implements Callable<Integer> {
     }
     if (size > LISTED) {
       err.printf("  and %d more in %s%n", size - LISTED, dir.path.resolve("nodes.json"));
+    }
+    List<GatewayEntry> listed = local.gateways().entries();
+    for (int gateway = 0; gateway < Math.min(listed.size(), LISTED); gateway++) {
+      err.printf("  %-14s %s%n", listed.get(gateway).name(), local.gateways().address(gateway));
+    }
+    if (listed.size() > LISTED) {
+      err.printf(
+          "  and %d more gateways in %s%n",
+          listed.size() - LISTED, dir.path.resolve("gateways.json"));
     }
     SecurityConfig security = local.file().security();
     String credentials =

@@ -8,6 +8,7 @@ import io.tidemark.time.Micros;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +28,9 @@ public final class StatusCommand implements Callable<Integer> {
   private static final int MAX_LISTED = 24;
   private static final int MAX_NAMED = 5;
 
+  /** A larger cluster is asked about gateways only if the node that answers has some. */
+  private static final int MAX_ASKED_FOR_GATEWAYS = 64;
+
   @Mixin private ClusterOptions options;
 
   @Option(names = "--all", description = "Lists every node of a large cluster too.")
@@ -39,14 +43,24 @@ public final class StatusCommand implements Callable<Integer> {
     JsonNode members = client.list().json();
     JsonNode nodes = members.get("nodes");
     JsonNode diagnosis = members.path("diagnosis");
+    boolean mayHaveGateways =
+        status.path("gateway_links").asInt() > 0
+            || (status.has("gateway_links") && nodes.size() <= MAX_ASKED_FOR_GATEWAYS);
+    Optional<JsonNode> gateways =
+        mayHaveGateways
+            ? client.gateways().filter(sums -> sums.path("connected").asInt() > 0)
+            : Optional.empty();
     if (options.json) {
+      gateways.ifPresent(sums -> status.set("gateways", sums));
       status.set("diagnosis", diagnosis);
       options.out().println(status.<JsonNode>set("nodes", nodes));
     } else {
       printProgress(status, options.out());
       long ready = nodes.valueStream().filter(StatusCommand::isReady).count();
       options.out().printf("Nodes        %s of %s ready%n", ready, nodes.size());
+      gateways.ifPresent(sums -> GatewaysText.printSums(sums, options.out()));
       printNodes(worthListing(nodes, diagnosis));
+      gateways.ifPresent(sums -> GatewaysText.printWorst(sums, options.out()));
       DiagnosisText.print(diagnosis, options);
     }
     return nodes.valueStream().allMatch(StatusCommand::isReady) ? ExitCodes.OK : ExitCodes.NO;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.tidemark.binary.ClusterDirectory;
@@ -12,13 +13,13 @@ import io.tidemark.binary.Welcome;
 import io.tidemark.event.Field;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
+import io.tidemark.server.limits.ClientDeadline;
 import io.tidemark.server.limits.Lease;
 import io.tidemark.server.limits.LimitException;
 import io.tidemark.server.limits.Resource;
 import io.tidemark.server.runtime.CallScheduler;
 import io.tidemark.server.runtime.Caller;
-import io.tidemark.server.runtime.NodeContext;
-import io.tidemark.server.runtime.Permission;
+import io.tidemark.server.runtime.ClientContext;
 import io.tidemark.server.runtime.PipelineEvent;
 import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
@@ -27,6 +28,7 @@ import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,7 +36,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Cuts one connection into frames, checks its hello, and hands the rest to {@link BinaryCalls}. */
+/**
+ * Cuts one connection into frames, checks its hello, and hands the rest to {@link SessionCalls}.
+ */
 final class BinarySession extends ByteToMessageDecoder {
   /** Earlier clients could not read the cluster's fields. */
   private static final int FIRST_VERSION_FOR_BOOLEANS = 4;
@@ -49,8 +53,9 @@ final class BinarySession extends ByteToMessageDecoder {
   /** A longer frame gets its whole array only once this much of it has really come. */
   private static final int FIRST_BYTES = 256 << 10;
 
-  private final NodeContext node;
+  private final ClientContext node;
   private final ClientChannel client;
+  private final SessionServer server;
   private final CallScheduler scheduler;
 
   /** The calls that wait for their turn on the node's loop, with their frames. */
@@ -65,7 +70,7 @@ final class BinarySession extends ByteToMessageDecoder {
 
   private boolean magicRead;
   private boolean closing;
-  private @Nullable BinaryCalls calls;
+  private @Nullable SessionCalls calls;
 
   /** The frame that is arriving, and the lease on it. Both are null if it is being skipped. */
   private byte @Nullable [] frame;
@@ -75,7 +80,9 @@ final class BinarySession extends ByteToMessageDecoder {
   private int missingBytes;
   private boolean frameEnded;
 
-  BinarySession(NodeContext node, ClientChannel client, CallScheduler scheduler) {
+  BinarySession(
+      ClientContext node, ClientChannel client, CallScheduler scheduler, SessionServer server) {
+    this.server = server;
     this.scheduler = scheduler;
     this.node = node;
     this.client = client;
@@ -91,7 +98,7 @@ final class BinarySession extends ByteToMessageDecoder {
     } else {
       try {
         if (missingBytes > 0) {
-          continueFrame(in);
+          continueFrame(context, in);
         } else if (in.readableBytes() >= Integer.BYTES) {
           beginFrame(in);
         }
@@ -134,7 +141,7 @@ final class BinarySession extends ByteToMessageDecoder {
     }
   }
 
-  private void continueFrame(ByteBuf in) {
+  private void continueFrame(ChannelHandlerContext context, ByteBuf in) {
     int count = Math.min(missingBytes, in.readableBytes());
     if (frame == null) {
       in.skipBytes(count);
@@ -150,14 +157,14 @@ final class BinarySession extends ByteToMessageDecoder {
       Lease held = requireNonNull(lease);
       frame = null;
       lease = null;
-      onFrame(whole, held);
+      onFrame(context, whole, held);
     }
   }
 
-  private void onFrame(WireReader whole, Lease held) {
+  private void onFrame(ChannelHandlerContext context, WireReader whole, Lease held) {
     Frame type = whole.oneOf(Frame.values());
     long call = whole.varint();
-    BinaryCalls greeted = calls;
+    SessionCalls greeted = calls;
     if (greeted != null && type == Frame.FIELDS) {
       held.close();
       greeted.understand(ClientFields.read(whole));
@@ -178,7 +185,7 @@ final class BinarySession extends ByteToMessageDecoder {
         queue(greeted.caller(), () -> greeted.cancelFollow(call, whole));
       }
     } else if (type == Frame.HELLO) {
-      greet(whole);
+      greet(context, whole);
     } else {
       throw new MalformedException("The first frame must be HELLO, not " + type + ".");
     }
@@ -223,7 +230,7 @@ final class BinarySession extends ByteToMessageDecoder {
     }
   }
 
-  private void greet(WireReader hello) {
+  private void greet(ChannelHandlerContext context, WireReader hello) {
     long version = hello.varint();
     if (!Format.CLIENT_PROTOCOL.reads(version)) {
       closeWithError(
@@ -237,6 +244,11 @@ final class BinarySession extends ByteToMessageDecoder {
                       : "Upgrade the cluster, or use the client of its release."));
       return;
     }
+    Optional<String> tooOld = server.whyTooOld(version);
+    if (tooOld.isPresent()) {
+      closeWithError(Frame.ErrorCode.UNSUPPORTED_VERSION, tooOld.get());
+      return;
+    }
     String token = hello.optional();
     client.connection().noteToken(token);
     Caller caller = node.caller(token);
@@ -247,7 +259,7 @@ final class BinarySession extends ByteToMessageDecoder {
       return;
     }
     if (version < FIRST_VERSION_FOR_BOOLEANS
-        && node.host().layout().schema().fields().stream()
+        && node.layout().schema().fields().stream()
             .anyMatch(field -> field.type() == Field.Type.BOOLEAN)) {
       closeWithError(
           Frame.ErrorCode.UNSUPPORTED_VERSION,
@@ -260,22 +272,22 @@ final class BinarySession extends ByteToMessageDecoder {
       closeWithError(Frame.ErrorCode.OVERLOADED, full.getMessage());
       return;
     }
-    calls = new BinaryCalls(node, client, caller, scheduler, version);
-    long cluster =
-        ClusterDirectory.fingerprint(node.host().clusterId(), node.host().layout().founding());
-    var welcome =
-        new Welcome(
-            node.host().self(),
-            cluster,
-            caller.may(Permission.SEND),
-            caller.may(Permission.READ),
-            caller.may(Permission.HOLD));
+    Optional<ChannelHandler> tunnel =
+        hello.remaining() > 0 ? server.tunnelTo(hello.natural(), hello.array()) : Optional.empty();
+    if (tunnel.isPresent()) {
+      client.connection().await(ClientDeadline.NEXT_FRAME);
+      context.pipeline().addLast(tunnel.get()).remove(this);
+      return;
+    }
+    calls = server.open(caller, token, version);
+    long cluster = ClusterDirectory.fingerprint(node.clusterId(), node.layout().founding());
+    Welcome welcome = server.welcome(cluster, caller);
     client.send(Frame.WELCOME, Frame.CONNECTION, welcome.write(new WireWriter()));
     tellLayoutVersion();
   }
 
   private void tellLayoutVersion() {
-    long recency = ClusterDirectory.recency(node.host().layout().history());
+    long recency = ClusterDirectory.recency(node.layout().history());
     if (recency > 0) {
       client.send(Frame.MEMBERS, Frame.CONNECTION, new WireWriter().varint(recency));
     }
@@ -294,7 +306,7 @@ final class BinarySession extends ByteToMessageDecoder {
       context.close();
     } else if (event == PipelineEvent.SHUTTING_DOWN && calls != null) {
       client.send(Frame.GOODBYE, Frame.CONNECTION, new WireWriter());
-      node.host().loop().execute(calls::sendReadersAwayLater);
+      node.loop().execute(calls::sendReadersAwayLater);
     } else if (event == PipelineEvent.MEMBERS_CHANGED && calls != null) {
       tellLayoutVersion();
     }

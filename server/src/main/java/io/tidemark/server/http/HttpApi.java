@@ -18,9 +18,11 @@ import io.tidemark.server.http.connection.HttpRoute;
 import io.tidemark.server.http.connection.HttpRouter;
 import io.tidemark.server.http.connection.LongHeads;
 import io.tidemark.server.http.ingest.FileCalls;
+import io.tidemark.server.http.ingest.HoldCalls;
 import io.tidemark.server.http.ingest.IngestCalls;
 import io.tidemark.server.http.operate.AdminCalls;
 import io.tidemark.server.http.operate.FoundCall;
+import io.tidemark.server.http.operate.GatewayCalls;
 import io.tidemark.server.http.operate.HistoryCalls;
 import io.tidemark.server.http.operate.MemberCalls;
 import io.tidemark.server.http.operate.Metrics;
@@ -33,10 +35,12 @@ import io.tidemark.server.http.read.ReadCalls;
 import io.tidemark.server.http.read.ResultEventStream;
 import io.tidemark.server.http.read.TotalsCall;
 import io.tidemark.server.http.read.ViewCalls;
+import io.tidemark.server.runtime.ClientContext;
 import io.tidemark.server.runtime.NodeContext;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 
 /**
  * Every HTTP call, its query parameters, and the right that it needs. {@code openapi.yaml}
@@ -51,6 +55,12 @@ public final class HttpApi {
 
   /** Makes a connection speak HTTP. */
   public static void install(ChannelPipeline pipeline, NodeContext node) {
+    install(pipeline, node, guard -> new HttpRouter(routes(node), guard, null));
+  }
+
+  /** The same with other routes. {@code router} is called once for each listening socket. */
+  public static void install(
+      ChannelPipeline pipeline, ClientContext node, Function<AccessControl, HttpRouter> router) {
     HttpDecoderConfig limits =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(LongHeads.MAX_LINE_BYTES)
@@ -64,19 +74,19 @@ public final class HttpApi {
         longHeads,
         new HttpServerCodec(limits),
         longHeads.afterDecoder(),
-        new HttpConnection(routerOf(Objects.requireNonNullElse(channel.parent(), channel), node)));
+        new HttpConnection(
+            routerOf(Objects.requireNonNullElse(channel.parent(), channel), node, router)));
   }
 
   /** A node's connections share one router, which lives as long as its listening socket. */
-  private static HttpRouter routerOf(Channel listener, NodeContext node) {
+  private static HttpRouter routerOf(
+      Channel listener, ClientContext node, Function<AccessControl, HttpRouter> router) {
     synchronized (listener.attr(ROUTER)) {
       if (listener.attr(ROUTER).get() == null) {
         boolean loopbackOnly =
             listener.localAddress() instanceof InetSocketAddress address
                 && address.getAddress().isLoopbackAddress();
-        listener
-            .attr(ROUTER)
-            .set(new HttpRouter(routes(node), new AccessControl(node, loopbackOnly)));
+        listener.attr(ROUTER).set(router.apply(new AccessControl(node, loopbackOnly)));
       }
       return listener.attr(ROUTER).get();
     }
@@ -86,6 +96,7 @@ public final class HttpApi {
     EngineGateway engine = new EngineGateway(node);
     TimeToFinal timeToFinal = new TimeToFinal(engine);
     IngestCalls ingest = new IngestCalls(engine);
+    HoldCalls holds = new HoldCalls(engine);
     FileCalls files = new FileCalls(engine);
     ReadCalls read = new ReadCalls(engine);
     StatusCalls status = new StatusCalls(node, engine, timeToFinal);
@@ -98,8 +109,8 @@ public final class HttpApi {
         HttpRoute.of("POST /v1/events", SEND, ingest::events).withLargeBody(),
         HttpRoute.of("GET /v1/files/{sha256}", SEND, files::read),
         HttpRoute.of("POST /v1/files/{sha256}", SEND, files::add),
-        HttpRoute.of("PUT /v1/holds/{name}", HOLD, ingest::placeHold),
-        HttpRoute.of("DELETE /v1/holds/{name}", HOLD, ingest::liftHold),
+        HttpRoute.of("PUT /v1/holds/{name}", HOLD, holds::placeHold),
+        HttpRoute.of("DELETE /v1/holds/{name}", HOLD, holds::liftHold),
         HttpRoute.of("GET /v1/windows/{window}?wait&local", READ, read::window),
         HttpRoute.of("GET /v1/windows/{window}/keys/{key}?wait&local", READ, read::result),
         HttpRoute.of(
@@ -143,6 +154,7 @@ public final class HttpApi {
         HttpRoute.of("GET /v1/history/{series}/blocks?position&skip&limit", READ, history::blocks),
         HttpRoute.of("GET /v1/status", READ, status::status),
         HttpRoute.of("GET /v1/cluster", READ, status::cluster),
+        HttpRoute.of("GET /v1/gateways?local", READ, new GatewayCalls(node, engine)::list),
         HttpRoute.of("GET /metrics", READ, new Metrics(node, engine, timeToFinal)::scrape),
         HttpRoute.open("GET /healthz", status::health),
         HttpRoute.open("GET /readyz", status::readiness),

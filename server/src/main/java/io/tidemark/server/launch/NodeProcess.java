@@ -86,7 +86,7 @@ public final class NodeProcess {
     } catch (RuntimeException e) {
       halt(label, "It could not start.", e);
     }
-    process.await();
+    await();
   }
 
   private void start(List<String> names, boolean insecure) {
@@ -161,7 +161,7 @@ public final class NodeProcess {
    * SIGHUP usually asks for a reload, which happens anyway, but a JVM would stop. The JDK exports
    * these classes for this use, yet naming them gives a warning that can't be suppressed.
    */
-  private static void ignoreHangUps() {
+  static void ignoreHangUps() {
     try {
       Class<?> signal = Class.forName("sun.misc.Signal");
       Class<?> handler = Class.forName("sun.misc.SignalHandler");
@@ -202,7 +202,7 @@ public final class NodeProcess {
   }
 
   /** A tethered process ends with the one that started it, which holds its standard input. */
-  private void await() {
+  static void await() {
     // Off by default, as a service has no standard input and would end at once. It leaves no
     // orphans, a gain that was not measured. Local clusters turn it on unless they are detached.
     // See
@@ -228,7 +228,7 @@ public final class NodeProcess {
     }
   }
 
-  private static void halt(String name, String reason, Throwable cause) {
+  static void halt(String name, String reason, Throwable cause) {
     boolean refused = cause instanceof SetupException || cause instanceof ReplacedException;
     try {
       if (refused) {

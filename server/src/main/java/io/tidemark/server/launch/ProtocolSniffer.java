@@ -5,13 +5,16 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.tidemark.server.binary.BinaryApi;
 import io.tidemark.server.http.HttpApi;
 import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.time.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -19,13 +22,29 @@ import java.util.function.Supplier;
  * node's loop. HTTP moves to another thread, where parsing and printing JSON delay no frontier.
  */
 final class ProtocolSniffer extends ChannelInboundHandlerAdapter {
-  private final NodeContext node;
+  private final Loop loop;
+  private final Consumer<ChannelPipeline> binary;
+  private final Consumer<ChannelPipeline> http;
   private final Supplier<EventLoop> httpLoops;
   private final List<ByteBuf> early = new ArrayList<>();
   private boolean inputEnded;
 
   ProtocolSniffer(NodeContext node, Supplier<EventLoop> httpLoops) {
-    this.node = node;
+    this(
+        node.loop(),
+        pipeline -> BinaryApi.install(pipeline, node),
+        pipeline -> HttpApi.install(pipeline, node),
+        httpLoops);
+  }
+
+  ProtocolSniffer(
+      Loop loop,
+      Consumer<ChannelPipeline> binary,
+      Consumer<ChannelPipeline> http,
+      Supplier<EventLoop> httpLoops) {
+    this.loop = loop;
+    this.binary = binary;
+    this.http = http;
     this.httpLoops = httpLoops;
   }
 
@@ -41,7 +60,7 @@ final class ProtocolSniffer extends ChannelInboundHandlerAdapter {
       return;
     }
     if (bytes.getUnsignedByte(bytes.readerIndex()) == BinaryApi.MAGIC >>> 24) {
-      BinaryApi.install(context.pipeline(), node);
+      binary.accept(context.pipeline());
       stepAside(context);
     } else {
       moveToHttp(context);
@@ -73,14 +92,12 @@ final class ProtocolSniffer extends ChannelInboundHandlerAdapter {
         .deregister()
         .addListener(
             left ->
-                node.host()
-                    .loop()
-                    .execute(
-                        () ->
-                            httpLoops
-                                .get()
-                                .register(channel)
-                                .addListener(arrived -> finishMove(context, arrived.isSuccess()))));
+                loop.execute(
+                    () ->
+                        httpLoops
+                            .get()
+                            .register(channel)
+                            .addListener(arrived -> finishMove(context, arrived.isSuccess()))));
   }
 
   /**
@@ -92,7 +109,7 @@ final class ProtocolSniffer extends ChannelInboundHandlerAdapter {
       // It is closed, but Netty removes the handlers only of a channel that it deregisters.
       context.pipeline().fireChannelUnregistered();
     } else if (context.channel().isOpen()) {
-      HttpApi.install(context.pipeline(), node);
+      http.accept(context.pipeline());
       context.channel().config().setAutoRead(true);
       stepAside(context);
     }

@@ -19,11 +19,11 @@ import io.tidemark.host.UnusableFolderException;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeService;
 import io.tidemark.recovery.identity.Descent;
+import io.tidemark.server.gateway.GatewayPort;
+import io.tidemark.server.gateway.NodeDialer;
 import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.Caller;
-import io.tidemark.server.runtime.ChronyClock;
-import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.CurrentLayout;
 import io.tidemark.server.runtime.FaultControls;
@@ -35,13 +35,10 @@ import io.tidemark.server.runtime.NettyLoop;
 import io.tidemark.server.runtime.NetworkCutFile;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.NodeEntry;
-import io.tidemark.server.runtime.PeriodicTask;
 import io.tidemark.server.runtime.PipelineEvent;
 import io.tidemark.server.runtime.RetriableSetupException;
-import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.SharedThreads;
 import io.tidemark.server.runtime.Sockets;
-import io.tidemark.server.runtime.SystemTime;
 import io.tidemark.server.security.AccessLog;
 import io.tidemark.server.security.NodeCredentials;
 import io.tidemark.server.security.Tls;
@@ -72,9 +69,6 @@ final class RunningNode implements NodeContext {
 
   /** A process that was just killed holds its lock and ports for a moment. */
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
-
-  /** It stands for an address to which no client may be sent. */
-  private static final int NOBODYS_PORT = 1;
 
   private final ProcessContext shared;
   private final ClusterFile file;
@@ -119,8 +113,9 @@ final class RunningNode implements NodeContext {
             haltProcess.halt(reason, cause);
           }
         };
-    peerPort = bindAddress(entry.peer());
-    clientPort = bindAddress(entry.client());
+    boolean mayBeOpen = file.security() != null || shared.insecure();
+    peerPort = Machine.bindAddress(entry.peer(), entry.listen(), mayBeOpen);
+    clientPort = Machine.bindAddress(entry.client(), entry.listen(), mayBeOpen);
     credentials = new NodeCredentials(shared.config(), file.security(), name, this::disconnect);
     Tls tls = credentials.tls();
     var counters = new Counters();
@@ -146,7 +141,7 @@ final class RunningNode implements NodeContext {
     network.showLayoutsTo(
         this::adoptWithoutEngine, peer -> !identity.isFrozen() && identity.descent().admits(peer));
     clients = new DefaultChannelGroup(thread);
-    ClockSource clock = clock(entry.simulatedClock());
+    ClockSource clock = Machine.clock(file, entry.simulatedClock(), threads);
     faults =
         clock instanceof SimulatedClock simulated
             ? new SimulatedFaults(name, simulated, network.impairments(), file.security())
@@ -295,12 +290,7 @@ final class RunningNode implements NodeContext {
   }
 
   private void disconnect(Predicate<String> tokens) {
-    clients.close(
-        client ->
-            Optional.ofNullable(ClientConnection.of(client))
-                .flatMap(ClientConnection::token)
-                .filter(tokens)
-                .isPresent());
+    ClientConnection.closeByToken(clients, tokens);
   }
 
   private void tellClients(PipelineEvent notice) {
@@ -322,7 +312,7 @@ final class RunningNode implements NodeContext {
     AddressBook addresses = setup.addresses();
     HostPort address =
         addresses.isUnconfirmed(node) && mayRunElsewhere.test(node)
-            ? new HostPort(entry.client().host(), NOBODYS_PORT)
+            ? new HostPort(entry.client().host(), HostPort.NOBODYS_PORT)
             : addresses.client(node);
     return address.url(file.security() != null);
   }
@@ -355,6 +345,14 @@ final class RunningNode implements NodeContext {
   @Override
   public @Nullable FaultControls faults() {
     return faults;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readFrom(int node, String target, @Nullable String token) {
+    var peer =
+        new NodeDialer.Target(layout().cluster().name(node), HostPort.parse(clientAddress(node)));
+    return new NodeDialer(credentials.tls(), shared.threads().blocking())
+        .get(peer, shared.threads().nextHttpLoop(), target, token);
   }
 
   @Override
@@ -393,6 +391,7 @@ final class RunningNode implements NodeContext {
     host.loop().every(guard.beatMicros(), guard::beat);
     noteWhoMayRunElsewhere();
     host.loop().every(Timing.RETRY_MICROS, this::noteWhoMayRunElsewhere);
+    var gateways = new GatewayPort(this, setup.tls(), credentials::tokens);
     return Sockets.listen(
         setup.thread(),
         clientPort,
@@ -402,9 +401,13 @@ final class RunningNode implements NodeContext {
           }
           clients.add(channel);
           channel.pipeline().addLast(guard.watch());
-          setup.tls().acceptClient(channel);
-          channel.pipeline().addLast(new ProtocolSniffer(this, shared.threads()::nextHttpLoop));
+          channel.pipeline().addLast(gateways.sniffer(this::serveClient));
         });
+  }
+
+  private void serveClient(Channel channel) {
+    setup.tls().acceptClient(channel);
+    channel.pipeline().addLast(new ProtocolSniffer(this, shared.threads()::nextHttpLoop));
   }
 
   /**
@@ -415,39 +418,6 @@ final class RunningNode implements NodeContext {
     Node node = requireNonNull(engine);
     mayRunElsewhere =
         node.lanes().hasCurrentCopy() ? node.failureDetector().gone()::contains : any -> true;
-  }
-
-  private ClockSource clock(@Nullable ClockSpec simulated) {
-    if (simulated != null) {
-      return simulated.start(SystemTime::micros);
-    }
-    if (file.clockBoundMicros() > 0) {
-      return SystemTime.within(file.clockBoundMicros());
-    }
-    var chrony = new ChronyClock();
-    PeriodicTask.start(shared.threads().background(), 1_000, "Asking chronyd", chrony::poll);
-    return chrony;
-  }
-
-  private InetSocketAddress bindAddress(HostPort advertised) {
-    String listen = entry.listen();
-    InetSocketAddress address =
-        (listen == null ? advertised : new HostPort(listen, advertised.port())).resolve();
-    if (address.isUnresolved()) {
-      throw new RetriableSetupException(
-          "Can't find the host "
-              + address.getHostString()
-              + ". Check its name in the cluster file.");
-    }
-    if (!address.getAddress().isLoopbackAddress()
-        && file.security() == null
-        && !shared.insecure()) {
-      throw new SetupException(
-          "Refusing to listen on "
-              + address.getHostString()
-              + " without credentials: anybody could send, read and join. Make some with `tidemark init`, or pass --insecure.");
-    }
-    return address;
   }
 
   /** An empty node that starts from a peer's layout belongs to that peer's cluster from then on. */

@@ -4,10 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.group.ChannelGroup;
 import io.netty.util.AttributeKey;
 import io.tidemark.server.runtime.Caller;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,16 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   public static ClientConnection of(Channel channel) {
     return channel.attr(KEY).get();
+  }
+
+  /** Closes those whose latest call had a token that {@code tokens} picks. */
+  public static void closeByToken(ChannelGroup clients, Predicate<String> tokens) {
+    clients.close(
+        client ->
+            Optional.ofNullable(of(client))
+                .flatMap(ClientConnection::token)
+                .filter(tokens)
+                .isPresent());
   }
 
   /** Whether the limits have closed it, so that what it held counts as free. */

@@ -29,11 +29,30 @@ public final class JvmFlags {
   /** Java reads flags from these by itself, but those on its command line would override them. */
   static final List<String> JAVA_VARIABLES = List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS");
 
+  /**
+   * Every process pays for compiling in its first minutes. The code is no slower: see
+   * journal/after-the-columns.md.
+   */
+  private static final List<String> LESS_COMPILING =
+      List.of(
+          "-XX:MaxInlineLevel=8",
+          "-XX:InlineSmallCode=1000",
+          "-XX:FreqInlineSize=100",
+          "-XX:LoopOptsCount=5");
+
   private JvmFlags() {}
 
-  /** Prints the flags for a node with a machine to itself, for the launcher. */
+  /**
+   * Prints the flags for a node with a machine to itself, or for a {@code gateway}, for the
+   * launcher.
+   */
   public static void main(String[] args) {
-    System.out.println(String.join(" ", forNodes(1, 1)));
+    System.out.println(
+        String.join(
+            " ",
+            List.of(args).contains("gateway")
+                ? forGateways(1, 1, System.getenv())
+                : forNodes(1, 1)));
   }
 
   /** For a process of {@code nodes} nodes, on a machine that it shares among {@code processes}. */
@@ -41,7 +60,32 @@ public final class JvmFlags {
     return forNodes(nodes, processes, System.getenv());
   }
 
-  static List<String> forNodes(int nodes, int processes, Map<String, String> environment) {
+  /**
+   * A gateway holds only the batches that are under way. So the simplest collector has pauses of a
+   * few milliseconds, and needs no second core.
+   */
+  static List<String> forGateways(int gateways, int processes, Map<String, String> environment) {
+    List<String> flags = forAll(processes);
+    List<String> extra = flagsIn(List.of("TIDEMARK_JAVA_OPTS"), environment);
+    List<String> users =
+        Stream.concat(flagsIn(JAVA_VARIABLES, environment).stream(), extra.stream()).toList();
+    if (users.stream().noneMatch(JvmFlags::choosesCollector)) {
+      flags.add("-XX:+UseSerialGC");
+    }
+    ChosenHeap chosen = ChosenHeap.of(users);
+    if (chosen.maxMib().isEmpty() && chosen.startMib().isEmpty()) {
+      long heap = Math.min(heapMib(1, processes), GIB + 16L * gateways);
+      long start = Math.min(heap, 96 + 4L * gateways);
+      flags.addAll(
+          List.of("-Xmx" + heap + "m", "-Xms" + start + "m", "-XX:NewSize=" + start / 2 + "m"));
+    }
+    flags.addAll(List.of("-XX:MetaspaceSize=96m", "-XX:CICompilerCount=2"));
+    flags.addAll(LESS_COMPILING);
+    flags.addAll(extra);
+    return flags;
+  }
+
+  private static List<String> forAll(int processes) {
     List<String> flags = new ArrayList<>();
     flags.add("-Dtidemark.processes=" + processes);
     flags.add("--enable-native-access=ALL-UNNAMED");
@@ -53,6 +97,11 @@ public final class JvmFlags {
             "-XX:-UsePerfData",
             "-XX:+ExitOnOutOfMemoryError",
             "-Dio.netty.leakDetection.level=disabled"));
+    return flags;
+  }
+
+  static List<String> forNodes(int nodes, int processes, Map<String, String> environment) {
+    List<String> flags = forAll(processes);
     List<String> extra = flagsIn(List.of("TIDEMARK_JAVA_OPTS"), environment);
     List<String> users =
         Stream.concat(flagsIn(JAVA_VARIABLES, environment).stream(), extra.stream()).toList();
@@ -150,15 +199,10 @@ public final class JvmFlags {
                 "-XX:MetaspaceSize=128m",
                 // Looking for unused code takes the longest pauses, and a node makes little of it.
                 "-XX:SweeperThreshold=50",
-                // Less compiling, which every node process pays for in its first minutes. The code
-                // is no slower: see journal/after-the-columns.md.
-                "-XX:MaxInlineLevel=8",
-                "-XX:InlineSmallCode=1000",
-                "-XX:FreqInlineSize=100",
-                "-XX:LoopOptsCount=5",
                 "-XX:ParallelGCThreads=" + Math.min(8, cores + 1),
                 "-XX:ConcGCThreads=" + (cores + 7) / 8,
                 "-XX:CICompilerCount=" + Math.min(4, cores + 1)));
+    flags.addAll(LESS_COMPILING);
     if (hugePagesOnRequest()) {
       flags.add("-XX:+UseTransparentHugePages");
     }

@@ -47,6 +47,7 @@ public final class LocalCluster implements AutoCloseable {
   private final NodesFile nodesFile;
   private final NodeProcesses processes;
   private final Thread stopAtExit;
+  private final LocalGateways gateways;
   private @Nullable NodeCalls calls;
 
   /** Whether this object made the folder's cluster, and has yet to found it. */
@@ -58,6 +59,7 @@ public final class LocalCluster implements AutoCloseable {
     this.processes = processes;
     nodesFile = new NodesFile(dir);
     stopAtExit = new Thread(processes::killAll);
+    gateways = new LocalGateways(this, dir, processes);
   }
 
   /**
@@ -96,6 +98,12 @@ public final class LocalCluster implements AutoCloseable {
     local.isNew = plan.isNew();
     if (!spec.detached) {
       Runtime.getRuntime().addShutdownHook(local.stopAtExit);
+    }
+    try {
+      local.gateways.start(spec);
+    } catch (SetupException e) {
+      local.stop();
+      throw e;
     }
     return local;
   }
@@ -174,6 +182,10 @@ public final class LocalCluster implements AutoCloseable {
     return file.security() == null ? null : Credentials.trusting(file.security().authority());
   }
 
+  public LocalGateways gateways() {
+    return gateways;
+  }
+
   public LocalFaults faults() {
     return new LocalFaults(this);
   }
@@ -186,6 +198,7 @@ public final class LocalCluster implements AutoCloseable {
   public LocalCluster awaitReady(IntConsumer progress) {
     new ReadinessWait(this, nodes()).await(Duration.ofSeconds(300 + cluster().size()), progress);
     isNew = false;
+    gateways.awaitReady();
     return this;
   }
 

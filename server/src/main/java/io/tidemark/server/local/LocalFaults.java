@@ -74,8 +74,13 @@ public final class LocalFaults {
         .forEach(CompletableFuture::join);
   }
 
+  /** {@code body} is that of {@code POST /v1/faults/clock}. */
+  public void breakClock(int node, Map<String, ?> body) {
+    call(node, "/v1/faults/clock", body);
+  }
+
   private void clock(int node, String field, Object value) {
-    call(node, "/v1/faults/clock", Map.of(field, value));
+    breakClock(node, Map.of(field, value));
   }
 
   private void call(int node, String path, Map<String, ?> body) {

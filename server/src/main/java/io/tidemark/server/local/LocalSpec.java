@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link LocalCluster#start} is asked for. What is not set stays as it was on a restart. */
@@ -22,6 +23,10 @@ public final class LocalSpec {
   boolean secure;
   @Nullable List<ClockSpec> clocks;
   boolean detached;
+  @Nullable Integer gateways;
+  int gatewaysPerProcess;
+  @Nullable List<ClockSpec> gatewayClocks;
+  IntFunction<Object> gatewayGroup = gateway -> true;
 
   public LocalSpec(Path dir) {
     this.dir = dir;
@@ -75,6 +80,30 @@ public final class LocalSpec {
   /** One for each node. By default, {@link ClockSpec#standard}. */
   public LocalSpec clocks(List<ClockSpec> perNode) {
     clocks = List.copyOf(perNode);
+    return this;
+  }
+
+  /** Gateway {@code i} is in the region of node {@code i mod 6}. Their ports follow the nodes'. */
+  public LocalSpec gateways(int count) {
+    gateways = within("--gateways", count, 0, 10_000);
+    return this;
+  }
+
+  /** By default 1, or 50 if there are over 12. */
+  public LocalSpec gatewaysPerProcess(int count) {
+    gatewaysPerProcess = within("--gateways-per-process", count, 1, 10_000);
+    return this;
+  }
+
+  /** One for each gateway. By default, {@link ClockSpec#standard}. */
+  public LocalSpec gatewayClocks(List<ClockSpec> perGateway) {
+    gatewayClocks = List.copyOf(perGateway);
+    return this;
+  }
+
+  /** Only gateways for which this gives equal values share a process. */
+  public LocalSpec gatewayGroups(IntFunction<Object> groupOf) {
+    gatewayGroup = groupOf;
     return this;
   }
 

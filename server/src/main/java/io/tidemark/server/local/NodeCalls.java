@@ -41,6 +41,16 @@ final class NodeCalls {
         .handle((response, failure) -> failure != null ? NO_ANSWER : whyNotReady(response.body()));
   }
 
+  /** Completes with what the probe says against it, or with null if that passes. */
+  CompletableFuture<String> whyProbeFails(int node, String path) {
+    return send(request(node, path))
+        .handle(
+            (response, failure) ->
+                failure != null
+                    ? NO_ANSWER
+                    : response.statusCode() == 200 ? null : response.body().strip());
+  }
+
   /** Completes with the code that the node shows while it waits for a cluster to be founded. */
   CompletableFuture<Optional<String>> foundCode(int node) {
     return send(request(node, "/v1/status"))

@@ -46,11 +46,16 @@ final class NodeProcesses {
 
   /** Starts a process for these nodes, and returns its pid. */
   long start(int number, List<String> names, int processes) {
+    return start(number, names, NodeProcess.class, JvmFlags.forNodes(names.size(), processes));
+  }
+
+  /** The same for any program that takes the cluster file and then names. */
+  long start(int number, List<String> names, Class<?> program, List<String> flags) {
     Path log = log(names.get(0));
     try {
       Files.createDirectories(log.getParent());
       Process child =
-          new ProcessBuilder(command(number, names, processes))
+          new ProcessBuilder(command(number, names, program, flags))
               .directory(requireNonNull(log.getParent()).toFile())
               .redirectInput(detached ? Redirect.from(new File("/dev/null")) : Redirect.PIPE)
               .redirectOutput(Redirect.appendTo(log.toFile()))
@@ -73,7 +78,8 @@ final class NodeProcesses {
         .isPresent();
   }
 
-  private List<String> command(int number, List<String> names, int processes) {
+  private List<String> command(
+      int number, List<String> names, Class<?> program, List<String> flags) {
     List<String> command = new ArrayList<>();
     if (Files.isExecutable(SETSID)) {
       // A session of its own keeps the terminal's signals away from it.
@@ -84,13 +90,9 @@ final class NodeProcesses {
     command.add(folderFlag());
     command.add(numberFlag(number));
     command.add("-Dtidemark.tethered=" + !detached);
-    command.addAll(JvmFlags.forNodes(names.size(), processes));
+    command.addAll(flags);
     command.addAll(
-        List.of(
-            "-cp",
-            classPath(),
-            NodeProcess.class.getName(),
-            dir.resolve(ClusterFile.NAME).toString()));
+        List.of("-cp", classPath(), program.getName(), dir.resolve(ClusterFile.NAME).toString()));
     command.addAll(names);
     return command;
   }

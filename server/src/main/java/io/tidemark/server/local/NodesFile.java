@@ -35,7 +35,12 @@ final class NodesFile {
   private final Path path;
 
   NodesFile(Path dir) {
-    path = dir.resolve("nodes.json");
+    this(dir, "nodes.json");
+  }
+
+  /** Gateways have a file of the same form. */
+  NodesFile(Path dir, String name) {
+    path = dir.resolve(name);
   }
 
   static Row describe(ClusterFile file, int node, int process) {

@@ -168,19 +168,13 @@ final class ClusterFileReader {
         HostPort.parseClient(node.text("client")),
         node.optionalText("listen").orElse(null),
         folder.resolve(node.text("data")).normalize(),
-        simulated
-            ? clock(
-                node.table(
-                    "clock",
-                    "offset_us",
-                    "bound_us",
-                    "drift_ppm",
-                    "max_offset_us",
-                    "drift_from_us"))
-            : null);
+        simulated ? clock(node) : null);
   }
 
-  private static ClockSpec clock(TomlTable clock) {
+  static ClockSpec clock(TomlTable machine) {
+    TomlTable clock =
+        machine.table(
+            "clock", "offset_us", "bound_us", "drift_ppm", "max_offset_us", "drift_from_us");
     return new ClockSpec(
         clock.timeMicros("offset_us"),
         clock.number("bound_us"),

@@ -12,14 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** Writes a {@link ClusterFile} in sections, for people to edit. */
 final class ClusterFileWriter {
   private final StringBuilder text = new StringBuilder();
-  private final PathSpellings paths;
 
-  private ClusterFileWriter(PathSpellings paths) {
-    this.paths = paths;
-  }
+  private ClusterFileWriter() {}
 
   static String format(ClusterFile file, PathSpellings paths) {
-    var out = new ClusterFileWriter(paths);
+    var out = new ClusterFileWriter();
     out.top(file);
     out.section("[settings]");
     file.cluster().settings().toMap().forEach(out::put);
@@ -27,12 +24,28 @@ final class ClusterFileWriter {
     out.put("names", file.cluster().regions().names());
     out.put("round_trip_ms", file.cluster().regions().roundTripMs());
     if (file.security() != null) {
-      out.security(file.security());
+      out.security(file.security(), paths);
     }
     Cluster listed = file.listed();
     for (int node = 0; node < listed.size(); node++) {
       out.section(node < file.cluster().size() ? "[[node]]" : "[[joined]]");
-      out.node(listed, node, file.node(node));
+      out.node(listed, node, file.node(node), paths);
+    }
+    return out.text.toString();
+  }
+
+  static String format(List<GatewayEntry> gateways) {
+    var out = new ClusterFileWriter();
+    out.text.append(
+        "# A Tidemark cluster's gateways. docs/reference/gateways.md explains each key.\n");
+    for (GatewayEntry gateway : gateways) {
+      out.section("[[gateway]]");
+      out.put("name", gateway.name());
+      out.put("region", gateway.region());
+      out.put("client", gateway.client());
+      out.put("listen", gateway.listen());
+      out.put("aliases", gateway.aliases().isEmpty() ? null : gateway.aliases());
+      out.put("clock", gateway.simulatedClock());
     }
     return out.text.toString();
   }
@@ -53,7 +66,7 @@ final class ClusterFileWriter {
     }
   }
 
-  private void security(SecurityConfig security) {
+  private void security(SecurityConfig security, PathSpellings paths) {
     section("[security]");
     put("certificates", paths.certificates(security.folder()));
     for (SecurityConfig.Token token : security.tokens()) {
@@ -69,7 +82,7 @@ final class ClusterFileWriter {
     }
   }
 
-  private void node(Cluster cluster, int node, NodeEntry entry) {
+  private void node(Cluster cluster, int node, NodeEntry entry, PathSpellings paths) {
     put("name", cluster.name(node));
     put("region", cluster.regions().names().get(cluster.region(node)));
     Member member = cluster.members().get(node);

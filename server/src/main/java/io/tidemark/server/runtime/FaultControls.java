@@ -5,18 +5,7 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** Ways to hurt one node of a simulated cluster. Any thread may call them. */
-public interface FaultControls {
-  void jumpClock(long micros);
-
-  void driftClock(long partsPerMillion);
-
-  void freezeClock();
-
-  /** Sets the half-width that the clock declares. */
-  void widenClock(long micros);
-
-  void resetClock();
-
+public interface FaultControls extends ClockControls {
   /**
    * Drops all traffic between this node and those on the other side of {@code victims}. Empty
    * heals.

@@ -10,6 +10,9 @@ public record HostPort(String host, int port) {
   private static final Pattern FORM =
       Pattern.compile("(?:https?://)?(?:([\\w.-]{1,253})|\\[([0-9a-fA-F:.]{2,45})]):(\\d{1,5})/?");
 
+  /** It stands for an address to which no client may be sent. */
+  public static final int NOBODYS_PORT = 1;
+
   public HostPort {
     if (port < 1 || port > 65_535) {
       throw new IllegalArgumentException("Port " + port + " is not from 1 to 65535.");

@@ -1,16 +1,49 @@
 package io.tidemark.server.runtime;
 
+import io.tidemark.binary.ClusterDirectory;
+import io.tidemark.cluster.Layout;
 import io.tidemark.host.Host;
 import io.tidemark.node.NodeService;
 import io.tidemark.server.limits.ClientLimits;
-import io.tidemark.server.security.AccessLog;
+import io.tidemark.time.Loop;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A running node, as its HTTP and binary endpoints see it. */
-public interface NodeContext {
+public interface NodeContext extends ClientContext {
   Host host();
+
+  @Override
+  default Loop loop() {
+    return host().loop();
+  }
+
+  @Override
+  default Layout layout() {
+    return host().layout();
+  }
+
+  @Override
+  default String clusterId() {
+    return host().clusterId();
+  }
+
+  @Override
+  default String ownAddress() {
+    return clientAddress(host().self());
+  }
+
+  /** With the views, which only a client that may read is shown. */
+  default ClusterDirectory directory() {
+    Layout layout = layout();
+    return new ClusterDirectory(
+        layout.founding(),
+        layout.history(),
+        IntStream.range(0, layout.cluster().size()).mapToObj(this::clientAddress).toList());
+  }
 
   /** Only on {@code host().loop()}. */
   NodeService service();
@@ -21,11 +54,6 @@ public interface NodeContext {
   /** Where the other nodes reach a node. */
   HostPort peerAddress(int node);
 
-  /** Whom the token, which may be null, stands for. */
-  Caller caller(@Nullable String token);
-
-  AccessLog accessLog();
-
   /** Empty without TLS. */
   Optional<Instant> certificateExpiry();
 
@@ -34,6 +62,9 @@ public interface NodeContext {
 
   /** Null unless this is a simulated cluster. */
   @Nullable FaultControls faults();
+
+  /** The body of another node's answer to a GET. It fails unless a 200 comes soon. */
+  CompletableFuture<byte[]> readFrom(int node, String target, @Nullable String token);
 
   /** Open connections to other nodes. */
   int peerConnections();

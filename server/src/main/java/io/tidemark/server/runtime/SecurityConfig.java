@@ -13,6 +13,17 @@ public record SecurityConfig(Path folder, List<Token> tokens) {
   /** Only a token's hash is kept, so the cluster file is no secret. */
   public record Token(String name, String sha256, Set<Permission> permissions) {}
 
+  private static final String GATEWAYS = "gateways/";
+
+  /** The common name of a gateway's certificate, and the stem of its files. No node can have it. */
+  public static String subjectOfGateway(String name) {
+    return GATEWAYS + name;
+  }
+
+  public static boolean isGateway(String subject) {
+    return subject.startsWith(GATEWAYS);
+  }
+
   public Path authority() {
     return folder.resolve("ca.pem");
   }

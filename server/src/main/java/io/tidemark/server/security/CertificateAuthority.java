@@ -1,6 +1,7 @@
 package io.tidemark.server.security;
 
 import io.netty.util.NetUtil;
+import io.tidemark.server.runtime.GatewayEntry;
 import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.wire.TrustedAuthorities;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -129,9 +131,33 @@ public final class CertificateAuthority {
 
   /** Writes a new key and certificate for a node that clients reach at {@code host}. */
   public void issue(String node, String host) throws IOException {
+    issue(node, List.of(host), KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth);
+  }
+
+  /** The same for a gateway. Its certificate is only a server's: see {@link GatewayTrust}. */
+  public void issue(GatewayEntry gateway) throws IOException {
+    issue(
+        SecurityConfig.subjectOfGateway(gateway.name()),
+        Stream.concat(Stream.of(gateway.client().host()), gateway.aliases().stream()).toList(),
+        KeyPurposeId.id_kp_serverAuth);
+  }
+
+  /** Makes the certificates of those gateways that have none. */
+  public static void issueMissing(SecurityConfig security, List<GatewayEntry> gateways)
+      throws IOException {
+    CertificateAuthority authority = null;
+    for (GatewayEntry gateway : gateways) {
+      if (Files.notExists(security.certificate(SecurityConfig.subjectOfGateway(gateway.name())))) {
+        authority = authority != null ? authority : load(security);
+        authority.issue(gateway);
+      }
+    }
+  }
+
+  private void issue(String node, List<String> hosts, KeyPurposeId... uses) throws IOException {
     try {
       KeyPair keys = newKeys();
-      KeyPurposeId[] uses = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+
       var draft =
           draft(certificate.getSubject(), new X500Name("CN=" + node), keys)
               .addExtension(
@@ -141,7 +167,7 @@ public final class CertificateAuthority {
                       .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses))
-              .addExtension(Extension.subjectAlternativeName, false, hostNames(host));
+              .addExtension(Extension.subjectAlternativeName, false, hostNames(hosts));
       save(node, sign(draft, key), keys);
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new SetupException("Can't make a certificate for " + node + ": " + e.getMessage(), e);
@@ -155,23 +181,23 @@ public final class CertificateAuthority {
         GeneralNames.fromExtensions(issued.getExtensions(), Extension.subjectAlternativeName);
     return issued.getIssuer().equals(NAME)
         && names != null
-        && !List.of(names.getNames()).containsAll(List.of(hostNames(host).getNames()));
+        && !List.of(names.getNames()).containsAll(List.of(hostNames(List.of(host)).getNames()));
   }
 
   /** Only a node that is itself on loopback may pass for localhost. */
-  private static GeneralNames hostNames(String host) {
+  private static GeneralNames hostNames(List<String> hosts) {
     List<String> loopback = List.of("localhost", "127.0.0.1");
     return new GeneralNames(
-        (loopback.contains(host) ? loopback : List.of(host))
-            .stream()
-                .map(
-                    name ->
-                        new GeneralName(
-                            NetUtil.createByteArrayFromIpAddressString(name) == null
-                                ? GeneralName.dNSName
-                                : GeneralName.iPAddress,
-                            name))
-                .toArray(GeneralName[]::new));
+        hosts.stream()
+            .flatMap(host -> loopback.contains(host) ? loopback.stream() : Stream.of(host))
+            .map(
+                name ->
+                    new GeneralName(
+                        NetUtil.createByteArrayFromIpAddressString(name) == null
+                            ? GeneralName.dNSName
+                            : GeneralName.iPAddress,
+                        name))
+            .toArray(GeneralName[]::new));
   }
 
   private static KeyPair newKeys() throws GeneralSecurityException {

@@ -67,6 +67,11 @@ public final class NodeCredentials {
     return tls;
   }
 
+  /** The same object until they change. */
+  public Tokens tokens() {
+    return tokens;
+  }
+
   public Caller caller(@Nullable String token) {
     return tokens.caller(token);
   }

@@ -18,6 +18,7 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -39,7 +40,10 @@ import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.X509ObjectIdentifiers;
 import org.jspecify.annotations.Nullable;
 
-/** One node's TLS: mutual with its peers, and one-way with clients, who show tokens instead. */
+/**
+ * The TLS of one node or gateway: mutual between those, and one-way with clients, who show tokens
+ * instead.
+ */
 public final class Tls {
   /** For a cluster without credentials. It adds nothing, and believes every name. */
   public static final Tls NONE = new Tls(null);
@@ -49,7 +53,11 @@ public final class Tls {
   private static final HandshakeThreads PEER_HANDSHAKES = threads("tls-peers");
 
   private record Contexts(
-      SslContext dialing, SslContext accepting, SslContext serving, Instant expiry) {}
+      SslContext dialing,
+      SslContext accepting,
+      SslContext acceptingGateways,
+      SslContext serving,
+      Instant expiry) {}
 
   private volatile @Nullable Contexts contexts;
 
@@ -80,9 +88,14 @@ public final class Tls {
                   .clientAuth(ClientAuth.REQUIRE)
                   .protocols("TLSv1.3")
                   .build(),
+              SslContextBuilder.forServer(certificate, key)
+                  .trustManager(new GatewayTrust(authorities))
+                  .clientAuth(ClientAuth.REQUIRE)
+                  .protocols("TLSv1.3")
+                  .build(),
               SslContextBuilder.forServer(certificate, key).protocols("TLSv1.3", "TLSv1.2").build(),
               expiry(certificate, authorities)));
-    } catch (IOException | CertificateException | IllegalArgumentException e) {
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw new SetupException(
           "Can't use the certificates of "
               + node
@@ -122,7 +135,9 @@ public final class Tls {
   void replaceWith(Tls fresh, String node) throws SSLException {
     Contexts tried = requireNonNull(fresh.contexts);
     var dialer = new EmbeddedChannel(tried.dialing.newHandler(ByteBufAllocator.DEFAULT));
-    var acceptor = new EmbeddedChannel(tried.accepting.newHandler(ByteBufAllocator.DEFAULT));
+    SslContext accepting =
+        SecurityConfig.isGateway(node) ? tried.acceptingGateways : tried.accepting;
+    var acceptor = new EmbeddedChannel(accepting.newHandler(ByteBufAllocator.DEFAULT));
     try {
       while (!dialer.outboundMessages().isEmpty()) {
         acceptor.writeInbound(dialer.<Object>readOutbound());
@@ -130,7 +145,7 @@ public final class Tls {
           dialer.writeInbound(acceptor.<Object>readOutbound());
         }
       }
-      if (!proves(acceptor, node)) {
+      if (!hasShown(acceptor, node)) {
         throw new SSLException("The certificate's common name is not " + node);
       }
     } catch (DecoderException refused) {
@@ -153,6 +168,10 @@ public final class Tls {
     accept(Contexts::accepting, channel, PEER_HANDSHAKES);
   }
 
+  public void acceptGateway(Channel channel) {
+    accept(Contexts::acceptingGateways, channel, CLIENT_HANDSHAKES);
+  }
+
   public void acceptClient(Channel channel) {
     accept(Contexts::serving, channel, CLIENT_HANDSHAKES);
   }
@@ -162,9 +181,19 @@ public final class Tls {
    * no stranger's from now on.
    */
   public boolean proves(Channel channel, String node) {
-    if (this == NONE) {
-      return true;
+    boolean isProved = this == NONE || (!SecurityConfig.isGateway(node) && hasShown(channel, node));
+    if (isProved && this != NONE) {
+      PEER_HANDSHAKES.noteNodeAt(ClientLimits.networkOf(channel));
     }
+    return isProved;
+  }
+
+  /** Whether the other end has shown the certificate of the gateway of this name. */
+  public boolean provesGateway(Channel channel, String name) {
+    return this == NONE || hasShown(channel, SecurityConfig.subjectOfGateway(name));
+  }
+
+  private static boolean hasShown(Channel channel, String commonName) {
     try {
       var shown =
           (X509Certificate)
@@ -174,11 +203,7 @@ public final class Tls {
                   .engine()
                   .getSession()
                   .getPeerCertificates()[0];
-      boolean isProved = names(shown.getSubjectX500Principal(), node);
-      if (isProved) {
-        PEER_HANDSHAKES.noteNodeAt(ClientLimits.networkOf(channel));
-      }
-      return isProved;
+      return names(shown.getSubjectX500Principal(), commonName);
     } catch (SSLPeerUnverifiedException e) {
       return false;
     }

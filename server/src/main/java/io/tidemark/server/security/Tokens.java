@@ -1,13 +1,18 @@
 package io.tidemark.server.security;
 
 import io.tidemark.server.runtime.Caller;
+import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.runtime.SecurityConfig;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Says whom a bearer token stands for. */
@@ -49,6 +54,34 @@ public final class Tokens {
       }
     }
     return caller;
+  }
+
+  /** For a gateway, which goes by its nodes' tokens. Only their hashes are written. */
+  public WireWriter writeTo(WireWriter out) {
+    return out.bool(unknown.isAnonymous())
+        .list(
+            known,
+            (to, token) ->
+                to.string(HexFormat.of().formatHex(token.hash))
+                    .string(token.caller.name())
+                    .list(
+                        token.caller.permissions(),
+                        (rights, right) -> rights.varint(right.ordinal())));
+  }
+
+  public static Tokens read(WireReader in) {
+    Caller unknown = in.bool() ? Caller.ANONYMOUS : Caller.ANYONE;
+    return new Tokens(in.list(Tokens::readOne), unknown);
+  }
+
+  private static Known readOne(WireReader in) {
+    String hash = in.string();
+    if (!hash.matches("[0-9a-f]{64}")) {
+      throw new MalformedException("A token's hash is not SHA-256.");
+    }
+    return new Known(
+        HexFormat.of().parseHex(hash),
+        new Caller(in.string(), Set.copyOf(in.list(right -> right.oneOf(Permission.values())))));
   }
 
   static String generate() {

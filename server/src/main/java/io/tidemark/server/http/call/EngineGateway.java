@@ -47,7 +47,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The way from any thread onto the node's loop, with the answers as futures. */
-public final class EngineGateway {
+public final class EngineGateway implements EventIntake {
   public static final ChangeOutcome OVERTAKEN =
       new ChangeOutcome.Rejected("Another change came first.");
 
@@ -70,6 +70,7 @@ public final class EngineGateway {
     return timeMicros > Micros.BEGINNING / 2;
   }
 
+  @Override
   public Layout layout() {
     return host.layout();
   }
@@ -78,6 +79,7 @@ public final class EngineGateway {
     return layout().settings();
   }
 
+  @Override
   public Counters counters() {
     return host.counters();
   }
@@ -138,7 +140,8 @@ public final class EngineGateway {
     return await((service, done) -> done.accept(task.apply(service)));
   }
 
-  public CompletableFuture<Receipts> submit(EventWriter run) {
+  @Override
+  public CompletableFuture<Receipts> submit(EventWriter run, HttpCall call) {
     return await((service, done) -> service.submit(run.batch(), done));
   }
 
@@ -146,6 +149,7 @@ public final class EngineGateway {
     return await((service, done) -> service.propose(change, done));
   }
 
+  @Override
   public CompletableFuture<Boolean> confirmNewest(Schema schema) {
     return await((service, done) -> service.confirmNewest(schema, done));
   }

@@ -6,10 +6,11 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
+import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.runtime.Caller;
-import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.ClientContext;
 import io.tidemark.server.runtime.Permission;
 import java.net.URI;
 import java.util.Locale;
@@ -18,22 +19,20 @@ import java.util.regex.Pattern;
 
 /** Who may call: tokens with the right, and no other web site through a user's browser. */
 public final class AccessControl {
-  private static final String BEARER = "Bearer ";
+
   private static final int LOGGED_BODY_BYTES = 2_000;
   private static final Pattern PORT = Pattern.compile(":\\d*$");
 
-  private final NodeContext node;
+  private final ClientContext node;
   private final boolean loopbackOnly;
 
-  public AccessControl(NodeContext node, boolean loopbackOnly) {
+  public AccessControl(ClientContext node, boolean loopbackOnly) {
     this.node = node;
     this.loopbackOnly = loopbackOnly;
   }
 
   Caller callerOf(HttpHeaders headers, ClientConnection client) {
-    String header = headers.get(HttpHeaderNames.AUTHORIZATION, "");
-    boolean bearer = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
-    String token = bearer ? header.substring(BEARER.length()).strip() : null;
+    String token = HttpCall.tokenIn(headers);
     client.noteToken(token);
     return node.caller(token);
   }
@@ -85,7 +84,7 @@ public final class AccessControl {
           403,
           "cross-site",
           "This node listens on loopback without tokens, so it does not answer as '%s'. Use %s."
-              .formatted(host, ownAddress()));
+              .formatted(host, node.ownAddress()));
     }
   }
 
@@ -96,10 +95,6 @@ public final class AccessControl {
         && !name.startsWith("[")
         && !NetUtil.isValidIpV4Address(name)
         && !name.endsWith(".localhost")
-        && !name.equalsIgnoreCase(URI.create(ownAddress()).getHost());
-  }
-
-  private String ownAddress() {
-    return node.clientAddress(node.host().self());
+        && !name.equalsIgnoreCase(URI.create(node.ownAddress()).getHost());
   }
 }

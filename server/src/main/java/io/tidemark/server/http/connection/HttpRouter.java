@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides from a request's head alone who serves it, so that an anonymous client's body is never
@@ -23,10 +25,20 @@ import java.util.concurrent.Executor;
 public final class HttpRouter {
   record Admitted(HttpRoute.Endpoint endpoint, HttpCall call) {}
 
+  /** Serves the requests for which there is no route, and judges their tokens. */
+  public interface Fallback {
+    /**
+     * It may throw a {@link Problem}. Only the route's endpoint and its limit on the body count.
+     */
+    HttpRoute routeFor(HttpRequest request, List<String> segments, Caller caller);
+  }
+
   private final List<HttpRoute> routes;
   private final AccessControl guard;
+  private final @Nullable Fallback fallback;
 
-  public HttpRouter(List<HttpRoute> routes, AccessControl guard) {
+  public HttpRouter(List<HttpRoute> routes, AccessControl guard, @Nullable Fallback fallback) {
+    this.fallback = fallback;
     this.routes = routes;
     this.guard = guard;
   }
@@ -38,6 +50,15 @@ public final class HttpRouter {
     client.identify(caller);
     RequestTarget target = RequestTarget.parse(request.uri());
     String method = request.method().equals(HttpMethod.HEAD) ? "GET" : request.method().name();
+    BiFunction<HttpRoute, Map<String, String>, Admitted> admit =
+        (route, named) -> {
+          Lease lease = client.newLease();
+          RequestBody body =
+              new RequestBody(route.maxBodyBytes(), HttpUtil.getContentLength(request, 0L), lease);
+          return new Admitted(
+              guard.logged(route, request.uri(), client),
+              new HttpCall(caller, named, target.query(), request.headers(), body, lease, thread));
+        };
     List<String> allowed = new ArrayList<>();
     for (HttpRoute route : routes) {
       Map<String, String> named = route.match(target.segments());
@@ -47,17 +68,15 @@ public final class HttpRouter {
             .ifPresent(permission -> guard.require(permission, caller, route, client));
         refuseEncodedBody(request);
         route.refuseUnknown(target.query().keySet());
-        Lease lease = client.newLease();
-        RequestBody body =
-            new RequestBody(route.maxBodyBytes(), HttpUtil.getContentLength(request, 0L), lease);
-        return new Admitted(
-            guard.logged(route, request.uri(), client),
-            new HttpCall(caller, named, target.query(), request.headers(), body, lease, thread));
+        return admit.apply(route, named);
       } else if (named != null) {
         allowed.add(route.method());
       }
     }
-    if (allowed.isEmpty()) {
+    if (allowed.isEmpty() && fallback != null) {
+      refuseEncodedBody(request);
+      return admit.apply(fallback.routeFor(request, target.segments(), caller), Map.of());
+    } else if (allowed.isEmpty()) {
       throw Problem.notFound("There is no such path. /openapi.yaml lists them all.");
     }
     throw new Problem(

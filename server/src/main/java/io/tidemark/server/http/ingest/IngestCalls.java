@@ -1,25 +1,22 @@
 package io.tidemark.server.http.ingest;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
-import io.tidemark.server.http.call.EngineGateway;
+import io.tidemark.server.http.call.EventIntake;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.HttpReply;
-import io.tidemark.server.http.call.Json;
 import io.tidemark.server.http.call.JsonExecutor;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.http.call.RequestBody;
 import io.tidemark.server.limits.Resource;
-import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** What producers call: events and holds. */
+/** {@code POST /v1/events}, at a node or a gateway. */
 public final class IngestCalls {
   /**
    * Plain events of up to this size are read and answered where they arrive: that takes under a
@@ -27,10 +24,10 @@ public final class IngestCalls {
    */
   private static final int PLAIN_AT_ONCE_BYTES = 256 << 10;
 
-  private final EngineGateway engine;
+  private final EventIntake engine;
   private final RefusalBudget refusals = new RefusalBudget(() -> System.nanoTime() / 1_000);
 
-  public IngestCalls(EngineGateway engine) {
+  public IngestCalls(EventIntake engine) {
     this.engine = engine;
   }
 
@@ -63,7 +60,7 @@ public final class IngestCalls {
     return new PostedEvents(
         call.body().array(),
         call.body().length(),
-        engine.settings(),
+        engine.layout().settings(),
         engine.layout().schema(),
         bytes -> call.lease().take(Resource.REQUEST_BYTES, bytes));
   }
@@ -94,31 +91,6 @@ public final class IngestCalls {
 
   /** A producer that has gone gets no receipts, so it must send the whole batch again anyway. */
   private CompletableFuture<Receipts> submitUnlessOver(EventWriter run, HttpCall call) {
-    return call.isOver() ? new CompletableFuture<>() : engine.submit(run);
-  }
-
-  public CompletableFuture<HttpReply> placeHold(HttpCall call) {
-    String name = call.name("name");
-    JsonNode body = call.object("{\"from\": 1799070000000000}");
-    long from =
-        HttpCall.requireMicros(
-            "from", HttpCall.wholeNumber(body, "from", Micros.BEGINNING, Micros.NEVER));
-    return engine
-        .change(service -> service.hold(name, from, call.caller().name()))
-        .thenApply(
-            refused -> {
-              if (refused != null) {
-                throw Problem.refused(refused.refusal(), refused.detail());
-              }
-              return HttpReply.json(Json.object().put("name", name).put("from", from));
-            });
-  }
-
-  /** Lifting a hold that has gone is no error, so that a retry is safe. */
-  public CompletableFuture<HttpReply> liftHold(HttpCall call) {
-    String name = call.name("name");
-    return engine
-        .change(service -> service.liftHold(name, call.caller().name()))
-        .thenApply(lifted -> HttpReply.NO_CONTENT);
+    return call.isOver() ? new CompletableFuture<>() : engine.submit(run, call);
   }
 }

@@ -7,6 +7,7 @@ import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.JsonExecutor;
 import io.tidemark.server.http.call.Problem;
+import io.tidemark.server.runtime.ClockControls;
 import io.tidemark.server.runtime.FaultControls;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.time.Micros;
@@ -56,7 +57,11 @@ public final class AdminCalls {
   }
 
   public CompletableFuture<HttpReply> clock(HttpCall call) {
-    FaultControls faults = faults();
+    return clock(call, faults());
+  }
+
+  /** For a gateway's clock too. */
+  public static CompletableFuture<HttpReply> clock(HttpCall call, ClockControls faults) {
     JsonNode body = call.object("{\"jump_ms\": 5000}", "drift_ppm", "widen_ms", "freeze", "reset");
     List<Runnable> steps = new ArrayList<>();
     if (body.path("reset").booleanValue()) {

@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /** What clients hold and were refused. Nodes that share a process each report all of it. */
-final class LimitMetrics {
+public final class LimitMetrics {
   private LimitMetrics() {}
 
-  static void register(PrometheusRegistry registry, ClientLimits limits) {
+  public static void register(PrometheusRegistry registry, ClientLimits limits) {
     GaugeWithCallback.builder()
         .name("tidemark_client_limit")
         .help("How much of a resource all clients may hold. One token may hold three quarters.")

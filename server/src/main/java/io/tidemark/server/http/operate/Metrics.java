@@ -94,6 +94,11 @@ public final class Metrics {
       LimitMetrics.register(registry, node.limits());
       ProcessMetrics.register(registry);
     }
+    return text(registry);
+  }
+
+  /** For a gateway's registry too. */
+  public static HttpReply text(PrometheusRegistry registry) {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(text, registry.scrape());

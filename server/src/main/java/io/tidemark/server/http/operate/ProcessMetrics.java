@@ -10,10 +10,10 @@ import io.tidemark.server.runtime.ProcessReading;
 import io.tidemark.wire.Build;
 
 /** Prometheus's usual metrics of a process. Nodes that share one each report all of it. */
-final class ProcessMetrics {
+public final class ProcessMetrics {
   private ProcessMetrics() {}
 
-  static void register(PrometheusRegistry registry) {
+  public static void register(PrometheusRegistry registry) {
     GaugeWithCallback.builder()
         .name("tidemark_build_info")
         .help("Always 1. Its labels say which build this node runs.")

@@ -43,7 +43,11 @@ public final class StatusCalls {
   }
 
   public CompletableFuture<HttpReply> status(HttpCall call) {
-    return engine.call(NodeService::status).thenApply(status -> HttpReply.json(toJson(status)));
+    return engine
+        .call(NodeService::status)
+        .thenCombine(
+            engine.call(service -> service.gateways().status().size()),
+            (status, gateways) -> HttpReply.json(toJson(status).put("gateway_links", gateways)));
   }
 
   /** Answered by way of the node's loop, so a stuck loop fails the check. */
