@@ -103,7 +103,7 @@ class GatewaysTest {
 
     assertThat(receipts.at("/0/status").asText()).isEqualTo("saved");
     assertThat(receipts.at("/1/code").asText()).isEqualTo("malformed");
-    assertThat(calls.get(door + "/v1/keys/http/events/with-card?wait=60s").toString())
+    assertThat(calls.get(door + "/v1/keys/http/events/with-card?kind=signal&wait=60s").toString())
         .contains("\"card\":\"c1\"");
     assertThat(calls.call("GET", door + "/v1/nothing", "").statusCode()).isEqualTo(404);
     assertThat(calls.call("GET", door + "/", "").body()).contains("<title>Tidemark</title>");
