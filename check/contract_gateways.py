@@ -1,4 +1,5 @@
-"""Events and reads go through gateways alone, while those are killed, paused and lied to, and nodes fail behind them."""
+"""Events and reads go through gateways alone, which are killed, paused and lied to while nodes fail behind them."""
+
 import itertools
 import json
 import os
@@ -7,6 +8,7 @@ import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Any
 
 import web
@@ -34,7 +36,9 @@ class Traffic:
         self.first_window = v.rules.start(now())
         self.tries: list[tuple[Json, Json, int, int]] = []  # an event, its receipt, and when it was sent and answered
         self.finals: list[Json] = []
-        self.producers = [threading.Thread(target=self.produce, args=(f"p{n}", random.Random(n))) for n in range(PRODUCERS)]
+        self.producers = [
+            threading.Thread(target=self.produce, args=(f"p{n}", random.Random(n))) for n in range(PRODUCERS)
+        ]
         self.subscriber = threading.Thread(target=self.subscribe, args=(random.Random(0),))
         for thread in (*self.producers, self.subscriber):
             thread.start()
@@ -42,7 +46,9 @@ class Traffic:
     def produce(self, name: str, pick: random.Random) -> None:
         ids = (f"{name}.{n}" for n in itertools.count())
         while not self.stop.wait(0.02):
-            batch: list[Json] = [{"id": next(ids), "key": pick.choice(KEYS), "kind": "signal", "sent": now()} for _ in range(6)]
+            batch: list[Json] = [
+                {"id": next(ids), "key": pick.choice(KEYS), "kind": "signal", "sent": now()} for _ in range(6)
+            ]
             for event in batch[::2]:
                 event.update(kind="authorization", amount=pick.randint(-500, 9000))
             batch[0].update(earliest=now() - pick.randint(0, 20) * MS, latest=now() + 5 * MS)
@@ -50,14 +56,20 @@ class Traffic:
                 began = now()
                 reply = web.call(pick.choice(self.urls), "/v1/events", "POST", batch, timeout=0.5)
                 receipts = reply.body if reply.status in (200, 207) else [{"status": "unknown"}] * len(batch)
-                self.tries += [(event, receipt, began, now()) for event, receipt in zip(batch, receipts)]
-                batch = [event for event, receipt in zip(batch, receipts) if receipt["status"] == "unknown" or receipt.get("code") in STATE_CODES]
+                self.tries += [(event, receipt, began, now()) for event, receipt in zip(batch, receipts, strict=True)]
+                batch = [
+                    event
+                    for event, receipt in zip(batch, receipts, strict=True)
+                    if receipt["status"] == "unknown" or receipt.get("code") in STATE_CODES
+                ]
                 self.stop.wait(0.02 * bool(batch))
 
     def subscribe(self, pick: random.Random) -> None:
         last_id = None
         while not self.give_up.wait(0.05):
-            for event_id, result in web.stream(pick.choice(self.urls), web.path("results", from_=self.first_window), last_id, 3):
+            for event_id, result in web.stream(
+                pick.choice(self.urls), web.path("results", from_=self.first_window), last_id, 3
+            ):
                 if self.give_up.is_set() or (result and "code" in result):
                     break
                 self.finals += [result] if result else []
@@ -102,24 +114,52 @@ def through_faults(v: Visitor) -> Evidence:
     try:
         killed, paused, stopped = (pick.sample(names, 3) for _ in range(3))
         yield from goes_on("with a third killed", lambda: send_signal(killed, signal.SIGKILL), lambda: start(killed))
-        yield from goes_on("with a third paused", lambda: send_signal(paused, signal.SIGSTOP), lambda: send_signal(paused, signal.SIGCONT))
+        yield from goes_on(
+            "with a third paused",
+            lambda: send_signal(paused, signal.SIGSTOP),
+            lambda: send_signal(paused, signal.SIGCONT),
+        )
         yield from goes_on("with a third stopped", lambda: send_signal(stopped, signal.SIGTERM), lambda: start(stopped))
-        yield from goes_on("with a node killed", lambda: cluster.kill([node]), lambda: (cluster.start([node]), cluster.await_whole()))
-        yield from goes_on("with a node paused", lambda: cluster.signal([node], signal.SIGSTOP), lambda: cluster.signal([node], signal.SIGCONT))
+        yield from goes_on(
+            "with a node killed", lambda: cluster.kill([node]), lambda: (cluster.start([node]), cluster.await_whole())
+        )
+        yield from goes_on(
+            "with a node paused",
+            lambda: cluster.signal([node], signal.SIGSTOP),
+            lambda: cluster.signal([node], signal.SIGCONT),
+        )
         cluster.await_whole()
-        for how in ({"jump_ms": 3_600_000}, {"jump_ms": -400}, {"freeze": True}, {"drift_ppm": 200_000}, {"widen_ms": 5000}):
-            yield from goes_on(f"with one clock at {how}", lambda how=how: clocks(names[:1], **how), lambda: clocks(names[:1], reset=True))
+        for how in (
+            {"jump_ms": 3_600_000},
+            {"jump_ms": -400},
+            {"freeze": True},
+            {"drift_ppm": 200_000},
+            {"widen_ms": 5000},
+        ):
+            yield from goes_on(
+                f"with one clock at {how}",
+                partial(clocks, names[:1], **how),
+                lambda: clocks(names[:1], reset=True),
+            )
         time.sleep(FORGOTTEN)
         all_lie_from = now()
         for how in ({"jump_ms": 3_600_000}, {"freeze": True}):
-            yield from goes_on(f"with all gateways' clocks at {how}", lambda how=how: clocks(names, **how), lambda: clocks(names, reset=True))
+            yield from goes_on(
+                f"with all gateways' clocks at {how}",
+                partial(clocks, names, **how),
+                lambda: clocks(names, reset=True),
+            )
         traffic.stop.set()
         web.eventually(lambda: not any(thread.is_alive() for thread in traffic.producers), PATIENCE)
         last = {"id": "last", "key": "last", "kind": "signal"}
         time.sleep(2)
         last_window = v.rules.start(now() - SECOND)
         web.eventually(lambda: web.call(traffic.urls[0], "/v1/events", "POST", [{**last, "sent": now()}]).status == 200)
-        yield same("the stream reaches the end", web.eventually(lambda: any(result["key"] == "last" for result in traffic.finals[-9:])), True)
+        yield same(
+            "the stream reaches the end",
+            web.eventually(lambda: any(result["key"] == "last" for result in traffic.finals[-9:])),
+            True,
+        )
     finally:
         traffic.stop.set()
         traffic.give_up.set()
@@ -140,11 +180,25 @@ def judge(v: Visitor, traffic: Traffic, records: list[Json], all_lie_from: int, 
             if "earliest" in event:
                 yield same("an own stamp", (copy["earliest"], copy["latest"]), (event["earliest"], event["latest"]))
             elif ended < all_lie_from:
-                yield copy["earliest"] <= ended and began <= copy["latest"], ["a stamp misses its call", copy, began, ended]
-    only_refused = {identity(event) for event, *_ in traffic.tries} - {identity(event) for event, receipt, *_ in traffic.tries if receipt["status"] != "refused"}
-    yield same("events that were only ever refused, in the logs", only_refused & {identity(record) for record in records}, set())
+                yield (
+                    copy["earliest"] <= ended and began <= copy["latest"],
+                    ["a stamp misses its call", copy, began, ended],
+                )
+    only_refused = {identity(event) for event, *_ in traffic.tries} - {
+        identity(event) for event, receipt, *_ in traffic.tries if receipt["status"] != "refused"
+    }
+    yield same(
+        "events that were only ever refused, in the logs",
+        only_refused & {identity(record) for record in records},
+        set(),
+    )
     truth = Truth(v.rules, records)
     yield from ((is_final(result) and truth.agrees(result), ["a wrong final", result]) for result in traffic.finals)
     streamed = sorted((result["window"], result["key"]) for result in traffic.finals if result["window"] < last_window)
-    wanted = sorted((window, key) for window, keys in truth.keys.items() if traffic.first_window <= window < last_window for key in keys)
+    wanted = sorted(
+        (window, key)
+        for window, keys in truth.keys.items()
+        if traffic.first_window <= window < last_window
+        for key in keys
+    )
     yield streamed == wanted, ["the stream has not each final once", sorted(set(streamed) ^ set(wanted))[:10]]

@@ -64,7 +64,8 @@ final class WriterOutlines {
           Map.entry("result/View.*", Format.PEER_MESSAGES),
           Map.entry("(result|window)/.*", Format.RESULTS),
           Map.entry("join/CursorText", Format.PAIR_CURSOR),
-          Map.entry("(client|binary|server/binary)/.*", Format.CLIENT_PROTOCOL));
+          Map.entry(
+              "(client|binary|gateway|server/binary|server/gateway)/.*", Format.CLIENT_PROTOCOL));
 
   /** What follows an ordinal that the compiler takes for a {@code switch}. */
   private static final Set<Integer> SWITCHES =

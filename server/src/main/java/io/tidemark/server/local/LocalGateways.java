@@ -40,7 +40,7 @@ public final class LocalGateways {
 
   private static final int MOST_ALONE = 12;
   private static final int USUAL_PER_PROCESS = 50;
-  private static final Duration READY_LIMIT = Duration.ofSeconds(120);
+  private static final Duration READY_LIMIT = Duration.ofMinutes(2);
 
   private final LocalCluster local;
   private final NodeProcesses processes;

@@ -36,6 +36,7 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -289,6 +290,9 @@ class BackPressureTest {
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
-            (self, method, args) -> methods.get(method.getName()).apply(args)));
+            (self, method, args) ->
+                method.isDefault() && type == NodeContext.class
+                    ? InvocationHandler.invokeDefault(self, method, args)
+                    : methods.get(method.getName()).apply(args)));
   }
 }

@@ -15,6 +15,7 @@ import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.time.Loop;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -86,6 +87,8 @@ class ProtocolSnifferTest {
             type.getClassLoader(),
             new Class<?>[] {type},
             (self, method, args) ->
-                methods.getOrDefault(method.getName(), any -> null).apply(args)));
+                method.isDefault() && type == NodeContext.class
+                    ? InvocationHandler.invokeDefault(self, method, args)
+                    : methods.getOrDefault(method.getName(), any -> null).apply(args)));
   }
 }

@@ -37,6 +37,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -475,6 +476,8 @@ class ProtocolLimitsTest {
             type.getClassLoader(),
             new Class<?>[] {type},
             (self, method, args) ->
-                methods.getOrDefault(method.getName(), any -> null).apply(args)));
+                method.isDefault() && type == NodeContext.class
+                    ? InvocationHandler.invokeDefault(self, method, args)
+                    : methods.getOrDefault(method.getName(), any -> null).apply(args)));
   }
 }

@@ -22,6 +22,7 @@ import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,9 @@ class FakeNode implements Loop {
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
-            (self, method, args) -> results.get(method.getName())));
+            (self, method, args) ->
+                method.isDefault() && type == NodeContext.class
+                    ? InvocationHandler.invokeDefault(self, method, args)
+                    : results.get(method.getName())));
   }
 }
