@@ -15,6 +15,8 @@ import io.tidemark.event.Refusal;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
+import io.tidemark.query.FreshRead;
+import io.tidemark.query.FreshReader;
 import io.tidemark.query.HedgedReads;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Position;
@@ -22,6 +24,7 @@ import io.tidemark.query.Query;
 import io.tidemark.query.Subscription;
 import io.tidemark.query.TotalsRead;
 import io.tidemark.query.TotalsReader;
+import io.tidemark.result.FreshResult;
 import io.tidemark.result.Grade;
 import io.tidemark.result.KeyTotals;
 import io.tidemark.result.ProvisionalKeys;
@@ -80,6 +83,7 @@ public final class TidemarkClient implements AutoCloseable {
   private final HedgedReads viewReads;
 
   private final TotalsCalls totals;
+  private final FreshReader freshReader;
   private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
   private final Set<ResultStream> streams = ConcurrentHashMap.newKeySet();
   private final Set<AlertStream> alertStreams = ConcurrentHashMap.newKeySet();
@@ -97,6 +101,7 @@ public final class TidemarkClient implements AutoCloseable {
     this.reads = newReads();
     this.viewReads = newReads();
     this.totals = new TotalsCalls(loop, new TotalsReader(reads));
+    this.freshReader = new FreshReader(viewReads);
   }
 
   private HedgedReads newReads() {
@@ -233,6 +238,56 @@ public final class TidemarkClient implements AutoCloseable {
   /** The same for one of {@link #views}. It never blocks. */
   public ViewReader view(ViewOutline outline) {
     return new ViewReader(this, outline);
+  }
+
+  /**
+   * Up to 256 keys of any views, in their open windows, with all saved events that the owners have.
+   * It waits for no final, so a hold does not delay it. The results are provisional, and come in
+   * the order of the keys. Calls that are under way together share their queries.
+   *
+   * @throws IllegalArgumentException if a key does not fit its view
+   */
+  public CompletableFuture<List<FreshResult>> fresh(List<ViewLookUp> keys) {
+    return readFresh(List.copyOf(keys), null);
+  }
+
+  /**
+   * The same, with the event that is being scored. It counts once, whether or not it has arrived.
+   * This does not send it.
+   */
+  public CompletableFuture<List<FreshResult>> fresh(List<ViewLookUp> keys, Event inHand) {
+    return readFresh(List.copyOf(keys), inHand);
+  }
+
+  private CompletableFuture<List<FreshResult>> readFresh(
+      List<ViewLookUp> keys, @Nullable Event inHand) {
+    require(nodes.rights().mayRead(), "read");
+    List<FreshRead.Wanted> wanted = keys.stream().map(ViewLookUp::wanted).toList();
+    FreshRead read = new FreshRead(layout(), wanted, inHand);
+    return this.<FreshRead>onLoop(
+            () -> {
+              CompletableFuture<FreshRead> over = new CompletableFuture<>();
+              freshReader.start(read, () -> over.complete(read));
+              return over;
+            })
+        .thenCompose(
+            over ->
+                AlertSubscription.OVER.equals(over.failure())
+                    ? fetchSchema()
+                        .thenCompose(
+                            newest ->
+                                keys.stream().map(ViewLookUp::wanted).toList().equals(wanted)
+                                    ? resultsOf(over)
+                                    : readFresh(keys, inHand))
+                    : resultsOf(over));
+  }
+
+  private static CompletableFuture<List<FreshResult>> resultsOf(FreshRead read) {
+    Answer failure = read.failure();
+    if (failure != null) {
+      expect(Answer.FreshResults.class, failure);
+    }
+    return CompletableFuture.completedFuture(read.results());
   }
 
   private Schema newestSchema() {
@@ -535,7 +590,7 @@ public final class TidemarkClient implements AutoCloseable {
     return onLoop(
         () -> {
           CompletableFuture<Answer> answer = new CompletableFuture<>();
-          (query instanceof Query.OfView ? viewReads : reads)
+          (query.isForViews() ? viewReads : reads)
               .ask(query, wait.toNanos() / 1000, answer::complete);
           return answer;
         });

@@ -1,24 +1,30 @@
 package io.tidemark.client;
 
+import io.tidemark.cluster.Schema;
 import io.tidemark.event.Field;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.result.FreshResult;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
-import io.tidemark.time.Micros;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the view of one name, whichever version has the window. Any thread may use it. */
 public final class ViewReader {
+  private record Newest(int schemaVersion, ViewOutline outline) {}
+
   private final TidemarkClient client;
   private final ViewOutline first;
+  private volatile @Nullable Newest newest;
 
   ViewReader(TidemarkClient client, ViewOutline first) {
     this.client = client;
@@ -27,7 +33,27 @@ public final class ViewReader {
 
   /** That of the newest version that this client has heard of. */
   public ViewOutline outline() {
-    return outlineAt(Micros.NEVER);
+    Schema schema = client.layout().schema();
+    Newest known = newest;
+    if (known == null || known.schemaVersion() != schema.version()) {
+      known = new Newest(schema.version(), ViewOutline.find(schema, first.name()).orElse(first));
+      newest = known;
+    }
+    return known.outline();
+  }
+
+  /**
+   * Names a key for {@link TidemarkClient#fresh}, which checks it.
+   *
+   * @param values a String, a Long or an Integer for each column of GROUP BY
+   */
+  public ViewLookUp key(Object... values) {
+    return new ViewLookUp(this, Arrays.asList(values.clone()));
+  }
+
+  /** As {@link TidemarkClient#fresh}, for one key. */
+  public CompletableFuture<FreshResult> fresh(List<?> key) {
+    return client.fresh(List.of(key(key.toArray()))).thenApply(results -> results.get(0));
   }
 
   private ViewOutline outlineAt(long endMicros) {
@@ -83,7 +109,7 @@ public final class ViewReader {
     return client.subscribe(first, from, listener);
   }
 
-  private static ViewKey keyOf(ViewOutline outline, List<?> key) {
+  static ViewKey keyOf(ViewOutline outline, List<?> key) {
     List<Field> columns = outline.keyColumns();
     if (key.size() != columns.size() || key.stream().anyMatch(Objects::isNull)) {
       throw new IllegalArgumentException(

@@ -2,7 +2,6 @@ package io.tidemark.liveview;
 
 import io.tidemark.event.Field;
 import io.tidemark.owner.archive.Run;
-import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewResult;
 import io.tidemark.views.View;
@@ -62,14 +61,7 @@ final class KeyReader {
       ViewTotals totals =
           reader.count(
               plan, context.order.of(key), key, firstStep, lastStored, context.memory.keyBytes());
-      results.add(
-          new ViewResult(
-              key,
-              endMicros,
-              Status.FINAL,
-              totals.grade(plan.ruleOf(step)),
-              plan.view.values(totals),
-              plan.live.originAt(endMicros)));
+      results.add(plan.result(key, endMicros, totals));
     }
     return Optional.of(results);
   }
@@ -109,13 +101,56 @@ final class KeyReader {
   ViewTotals count(
       ViewPlan plan, int hash, ViewKey key, long firstStep, long lastStep, long mostBytes)
       throws IOException {
-    long limitBytes = mostBytes + 2L * plan.aggregates() * Field.MAX_TEXT_BYTES;
-    Count whole = new Count(plan, firstStep, lastStep);
-    readKey(
-        hash,
-        key,
+    return count(
+        plan, firstStep, lastStep, mostBytes, to -> readKey(hash, key, firstStep, lastStep, to));
+  }
+
+  /**
+   * The same for a whole window, with more than the runs have.
+   *
+   * @param inHand all pieces of some events
+   * @param tail what follows the runs, oldest first
+   */
+  ViewTotals count(
+      ViewPlan plan,
+      int hash,
+      ViewKey key,
+      long lastStep,
+      List<TailPiece> inHand,
+      List<TailPiece> tail,
+      long mostBytes)
+      throws IOException {
+    long firstStep = lastStep - plan.stepsInWindow() + 1;
+    return count(
+        plan,
         firstStep,
         lastStep,
+        mostBytes,
+        to -> {
+          passOn(inHand, plan, firstStep, lastStep - 1, to);
+          readKey(hash, key, firstStep, lastStep, to);
+          passOn(tail, plan, firstStep, lastStep, to);
+          passOn(inHand, plan, lastStep, lastStep, to);
+        });
+  }
+
+  private static void passOn(
+      List<TailPiece> pieces, ViewPlan plan, long firstStep, long lastStep, StepPartials partials)
+      throws IOException {
+    for (TailPiece piece : pieces) {
+      long step = plan.stepOf(piece.fromMicros());
+      if (step >= firstStep && step <= lastStep) {
+        partials.add(step, new WireReader(piece.partial()));
+      }
+    }
+  }
+
+  private ViewTotals count(
+      ViewPlan plan, long firstStep, long lastStep, long mostBytes, KeyPartials all)
+      throws IOException {
+    long limitBytes = mostBytes + 2L * plan.aggregates() * Field.MAX_TEXT_BYTES;
+    Count whole = new Count(plan, firstStep, lastStep);
+    all.passTo(
         (step, partial) -> {
           if (whole.part.heapBytes() <= limitBytes) {
             whole.include(step, partial);
@@ -128,7 +163,7 @@ final class KeyReader {
     whole.endPart();
     Count inParts = new Count(plan, firstStep, lastStep);
     try (ValueSorter sorter = new ValueSorter(scratch, limitBytes)) {
-      readKey(hash, key, firstStep, lastStep, sorter::add);
+      all.passTo(sorter::add);
       long[] lastValueHash = {0};
       sorter.drain(
           (valueHash, step, piece, offset, length) -> {
@@ -144,6 +179,11 @@ final class KeyReader {
 
   private interface StepPartials {
     void add(long step, WireReader partial) throws IOException;
+  }
+
+  /** One key's partials in a window. Those of its last step, which may subtract, come last. */
+  private interface KeyPartials {
+    void passTo(StepPartials partials) throws IOException;
   }
 
   private void readKey(int hash, ViewKey key, long firstStep, long lastStep, StepPartials partials)

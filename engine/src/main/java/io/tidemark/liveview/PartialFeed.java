@@ -139,6 +139,16 @@ final class PartialFeed {
     }
   }
 
+  /** How far the pieces of that step and all before it go. */
+  SourcePositions positionsUpTo(long step) {
+    long endMicros = plan.startOf(step + 1);
+    return new SourcePositions(
+        sources.keySet().stream().mapToInt(Integer::intValue).toArray(),
+        sources.values().stream()
+            .mapToLong(source -> Math.min(source.positionMicros, endMicros))
+            .toArray());
+  }
+
   /** Gives up the pieces of later steps, and will ask for them again. */
   void forgetAfter(long step) {
     long endMicros = plan.startOf(step + 1);

@@ -47,6 +47,11 @@ final class StepCopy {
     return isTorn;
   }
 
+  /** Whether the feed has some of a step's pieces, which its positions don't tell. */
+  boolean isWithinStep() {
+    return !place.isStartOfStep();
+  }
+
   /** Those that it has not given up on. */
   List<Integer> owners() {
     return List.copyOf(owners);

@@ -7,14 +7,17 @@ import io.tidemark.owner.archive.Run;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps of one {@link ViewShard}, as {@link Run}s of {@linkplain Entry entries}. An entry's key
@@ -50,6 +53,9 @@ final class StepStore {
   /** A step that will not grow. */
   record Closed(long step, List<Run> runs) {}
 
+  /** Runs that have exactly the partials before those positions. */
+  record Published(SourcePositions positions, List<Run> runs) {}
+
   private record Merge(long firstStep, long untilStep, List<Run> runs, boolean isOfOneStep) {}
 
   private final ViewScratch.Share scratch;
@@ -67,6 +73,10 @@ final class StepStore {
 
   private final long[] mergedBefore;
 
+  /** Those that have been added since it was given its {@link #positions}. */
+  private final Set<Run> unpublished = new HashSet<>();
+
+  private @Nullable SourcePositions positions;
   private long keptFromStep;
   private long copiedFromStep;
   private long sweptFromStep;
@@ -108,6 +118,35 @@ final class StepStore {
       stepsInPieces.add(step);
     }
     span.runs.add(run);
+    if (positions != null) {
+      unpublished.add(run);
+    }
+  }
+
+  /**
+   * It now has exactly the partials before those positions. Fresh reads see no later run until the
+   * next call, and no merge takes one. With null it serves no fresh reads.
+   */
+  synchronized void publish(@Nullable SourcePositions reached) {
+    positions = reached;
+    unpublished.clear();
+  }
+
+  /** As they were last published. */
+  synchronized @Nullable SourcePositions positions() {
+    return positions;
+  }
+
+  /** As {@link #covering}, from that step on. Empty too while nothing is published. */
+  synchronized Optional<Published> published(long firstStep) {
+    SourcePositions reached = positions;
+    return reached == null
+        ? Optional.empty()
+        : covering(firstStep, Long.MAX_VALUE)
+            .map(
+                runs ->
+                    new Published(
+                        reached, runs.stream().filter(run -> !unpublished.contains(run)).toList()));
   }
 
   /** The runs of those steps alone. All must still be kept by themselves. */
@@ -169,6 +208,7 @@ final class StepStore {
   }
 
   void clear() {
+    publish(null);
     advance(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
@@ -206,6 +246,10 @@ final class StepStore {
   }
 
   private synchronized Optional<Merge> nextMerge() {
+    return dueMerge().filter(merge -> merge.runs().stream().noneMatch(unpublished::contains));
+  }
+
+  private Optional<Merge> dueMerge() {
     if (!stepsInPieces.isEmpty()) {
       Span span = requireNonNull(bySteps.get(stepsInPieces.first()));
       boolean isClosed = span.firstStep < closedBeforeStep;

@@ -81,6 +81,21 @@ final class Stepper {
     }
   }
 
+  /** The same, and it then shows fresh reads that the store has come so far, or nothing. */
+  long advance(
+      ViewPlan plan,
+      long completeBeforeMicros,
+      Ranges incomplete,
+      @Nullable SourcePositions reached)
+      throws IOException {
+    if (reached == null) {
+      store.publish(null);
+    }
+    long step = advance(plan, completeBeforeMicros, incomplete);
+    store.publish(reached);
+    return step;
+  }
+
   private static boolean isLastOf(Ranges times, ViewPlan plan, long step) {
     return times.firstFrom(plan.startOf(step)) < plan.startOf(step + 1)
         && times.firstFrom(plan.startOf(step + 1)) >= plan.startOf(step + 2);

@@ -38,7 +38,7 @@ final class ValueSorter implements AutoCloseable {
     this.mostBytes = mostBytes;
   }
 
-  /** Steps must come in order. */
+  /** The window's last step must come last. */
   void add(long step, WireReader ofStep) throws IOException {
     partial.clear();
     partial.merge(ofStep);

@@ -1,5 +1,6 @@
 package io.tidemark.liveview;
 
+import io.tidemark.cluster.Schema.EndedView;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Schema;
@@ -48,15 +49,6 @@ final class ViewAnswers {
         new Pending(query, token, context.host.loop().nowMicros() + waitMicros, reply);
     context.host.loop().execute(pending::attempt);
     return pending;
-  }
-
-  /** No lost event of the window with that end has a lower {@code earliest}. */
-  private long lostFromMicros(ViewOutline view, int partition, long endMicros) {
-    long startMicros = Math.max(view.sinceMicros(), endMicros - view.sizeMicros());
-    long first = context.incompleteTotals(view, partition).firstFrom(startMicros);
-    return first < endMicros
-        ? first - (context.host.layout().settings().maxUncertaintyMicros() + 1) / 2
-        : Micros.NEVER;
   }
 
   /** The ends of the windows that a lost event could touch, or a lost HAVING have graded. */
@@ -155,7 +147,7 @@ final class ViewAnswers {
       Status status = end > shard.lastEndMicros() ? Status.PROVISIONAL : statusAt(plan, end);
       long storedBefore = shard.storedBeforeMicros();
       long reached = plan.completeBeforeMicros(storedBefore);
-      long claim = Math.min(reached, lostFromMicros(plan.outline, query.partition(), end));
+      long claim = Math.min(reached, context.lostFromMicros(plan.outline, query.partition(), end));
       read(
           ViewJobs.Line.READ_KEYS,
           shard,

@@ -67,6 +67,20 @@ final class ViewContext {
     return (view.followsEvents() ? all.of(partition) : all.anywhere()).totals();
   }
 
+  /** No lost event of the window with that end has a lower {@code earliest}. */
+  long lostFromMicros(ViewOutline view, int partition, long endMicros) {
+    long startMicros = Math.max(view.sinceMicros(), endMicros - view.sizeMicros());
+    long first = incompleteTotals(view, partition).firstFrom(startMicros);
+    return first < endMicros
+        ? first - (host.layout().settings().maxUncertaintyMicros() + 1) / 2
+        : Micros.NEVER;
+  }
+
+  /** Whether this node would have heard of the view with that id, if it were a present one. */
+  boolean hasPassed(long view) {
+    return ViewOwner.hasPassed(view, host.layout().schema(), frontierMicros());
+  }
+
   /** Nearest first, and never empty. */
   List<Integer> ownersOf(int partition) {
     return owners.computeIfAbsent(

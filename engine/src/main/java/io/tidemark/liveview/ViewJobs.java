@@ -30,7 +30,8 @@ final class ViewJobs {
     COPY(1),
     MEASURE(1),
     READ_ALERTS(1),
-    READ_KEYS(2);
+    READ_KEYS(2),
+    READ_FRESH(4);
 
     private final int mostWorkers;
 

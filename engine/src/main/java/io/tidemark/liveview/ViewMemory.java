@@ -11,6 +11,7 @@ import java.util.Deque;
  */
 final class ViewMemory {
   private static final long LEAST_JOB_BYTES = 4 << 10;
+  private static final long LEAST_TAIL_BYTES = 1 << 20;
   private static final long MOST_JOB_BYTES = 16 << 20;
 
   private final MemoryBudget budget;
@@ -33,6 +34,11 @@ final class ViewMemory {
             budget.ceilingBytes(MemoryBudget.Use.STATE),
             budget.ceilingBytes(MemoryBudget.Use.WORK));
     return Math.max(LEAST_JOB_BYTES, Math.min(MOST_JOB_BYTES, workBytes / 64));
+  }
+
+  /** What the tails may take that one job finds. */
+  long tailBytes() {
+    return Math.max(LEAST_TAIL_BYTES, jobBytes());
   }
 
   /** What the lists of all runs may take. */
@@ -63,6 +69,11 @@ final class ViewMemory {
 
   private void chargeSpares(long bytes) {
     spareBytes += bytes;
+    account.add(bytes);
+  }
+
+  /** For what has a limit of its own, and is soon given back. */
+  synchronized void charge(long bytes) {
     account.add(bytes);
   }
 

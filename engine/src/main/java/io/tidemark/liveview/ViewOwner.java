@@ -2,6 +2,7 @@ package io.tidemark.liveview;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,14 @@ public final class ViewOwner {
    */
   public record Load(Map<String, Long> lagMicros, long diskBytes) {}
 
+  /**
+   * What fresh reads must know of the present.
+   *
+   * @param nowMicros is {@link Micros#BEGINNING} while the node does not know the time
+   * @param isCutOff whether a partition with that frontier may lack most lanes' newest events
+   */
+  public record Present(LongSupplier nowMicros, LongPredicate isCutOff) {}
+
   /** All that exists only while there are views. */
   private record Running(
       ViewContext context,
@@ -42,12 +52,15 @@ public final class ViewOwner {
       StepSource steps,
       ViewShards shards,
       ViewAnswers answers,
+      TailSource tails,
+      FreshAnswers fresh,
       List<Cancellable> timers) {}
 
   private final Host host;
   private final Owner owner;
   private final LostStatements lostStatements;
   private final LongSupplier knownBeforeMicros;
+  private final Present present;
   private final ViewPlans plans;
   private @Nullable Running running;
 
@@ -56,7 +69,12 @@ public final class ViewOwner {
 
   /** The host's layout has every change from before {@code knownBeforeMicros}. */
   public ViewOwner(
-      Host host, Owner owner, LostStatements lostStatements, LongSupplier knownBeforeMicros) {
+      Host host,
+      Owner owner,
+      LostStatements lostStatements,
+      LongSupplier knownBeforeMicros,
+      Present present) {
+    this.present = present;
     this.lostStatements = lostStatements;
     this.host = host;
     this.owner = owner;
@@ -83,6 +101,8 @@ public final class ViewOwner {
         new StepSource(context),
         shards,
         new ViewAnswers(context, shards, lostStatements, this::forReader),
+        new TailSource(context, owner, present.isCutOff()),
+        new FreshAnswers(context, shards, plans, present.nowMicros()),
         List.of(
             host.loop().every(settings.paced(Timing.HEARTBEAT_MICROS), shards::goOn),
             host.loop().every(settings.paced(Timing.RETRY_MICROS), this::arrange)));
@@ -97,6 +117,7 @@ public final class ViewOwner {
     }
     if (running != null) {
       running.context().forgetOwners();
+      running.tails().tidy();
       running.source().forgetBefore(now - Timing.SILENCE_MICROS);
       running.shards().arrange(plans.computed(), owner.partitions(), owner.caughtUpPartitions());
     }
@@ -135,9 +156,17 @@ public final class ViewOwner {
         : forAsker().answers().ask(query, token, waitMicros, reply);
   }
 
+  /** The same for a fresh read, which waits for nothing. */
+  public Cancellable ask(Query.FreshKeys query, String token, Consumer<Answer> reply) {
+    return forAsker().fresh().ask(query, token, reply);
+  }
+
+  static boolean hasPassed(long view, Schema schema, long knownBeforeMicros) {
+    return view <= schema.lastViewId() || view < knownBeforeMicros;
+  }
+
   private Answer whyUnknown(Query.OfView query) {
-    return query.view() <= host.layout().schema().lastViewId()
-            || query.view() < knownBeforeMicros.getAsLong()
+    return hasPassed(query.view(), host.layout().schema(), knownBeforeMicros.getAsLong())
         ? AlertSubscription.OVER
         : new Answer.Missing(
             "This node has not heard of that view yet.",
@@ -174,7 +203,7 @@ public final class ViewOwner {
 
   /** Takes a message of {@link MessageTopic#VIEWS}, after its topic byte. */
   public void receive(int from, WireReader in) {
-    int type = in.below(StepMessages.REPLY + 1);
+    int type = in.below(TailMessages.REPLY + 1);
     boolean isAsk = type == Exchange.ASK || type == StepMessages.ASK;
     Running running =
         isAsk && !host.layout().schema().ended().isEmpty() ? forAsker() : this.running;
@@ -193,6 +222,11 @@ public final class ViewOwner {
         ViewShard shard = plan == null ? null : running.shards().live(plan, ask.partition());
         running.steps().serve(from, ask, shard);
       }
+      case TailMessages.ASK ->
+          running
+              .tails()
+              .serve(from, TailMessages.readAsk(in, host.layout().partitions()), plans.computed());
+      case TailMessages.REPLY -> running.fresh().take(from, TailMessages.readReply(in));
       default -> running.shards().take(from, StepMessages.Reply.read(in));
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.liveview;
 
+import io.tidemark.cluster.Schema.EndedView;
 import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Timing;
@@ -7,12 +8,16 @@ import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.Heir;
+import io.tidemark.result.Status;
+import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
+import io.tidemark.result.ViewResult;
 import io.tidemark.time.Micros;
 import io.tidemark.views.AlertRule;
 import io.tidemark.views.LiveView;
 import io.tidemark.views.MergedView;
 import io.tidemark.views.View;
+import io.tidemark.views.ViewTotals;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -185,6 +190,17 @@ final class ViewPlan {
   /** What grades the window that ends with that step. */
   AlertRule ruleOf(long step) {
     return merged.ruleAt(startOf(step + 1));
+  }
+
+  /** A key's final, from its totals in the window with that end. */
+  ViewResult result(ViewKey key, long endMicros, ViewTotals totals) {
+    return new ViewResult(
+        key,
+        endMicros,
+        Status.FINAL,
+        totals.grade(ruleOf(stepOf(endMicros) - 1)),
+        view.values(totals),
+        live.originAt(endMicros));
   }
 
   /** From when on events are needed for the alerts at that end: those of the window before too. */

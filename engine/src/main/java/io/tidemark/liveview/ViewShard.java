@@ -1,5 +1,6 @@
 package io.tidemark.liveview;
 
+import io.tidemark.history.Message.Part;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.ThresholdWaiters;
 import io.tidemark.host.Timing;
@@ -53,6 +54,9 @@ final class ViewShard {
 
   private long storedBeforeMicros;
 
+  /** How far each partition's have been given to it. Null if that is of no use to fresh reads. */
+  private @Nullable SourcePositions takenPositions;
+
   /** What the stepper has been given, and has not stored. */
   private long takenBytes;
 
@@ -86,6 +90,7 @@ final class ViewShard {
     stepper =
         new Stepper(
             context, plan, storedBeforeMicros, onlyKey == null ? firstEndMicros : Micros.NEVER);
+    stepper.store.publish(feed.positionsUpTo(plan.stepOf(storedBeforeMicros)));
     holding = context.memory.open();
     backlog = context.backlog.new Part();
     upkeep = new Alarm(context.host.loop(), this::doUpkeep);
@@ -234,12 +239,17 @@ final class ViewShard {
         feed.moveUpTo(plan.stepOf(complete), stepper.pending);
         takenBytes -= feed.heldBytes();
         takenBeforeMicros = complete;
+        takenPositions =
+            plan.isCurrent(complete, context.frontierMicros()) && !copy.isWithinStep()
+                ? feed.positionsUpTo(plan.stepOf(complete))
+                : null;
       }
       if (failure != null || isDue) {
         ViewPlan present = plan;
         long taken = takenBeforeMicros;
         Ranges incomplete = context.incompleteTotals(plan.outline, partition);
-        step(() -> stepper.advance(present, taken, incomplete), taken, false);
+        SourcePositions reached = takenPositions;
+        step(() -> stepper.advance(present, taken, incomplete, reached), taken, false);
         upkeep.ringBy(
             context.host.loop().nowMicros() + Math.min(plan.roundMicros(), Micros.SECOND) / 3);
       } else if (owesRaised()) {

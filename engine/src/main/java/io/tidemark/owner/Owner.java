@@ -16,6 +16,7 @@ import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
 import io.tidemark.owner.SnapshotMessages.DigestRequest;
 import io.tidemark.owner.answers.FinalEvents;
+import io.tidemark.owner.answers.OpenEvents;
 import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.state.ShardContext;
@@ -141,6 +142,14 @@ public final class Owner {
         .ifPresentOrElse(
             group -> group.shard(partition).read(request),
             () -> host.loop().execute(() -> request.declined().accept(PendingQueries.CATCHING_UP)));
+  }
+
+  /** Reads the newest events for a fresh read. It calls back in a later turn. */
+  public void read(int partition, OpenEvents.Request<?> request) {
+    groupOf(partition)
+        .ifPresentOrElse(
+            group -> group.shard(partition).read(request),
+            () -> host.loop().execute(request::decline));
   }
 
   /** A view waits for a window that this owner lacks. */

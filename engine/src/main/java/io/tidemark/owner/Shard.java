@@ -10,6 +10,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.answers.FinalEvents;
+import io.tidemark.owner.answers.OpenEvents;
 import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.archive.ArchiveWriter;
@@ -67,6 +68,7 @@ final class Shard {
       SegmentSink sink,
       PendingQueries queries,
       FinalEvents finalEvents,
+      OpenEvents openEvents,
       MemoryEvictor evictor)
       implements Stage {}
 
@@ -151,6 +153,7 @@ final class Shard {
             sink,
             new PendingQueries(context, state, jobs, incarnation, this::damaged),
             new FinalEvents(context, state, jobs, this::damaged),
+            new OpenEvents(context, state, jobs, incarnation),
             new MemoryEvictor(state, jobs, context.loop, scratch, memory, this::goOn));
     report();
     handle.opened(fedBeforeMicros);
@@ -292,6 +295,14 @@ final class Shard {
     }
   }
 
+  void read(OpenEvents.Request<?> request) {
+    if (stage instanceof Open open) {
+      open.openEvents().take(request, current);
+    } else {
+      context.host.loop().execute(request::decline);
+    }
+  }
+
   /** As {@link WindowFinalizer#storeFinals}. */
   void storeFinals(Runnable done) {
     if (stage instanceof Open open) {
@@ -428,6 +439,7 @@ final class Shard {
       jobs.change(ShardJobs.Line.WRITE, open.sink()::abandon);
       open.queries().close();
       open.finalEvents().close();
+      open.openEvents().close();
     }
     memory.close();
     stage = Idle.CLOSED;

@@ -7,6 +7,7 @@ import io.tidemark.history.Range;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.owner.answers.FinalEvents;
+import io.tidemark.owner.answers.OpenEvents;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.state.ShardContext;
@@ -240,6 +241,11 @@ final class ShardHandle {
 
   /** It overtakes the events that wait, since it is about none of those. */
   void read(FinalEvents.Request<?> request) {
+    context.loop.execute(() -> shard.read(request));
+  }
+
+  /** It overtakes them too, and the frontier that it is given tells what it lacks. */
+  void read(OpenEvents.Request<?> request) {
     context.loop.execute(() -> shard.read(request));
   }
 

@@ -26,13 +26,17 @@ public record OpenWindowChoice(
         || totals.window() != Query.RecentTotals.OPEN) {
       return next.ask(query, token, waitMicros, reply);
     }
-    Stamp now = clock.trusted();
-    long nowMicros =
-        now == null ? clock.passedMicros() : Stamp.midpoint(now.earliest(), now.latest());
+    long nowMicros = nowMicros(clock);
     if (nowMicros == Micros.BEGINNING) {
       return host.loop().schedule(0, () -> reply.accept(TIME_UNKNOWN));
     }
     long open = host.layout().settings().windowOf(Math.max(nowMicros, progress.frontier()));
     return next.ask(totals.upTo(open), token, waitMicros, reply);
+  }
+
+  /** The time that decides which window is open, or {@link Micros#BEGINNING} if none is known. */
+  public static long nowMicros(Clock clock) {
+    Stamp now = clock.trusted();
+    return now == null ? clock.passedMicros() : now.midpoint();
   }
 }

@@ -1,30 +1,13 @@
 package io.tidemark.read;
 
-import io.tidemark.cluster.Layout;
-import io.tidemark.gossip.ClusterProgress;
-import io.tidemark.gossip.FailureDetector;
-import io.tidemark.host.Host;
-import io.tidemark.host.Timing;
 import io.tidemark.query.Answer;
 import io.tidemark.query.CompleteBefore;
 import io.tidemark.query.Query;
 import io.tidemark.time.Cancellable;
-import io.tidemark.time.Micros;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 
-/**
- * Withholds recent totals while this node hears from few lanes, since its zeros would make a busy
- * key look quiet. An old frontier alone is no reason: under a hold, {@code grace} or one stalled
- * lane, the other lanes' events still arrive and count.
- */
-public record StaleTotalsGuard(
-    Host host,
-    LongSupplier nowMicros,
-    FailureDetector peers,
-    ClusterProgress progress,
-    QueryTransport.Local next)
+/** Withholds recent totals while this node {@linkplain LaneSilence hears from few lanes}. */
+public record StaleTotalsGuard(LaneSilence silence, QueryTransport.Local next)
     implements QueryTransport.Local {
 
   @Override
@@ -36,27 +19,8 @@ public record StaleTotalsGuard(
         query,
         token,
         waitMicros,
-        answer -> reply.accept(isStale(answer) ? Query.RecentTotals.STALE : answer));
-  }
-
-  /** A recent frontier has come from every lane, so it settles the usual case at no cost. */
-  private boolean isStale(Answer answer) {
-    Layout layout = host.layout();
-    long limitMicros = layout.settings().paced(Timing.FAILOVER_MICROS);
-    long latelyMicros = nowMicros.getAsLong() - limitMicros;
-    if (CompleteBefore.of(answer) >= latelyMicros) {
-      return false;
-    }
-    int[] homes =
-        IntStream.of(layout.members())
-            .filter(node -> layout.countedFrom(node) != Micros.NEVER && !peers.isGone(node))
-            .toArray();
-    // The lane of a silent node may go on under another leader.
-    long unheard =
-        IntStream.of(homes)
-            .filter(node -> peers.silenceMicros(node) > limitMicros)
-            .filter(lane -> progress.quorumAtMicros(lane) < latelyMicros)
-            .count();
-    return 2 * unheard > homes.length;
+        answer ->
+            reply.accept(
+                silence.isOfMost(CompleteBefore.of(answer)) ? Query.RecentTotals.STALE : answer));
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.query;
 
 import io.tidemark.event.Event;
+import io.tidemark.result.FreshResult;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.Pair;
 import io.tidemark.result.PairCounts;
@@ -10,6 +11,7 @@ import io.tidemark.result.Status;
 import io.tidemark.result.ViewResult;
 import io.tidemark.time.Micros;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -175,6 +177,12 @@ public sealed interface Answer {
           completeBeforeMicros);
     }
   }
+
+  /**
+   * One for each of the keys, in their order. It is empty for a key that this owner can't answer,
+   * and which is to be asked for again without the others. If it can answer none, it says why.
+   */
+  record FreshResults(List<Optional<FreshResult>> results) implements Answer {}
 
   /**
    * Covers the windows before {@code untilMicros}: none, if the first one asked for is not final

@@ -3,6 +3,7 @@ package io.tidemark.query;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
 import io.tidemark.event.EventWriter;
+import io.tidemark.result.FreshResult;
 import io.tidemark.result.Grade;
 import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.Pair;
@@ -17,7 +18,10 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link Answer} as bytes, between nodes and in the binary protocol alike. */
@@ -40,6 +44,7 @@ public final class AnswerCodec {
   private static final int PAGE = 15;
   private static final int LOST = 16;
   private static final int VIEW_RESULTS = 30;
+  private static final int FRESH_RESULTS = 32;
 
   private AnswerCodec() {}
 
@@ -50,6 +55,8 @@ public final class AnswerCodec {
       return 128 + (page.hasEvents() ? 192 : 48) * page.pairs().size();
     } else if (answer instanceof Answer.ViewResults page) {
       return 128 + page.results().stream().mapToInt(ViewResult::memoryBytes).sum() / 8;
+    } else if (answer instanceof Answer.FreshResults fresh) {
+      return 128 + 96 * fresh.results().size();
     } else if (answer instanceof Answer.Events list) {
       return 128 + 64 * list.events().size();
     }
@@ -109,6 +116,8 @@ public final class AnswerCodec {
     } else if (answer instanceof Answer.ViewResults page) {
       out.int8(VIEW_RESULTS).varint(page.status().ordinal());
       page.next().writeTo(writeViewResults(out, page.results()));
+    } else if (answer instanceof Answer.FreshResults fresh) {
+      writeFreshResults(out.int8(FRESH_RESULTS), fresh.results());
     } else if (answer instanceof Answer.Unavailable unavailable) {
       out.int8(UNAVAILABLE).string(unavailable.detail());
     } else if (answer instanceof Answer.Removed removed) {
@@ -169,6 +178,7 @@ public final class AnswerCodec {
         yield new Answer.ViewResults(
             status, readViewResults(in, status), AlertPosition.read(in), 0);
       }
+      case FRESH_RESULTS -> readFreshResults(in);
       case UNAVAILABLE -> new Answer.Unavailable(in.string());
       case REMOVED -> new Answer.Removed(in.int64());
       case LOST -> new Answer.Lost(in.int64(), in.int64());
@@ -289,20 +299,20 @@ public final class AnswerCodec {
         in.bool() ? readEvent(in) : null);
   }
 
-  private static void writeOptional(WireWriter out, @Nullable Event event) {
+  static void writeOptional(WireWriter out, @Nullable Event event) {
     out.bool(event != null);
     if (event != null) {
       writeEvent(out, event);
     }
   }
 
-  private static void writeEvent(WireWriter out, Event event) {
+  public static void writeEvent(WireWriter out, Event event) {
     EventWriter run = new EventWriter(64);
     run.add(event);
     out.bytes(run.toBytes());
   }
 
-  private static Event readEvent(WireReader in) {
+  public static Event readEvent(WireReader in) {
     EventCursor cursor = new EventCursor(in.bytes());
     if (!cursor.next()) {
       throw new MalformedException("An answer's event is missing.");
@@ -326,5 +336,31 @@ public final class AnswerCodec {
           }
           return result;
         });
+  }
+
+  private static void writeFreshResults(WireWriter out, List<Optional<FreshResult>> results) {
+    List<ViewResult> given = new ArrayList<>(results.size());
+    results.forEach(one -> one.ifPresent(fresh -> given.add(fresh.result())));
+    writeViewResults(out, given)
+        .list(
+            results,
+            (to, one) -> {
+              to.bool(one.isPresent());
+              one.ifPresent(fresh -> to.int64(fresh.completeBeforeMicros()));
+            });
+  }
+
+  private static Answer readFreshResults(WireReader in) {
+    Iterator<ViewResult> given = readViewResults(in, Status.PROVISIONAL).iterator();
+    return new Answer.FreshResults(
+        in.list(
+            one -> {
+              if (!one.bool()) {
+                return Optional.empty();
+              } else if (!given.hasNext()) {
+                throw new MalformedException("A fresh read has fewer results than it says.");
+              }
+              return Optional.of(new FreshResult(given.next(), one.int64()));
+            }));
   }
 }

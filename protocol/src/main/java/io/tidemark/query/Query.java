@@ -38,6 +38,11 @@ public sealed interface Query {
         || (this instanceof Busiest busiest && busiest.untilMicros() == Micros.NEVER);
   }
 
+  /** Whether views answer it. One that is late makes no node a suspect for other reads. */
+  default boolean isForViews() {
+    return this instanceof OfView || this instanceof FreshKeys;
+  }
+
   /** A question about one window, which is named by its start. */
   sealed interface OfWindow extends Query {
     long window();
@@ -328,6 +333,11 @@ public sealed interface Query {
    * final, even if that has none.
    */
   record Alerts(int partition, long view, AlertPosition from) implements OfView {}
+
+  /** Keys of any views in their open windows. Answered at once by {@link Answer.FreshResults}. */
+  record FreshKeys(int partition, List<FreshKey> keys) implements Query {
+    public static final int MAX_KEYS = 1_024;
+  }
 
   /** Who computes the partition now. Any node answers at once, with {@link Answer.Owners}. */
   record Locate(int partition) implements Query {}

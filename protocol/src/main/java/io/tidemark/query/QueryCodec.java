@@ -43,6 +43,7 @@ public final class QueryCodec {
 
   private static final int KEY_OF_VIEW = 30;
   private static final int ALERTS = 31;
+  private static final int FRESH_KEYS = 32;
 
   private QueryCodec() {}
 
@@ -89,6 +90,8 @@ public final class QueryCodec {
       out.int8(KEY_OF_VIEW).int64(one.view()).bytes(one.key().bytes()).int64(one.endMicros());
     } else if (query instanceof Query.Alerts alerts) {
       alerts.from().writeTo(out.int8(ALERTS).int64(alerts.view()));
+    } else if (query instanceof Query.FreshKeys fresh) {
+      out.int8(FRESH_KEYS).list(fresh.keys(), (to, key) -> key.writeTo(to));
     } else if (query instanceof Query.Locate) {
       out.int8(LOCATE);
     } else if (query instanceof Query.Busiest busiest && busiest.untilMicros() != Micros.NEVER) {
@@ -138,6 +141,7 @@ public final class QueryCodec {
       case KEY_OF_VIEW ->
           new Query.KeyOfView(partition, in.int64(), ViewKey.parse(in.bytes()), Micros.read(in));
       case ALERTS -> new Query.Alerts(partition, in.int64(), AlertPosition.read(in));
+      case FRESH_KEYS -> new Query.FreshKeys(partition, in.list(FreshKey::read));
       case LOCATE -> new Query.Locate(partition);
       case BUSIEST -> new Query.Busiest(partition, in.natural());
       case BUSIEST_UNTIL -> new Query.Busiest(partition, in.natural(), in.int64());
@@ -192,6 +196,8 @@ public final class QueryCodec {
       return bytesOf(find.key()) + bytesOf(find.id());
     } else if (query instanceof Query.Events events) {
       return bytesOf(events.key()) + bytesOf(events.cursor());
+    } else if (query instanceof Query.FreshKeys fresh) {
+      return fresh.keys().stream().mapToLong(FreshKey::memoryBytes).sum();
     }
     return query instanceof Query.OfKey one ? bytesOf(one.key()) : 0;
   }

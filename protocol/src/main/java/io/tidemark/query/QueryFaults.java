@@ -4,6 +4,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Names;
 import io.tidemark.time.Micros;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,8 @@ final class QueryFaults {
       return windowEnd(one.endMicros());
     } else if (query instanceof Query.Alerts alerts) {
       return windowEnd(alerts.from().endMicros());
+    } else if (query instanceof Query.FreshKeys fresh) {
+      return fresh(fresh.keys(), layout);
     } else if (query instanceof Query.Digest || query instanceof Query.Locate) {
       return null;
     }
@@ -81,6 +84,19 @@ final class QueryFaults {
         Query.RecentTotals.lastFault(query.last(), query.keys().size(), settings),
         isOpen ? null : window(query.window(), settings),
         isOpen ? null : window(query.firstWindow(settings), settings));
+  }
+
+  private static @Nullable String fresh(List<FreshKey> keys, Layout layout) {
+    if (keys.isEmpty() || keys.size() > Query.FreshKeys.MAX_KEYS) {
+      return "It names %d keys; give 1 to %d.".formatted(keys.size(), Query.FreshKeys.MAX_KEYS);
+    }
+    for (FreshKey key : keys) {
+      String fault = key.inHand() == null ? null : FreshKey.eventFault(key.inHand(), layout);
+      if (fault != null) {
+        return fault;
+      }
+    }
+    return null;
   }
 
   private static @Nullable String key(String key, Query query, Layout layout) {

@@ -155,7 +155,9 @@ final class SeedRun {
     }
     SeedRun run = new SeedRun(scenario, world, draws, overloadDraws, fieldDraws);
     if (seed % SEEDS_PER_VIEWS == SEEDS_PER_VIEWS - 1) {
-      run.viewUsers = Optional.of(new ViewUsers(run.nodes, run.generator, overloadDraws.split()));
+      RandomDraws freshDraws = new RandomDraws(new SplittableRandom(-seed));
+      run.viewUsers =
+          Optional.of(new ViewUsers(run.nodes, run.generator, overloadDraws.split(), freshDraws));
     }
     if (seed % 2 == 0 && scenario.sequence() != FaultSequence.DISASTERS) {
       boolean keepsAll = scenario.tolerable() && run.settings.keepMicros() == 0;
@@ -361,6 +363,9 @@ final class SeedRun {
     }
     viewUsers.ifPresent(
         users -> figures.put("view_results_per_seed", (double) nodes.views().resultsChecked()));
+    viewUsers.ifPresent(
+        users ->
+            figures.put("fresh_results_per_seed", (double) nodes.views().fresh().exactResults()));
     figures.put("lost_statements_pct", percent(nodes.changes().hasLostAny()));
     figures.put("overload_pct", percent(overload.isPresent()));
     figures.put(

@@ -3,6 +3,7 @@ package io.tidemark.owner.archive;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /**
  * Which copies of a page do not count. They are kept apart from its bytes, since they may change.
@@ -54,5 +55,24 @@ public final class CopyFlags {
       copies += Long.bitCount(word);
     }
     return copies;
+  }
+
+  /** One that later verdicts don't change. */
+  public CopyFlags copy() {
+    CopyFlags copy = new CopyFlags(dropped.length * Long.SIZE);
+    System.arraycopy(dropped, 0, copy.dropped, 0, dropped.length);
+    return copy;
+  }
+
+  /** Names those among the first so many copies that count in only one of the two. */
+  public void forEachChange(CopyFlags other, int copies, IntConsumer changed) {
+    for (int word = 0; word < words(copies); word++) {
+      for (long bits = dropped[word] ^ other.dropped[word]; bits != 0; bits &= bits - 1) {
+        int copy = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        if (copy < copies) {
+          changed.accept(copy);
+        }
+      }
+    }
   }
 }

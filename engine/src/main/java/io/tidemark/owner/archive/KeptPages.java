@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * The pages that a shard has filled, as they lay at one moment, for a job to list. A window's pages
@@ -35,6 +36,16 @@ public record KeptPages(
   /** Names a copy among those of its window. */
   public static long locator(long pageNumber, int index) {
     return pageNumber << EventPage.INDEX_BITS | index;
+  }
+
+  /** For a job that reads unsettled windows, whose verdicts the loop may change meanwhile. */
+  public KeptPages withOwnMarks() {
+    NavigableMap<Long, InMemory> own = new TreeMap<>();
+    for (InMemory held : inMemory.values()) {
+      List<PageView> pages = held.pages().stream().map(PageView::withOwnMarks).toList();
+      own.put(held.window(), new InMemory(held.window(), pages, held.drops()));
+    }
+    return new KeptPages(archived, listings, own);
   }
 
   /** Those that need no disk. */

@@ -66,6 +66,20 @@ public record PageView(
         && Stamp.midpoint(lastEarliest, latest) >= fromMicros;
   }
 
+  PageView withOwnMarks() {
+    return new PageView(
+        window,
+        number,
+        count,
+        earliest,
+        latest,
+        lastEarliest,
+        narrowestMicros,
+        marks.copy(),
+        page,
+        location);
+  }
+
   PageView at(PageLocation other) {
     return new PageView(
         window, number, count, earliest, latest, lastEarliest, narrowestMicros, marks, null, other);

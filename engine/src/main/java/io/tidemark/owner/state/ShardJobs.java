@@ -45,6 +45,8 @@ public final class ShardJobs {
     SNAPSHOT,
     /** Reads the newest final events for views. */
     VIEWS,
+    /** Reads the events that views have not stored yet, for fresh reads. */
+    FRESH,
     /** Reads older ones, for views that are computed again. */
     OLD_VIEWS
   }

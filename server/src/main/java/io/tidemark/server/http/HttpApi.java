@@ -30,6 +30,7 @@ import io.tidemark.server.http.operate.SqlCalls;
 import io.tidemark.server.http.operate.StatusCalls;
 import io.tidemark.server.http.operate.TimeToFinal;
 import io.tidemark.server.http.operate.WebFiles;
+import io.tidemark.server.http.read.FreshCalls;
 import io.tidemark.server.http.read.PairsHash;
 import io.tidemark.server.http.read.ReadCalls;
 import io.tidemark.server.http.read.ResultEventStream;
@@ -100,7 +101,8 @@ public final class HttpApi {
     FileCalls files = new FileCalls(engine);
     ReadCalls read = new ReadCalls(engine);
     StatusCalls status = new StatusCalls(node, engine, timeToFinal);
-    ViewCalls views = new ViewCalls(engine);
+    FreshCalls fresh = new FreshCalls(engine);
+    ViewCalls views = new ViewCalls(engine, fresh);
     AdminCalls admin = new AdminCalls(node);
     HistoryCalls history = new HistoryCalls(node, engine);
     MemberCalls members = new MemberCalls(node, engine);
@@ -134,19 +136,20 @@ public final class HttpApi {
             READ,
             call -> ResultEventStream.open(engine, call)),
         HttpRoute.of(
-            "GET /v1/views/{view}/keys/{value1}?window_end&wait&local", READ, views::result),
+            "GET /v1/views/{view}/keys/{value1}?window_end&wait&local&fresh", READ, views::result),
         HttpRoute.of(
-            "GET /v1/views/{view}/keys/{value1}/{value2}?window_end&wait&local",
+            "GET /v1/views/{view}/keys/{value1}/{value2}?window_end&wait&local&fresh",
             READ,
             views::result),
         HttpRoute.of(
-            "GET /v1/views/{view}/keys/{value1}/{value2}/{value3}?window_end&wait&local",
+            "GET /v1/views/{view}/keys/{value1}/{value2}/{value3}?window_end&wait&local&fresh",
             READ,
             views::result),
         HttpRoute.of(
-            "GET /v1/views/{view}/keys/{value1}/{value2}/{value3}/{value4}?window_end&wait&local",
+            "GET /v1/views/{view}/keys/{value1}/{value2}/{value3}/{value4}?window_end&wait&local&fresh",
             READ,
             views::result),
+        HttpRoute.of("POST /v1/views/read", READ, fresh::several),
         HttpRoute.of("GET /v1/views/{view}/alerts?from&to", READ, views::alerts),
         HttpRoute.of("GET /v1/history", READ, history::summary),
         HttpRoute.of("GET /v1/history/{series}", READ, history::extent),

@@ -63,9 +63,15 @@ final class ReaderLinks {
       long askedAt = nodes.world().nowMicros();
       return call(
           (sender, back) -> sender.ask(owner, query, waitMicros, back),
-          query instanceof Query.OfView ofView
-              ? answer -> nodes.views().heard(owner, ofView, askedAt, answer)
-              : answer -> nodes.answers().heard(owner, query, askedAt, answer),
+          answer -> {
+            if (query instanceof Query.OfView ofView) {
+              nodes.views().heard(owner, ofView, askedAt, answer);
+            } else if (query instanceof Query.FreshKeys fresh) {
+              nodes.views().fresh().heard(owner, fresh, answer);
+            } else {
+              nodes.answers().heard(owner, query, askedAt, answer);
+            }
+          },
           reply);
     }
 

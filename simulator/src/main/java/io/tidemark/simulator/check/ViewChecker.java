@@ -57,6 +57,7 @@ public final class ViewChecker {
   private final Map<Long, Set<Long>> lastEnds = new HashMap<>();
 
   private final List<Runnable> checks = new ArrayList<>();
+  private final FreshChecker fresh;
   private long resultsChecked;
 
   /** A copy that counts among all that were ever saved also counts among any fewer. */
@@ -68,6 +69,11 @@ public final class ViewChecker {
     this.world = world;
     this.replication = replication;
     this.losses = losses;
+    fresh = new FreshChecker(world, replication, losses);
+  }
+
+  public FreshChecker fresh() {
+    return fresh;
   }
 
   /** An operator is about to run its SQL. */
@@ -207,7 +213,7 @@ public final class ViewChecker {
     }
   }
 
-  private static boolean areInOrder(@Nullable BigDecimal lower, @Nullable BigDecimal higher) {
+  static boolean areInOrder(@Nullable BigDecimal lower, @Nullable BigDecimal higher) {
     return lower != null && higher != null && lower.compareTo(higher) <= 0;
   }
 
@@ -325,7 +331,7 @@ public final class ViewChecker {
   }
 
   void compareWith(Oracle oracle, Oracle withRevived) {
-    if (checks.isEmpty()) {
+    if (checks.isEmpty() && !fresh.hasHeardAny()) {
       return;
     }
     Map<Long, NavigableMap<Long, ViewTruth.Version>> saved = new HashMap<>();
@@ -342,6 +348,7 @@ public final class ViewChecker {
     changes.lost().forEach(lost -> passKeysOn(lost.layout().schema()));
     passKeysOn(world.layout().schema());
     checks.forEach(Runnable::run);
+    fresh.compareWith(oracle, truths);
   }
 
   private static List<Event> countedBy(Oracle oracle) {

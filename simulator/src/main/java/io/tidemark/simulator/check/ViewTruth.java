@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -36,6 +37,8 @@ final class ViewTruth {
   /** As if the view never ended. */
   final NavigableMap<Long, List<ViewResult>> alerts = new TreeMap<>();
 
+  final long sinceMicros;
+
   @Nullable LastWindow inherited;
 
   /** By the end of its closing alerts, wherever a statement has put that. */
@@ -46,6 +49,7 @@ final class ViewTruth {
 
   ViewTruth(NavigableMap<Long, Version> versions, long sinceMicros, List<Event> counted) {
     this.versions = versions;
+    this.sinceMicros = sinceMicros;
     for (Event event : counted) {
       if (event.savedStamp().midpoint() >= sinceMicros) {
         first()
@@ -76,6 +80,28 @@ final class ViewTruth {
   void clearAt(long end, LastWindow last, int version) {
     cleared.put(end, last);
     closingVersions.put(end, version);
+  }
+
+  /** Whether that copy is of that key, if it counts. */
+  boolean takes(Event copy, List<Object> key) {
+    return copy.savedStamp().midpoint() >= sinceMicros
+        && first().keyOf(copy).equals(Optional.of(key));
+  }
+
+  /**
+   * Whether those events give that provisional result. It has the grade of the version that it
+   * names, since a later one may still come to own its window.
+   */
+  boolean mayGive(ViewResult got, List<Event> some) {
+    ViewResult plain = first().result(got.key().values(), some, got.endMicros());
+    List<Version> named =
+        versions.values().stream().filter(one -> one.number() == got.version()).toList();
+    return plain.values().equals(got.values())
+        && named.stream()
+            .allMatch(
+                one ->
+                    one.model().result(got.key().values(), some, got.endMicros()).grade()
+                        == got.grade());
   }
 
   ViewResult closingAlert(List<Object> key, long end) {

@@ -13,6 +13,7 @@ import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -175,6 +176,14 @@ public final class EventGenerator {
     return invented.isEmpty()
         ? plain()
         : invented.get(invented.size() - (int) draws.roughly(1, invented.size()));
+  }
+
+  /** One of the last few, without a draw of its own. It may not have been sent yet. */
+  Optional<Event> recent(RandomDraws other) {
+    return invented.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            invented.get(invented.size() - (int) other.roughly(1, Math.min(64, invented.size()))));
   }
 
   KeyFilter filter() {

@@ -1,10 +1,14 @@
 package io.tidemark.simulator.client;
 
 import io.tidemark.cluster.Schema;
+import io.tidemark.event.Event;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
+import io.tidemark.query.FreshKey;
+import io.tidemark.query.FreshRead;
+import io.tidemark.query.FreshReader;
 import io.tidemark.query.HedgedReads;
 import io.tidemark.query.Query;
 import io.tidemark.result.Status;
@@ -17,6 +21,7 @@ import io.tidemark.testkit.OldStatements;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import io.tidemark.views.sql.SqlChange;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +45,7 @@ public final class ViewUsers {
   private final SimulatedCluster nodes;
   private final World world;
   private final RandomDraws draws;
+  private final RandomDraws freshDraws;
   private final EventGenerator events;
   private final ViewGenerator generator;
 
@@ -55,7 +61,9 @@ public final class ViewUsers {
 
   private Cancellable changing = Cancellable.NOTHING;
 
-  public ViewUsers(SimulatedCluster nodes, EventGenerator events, RandomDraws draws) {
+  public ViewUsers(
+      SimulatedCluster nodes, EventGenerator events, RandomDraws draws, RandomDraws freshDraws) {
+    this.freshDraws = freshDraws;
     this.nodes = nodes;
     this.world = nodes.world();
     this.events = events;
@@ -76,6 +84,7 @@ public final class ViewUsers {
   public void start() {
     changing = world.loop().every(700 * Micros.MILLI, this::change);
     world.loop().every(250 * Micros.MILLI, this::read);
+    world.loop().every(170 * Micros.MILLI, this::score);
     world
         .loop()
         .every(
@@ -204,6 +213,37 @@ public final class ViewUsers {
               key,
               draws.oneIn(4) ? Query.KeyOfView.NEWEST : end);
       anyReads().ask(query, draws.pick(0, 2) * Micros.SECOND, answer -> {});
+    }
+  }
+
+  /** Reads all views for one event, as a scorer does. */
+  private void score() {
+    Optional<Event> recent = events.recent(freshDraws);
+    if (recent.isEmpty()) {
+      return;
+    }
+    Event event = recent.get();
+    long now = world.nowMicros();
+    Event stamped = event.withStamp(new Stamp(now, now));
+    List<FreshRead.Wanted> keys = new ArrayList<>();
+    for (Open one : open.values()) {
+      one.model()
+          .keyOf(stamped)
+          .ifPresent(key -> keys.add(new FreshRead.Wanted(one.view(), ViewKey.of(key))));
+    }
+    long widest = world.layout().settings().maxUncertaintyMicros();
+    long earliest = now - freshDraws.between(0, 2 * widest);
+    Event inHand =
+        switch (freshDraws.below(4)) {
+          case 0 -> null;
+          case 1 -> event.withStamp(new Stamp(earliest, earliest + freshDraws.between(0, widest)));
+          default -> event;
+        };
+    // An accepted loss may have taken a field away.
+    if (!keys.isEmpty()
+        && (inHand == null || FreshKey.eventFault(inHand, world.layout()) == null)) {
+      new FreshReader(nodes.reads(freshDraws.pick(world.layout().members()), freshDraws.oneIn(4)))
+          .start(new FreshRead(world.layout(), keys, inHand), () -> {});
     }
   }
 

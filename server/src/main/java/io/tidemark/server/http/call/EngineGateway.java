@@ -18,6 +18,8 @@ import io.tidemark.node.NodeStatus;
 import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerRanking;
+import io.tidemark.query.FreshRead;
+import io.tidemark.query.FreshReader;
 import io.tidemark.query.HedgedReads;
 import io.tidemark.query.Query;
 import io.tidemark.query.QuerySender;
@@ -60,6 +62,7 @@ public final class EngineGateway implements EventIntake {
   private final Map<Caller, HedgedReads> viewReads = new HashMap<>();
   private final Map<Caller, SharedWindows> windows = new HashMap<>();
   private final Map<Caller, TotalsReader> totalsReaders = new HashMap<>();
+  private final Map<Caller, FreshReader> freshReaders = new HashMap<>();
 
   public EngineGateway(NodeContext node) {
     this.node = node;
@@ -260,9 +263,7 @@ public final class EngineGateway implements EventIntake {
               asking.set(
                   local
                       ? new LocalRead(askerOf(call.caller()), query, waitMicros, reply)
-                      : (query instanceof Query.OfView
-                              ? viewReads(call.caller())
-                              : reads(call.caller()))
+                      : (query.isForViews() ? viewReads(call.caller()) : reads(call.caller()))
                           .ask(query, waitMicros, reply));
               cancelWith(call, stop);
             })
@@ -295,6 +296,17 @@ public final class EngineGateway implements EventIntake {
               }
               return over;
             });
+  }
+
+  /** Completes, on the loop, once the read has its results or a failure. */
+  public CompletableFuture<FreshRead> fill(HttpCall call, FreshRead read) {
+    call.lease().take(Resource.QUERIES, read.partitions());
+    call.lease().take(Resource.REPLY_BYTES, read.memoryBytes());
+    return await(
+        (service, done) ->
+            freshReaders
+                .computeIfAbsent(call.caller(), caller -> new FreshReader(viewReads(caller)))
+                .start(read, () -> done.accept(read)));
   }
 
   /** Roughly what an answer takes on the heap. Those of a fixed size are part of their query. */

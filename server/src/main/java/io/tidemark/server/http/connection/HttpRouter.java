@@ -1,5 +1,7 @@
 package io.tidemark.server.http.connection;
 
+import java.util.Optional;
+import io.tidemark.server.runtime.Permission;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * kept.
  */
 public final class HttpRouter {
-  record Admitted(HttpRoute.Endpoint endpoint, HttpCall call) {}
+  /** {@code onlyReads} if the right to read is enough for it, whatever its method. */
+record Admitted(HttpRoute.Endpoint endpoint, HttpCall call, boolean onlyReads) {}
 
   /** Serves the requests for which there is no route, and judges their tokens. */
   public interface Fallback {
@@ -57,7 +60,7 @@ public final class HttpRouter {
               new RequestBody(route.maxBodyBytes(), HttpUtil.getContentLength(request, 0L), lease);
           return new Admitted(
               guard.logged(route, request.uri(), client),
-              new HttpCall(caller, named, target.query(), request.headers(), body, lease, thread));
+              new HttpCall(caller, named, target.query(), request.headers(), body, lease, thread), route.permission().equals(Optional.of(Permission.READ)));
         };
     List<String> allowed = new ArrayList<>();
     for (HttpRoute route : routes) {

@@ -26,12 +26,19 @@ import java.util.stream.IntStream;
 /** Reads of a view's results and alerts. */
 public final class ViewCalls {
   private final EngineGateway engine;
+  private final FreshCalls fresh;
 
-  public ViewCalls(EngineGateway engine) {
+  public ViewCalls(EngineGateway engine, FreshCalls fresh) {
     this.engine = engine;
+    this.fresh = fresh;
   }
 
   public CompletableFuture<HttpReply> result(HttpCall call) {
+    // fresh: off by default, as a plain read gives a final. Turn it on to decide on a payment: it
+    // gains the last second. See journal/fresh-reads.md.
+    if (call.flag("fresh")) {
+      return fresh.one(call);
+    }
     return withView(
         call,
         (schema, name) ->
@@ -65,15 +72,21 @@ public final class ViewCalls {
     return withView(call, ViewOutline::newest, view -> AlertEventStream.open(engine, call, view));
   }
 
-  /** A client gives up at a 400 or a 404, so those must not come from an outdated schema. */
   private CompletableFuture<HttpReply> withView(
       HttpCall call,
       BiFunction<Schema, String, Optional<ViewOutline>> find,
       Function<ViewOutline, CompletableFuture<HttpReply>> read) {
     String name = call.segment("view").orElseThrow();
+    return withNewest(
+        engine, schema -> read.apply(find.apply(schema, name).orElseThrow(() -> noView(name))));
+  }
+
+  /** A client gives up at a 400 or a 404, so those must not come from an outdated schema. */
+  static CompletableFuture<HttpReply> withNewest(
+      EngineGateway engine, Function<Schema, CompletableFuture<HttpReply>> read) {
     Schema schema = engine.layout().schema();
     return CompletableFuture.completedFuture(schema)
-        .thenCompose(known -> read.apply(find.apply(known, name).orElseThrow(() -> noView(name))))
+        .thenCompose(read)
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof Problem problem
@@ -90,7 +103,7 @@ public final class ViewCalls {
             .formatted(NameValidator.shortened(name)));
   }
 
-  private static ViewKey keyOf(HttpCall call, ViewOutline view) {
+  static ViewKey keyOf(HttpCall call, ViewOutline view) {
     List<String> texts =
         IntStream.rangeClosed(1, ViewKey.MAX_VALUES)
             .boxed()
@@ -113,7 +126,7 @@ public final class ViewCalls {
             .toList());
   }
 
-  private static Object valueOf(Field column, String text) {
+  static Object valueOf(Field column, String text) {
     if (column.type() == Field.Type.BIGINT && text.matches("-?\\d{1,18}")) {
       return Long.valueOf(text);
     } else if (column.type() == Field.Type.STRING

@@ -1,0 +1,122 @@
+package io.tidemark.query;
+
+import io.tidemark.result.FreshResult;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets {@link FreshRead}s answered. Reads that come while others are under way share one query for
+ * each partition, and none fails for another's fault. Use it only on its loop.
+ */
+public final class FreshReader {
+  /** The longest that a read waits for company. It does not wait if no query is open. */
+  private static final long GATHER_MICROS = Micros.MILLI;
+
+  /** Keeps a query within the limit of an ask, however large its events are. */
+  private static final long GATHERED_BYTES = 512 << 10;
+
+  /** For so long it asks again if all owners decline, as they do while a statement reaches them. */
+  private static final long PATIENCE_MICROS = 500 * Micros.MILLI;
+
+  private static final long ANY_VIEW = Long.MIN_VALUE;
+
+  private static final Answer MISFIT =
+      new Answer.Unavailable("An owner's answer does not fit the keys that it was asked for.");
+
+  private record Part(FreshRead read, int place) {
+    FreshKey key() {
+      return read.keys.get(place);
+    }
+  }
+
+  private record Target(int partition, long view) {}
+
+  private static final class Batch {
+    final List<Part> parts = new ArrayList<>();
+    long bytes;
+  }
+
+  private final HedgedReads reads;
+  private final Map<Target, Batch> gathered = new LinkedHashMap<>();
+  private @Nullable Cancellable nextSend;
+  private int openQueries;
+
+  public FreshReader(HedgedReads reads) {
+    this.reads = reads;
+  }
+
+  /** Calls back once, in a later turn, when the read has all its results or a failure. */
+  public void start(FreshRead read, Runnable done) {
+    read.begin(done);
+    for (int place = 0; place < read.keys.size(); place++) {
+      gather(new Part(read, place), ANY_VIEW);
+    }
+  }
+
+  private void gather(Part part, long view) {
+    Target target = new Target(part.read().partitions[part.place()], view);
+    Batch batch = gathered.computeIfAbsent(target, unused -> new Batch());
+    batch.parts.add(part);
+    batch.bytes += part.key().memoryBytes();
+    if (batch.bytes >= GATHERED_BYTES) {
+      gathered.remove(target);
+      send(target.partition(), batch.parts);
+    } else if (nextSend == null) {
+      nextSend = reads.loop().schedule(openQueries == 0 ? 0 : GATHER_MICROS, this::sendGathered);
+    }
+  }
+
+  private void sendGathered() {
+    if (nextSend != null) {
+      nextSend.cancel();
+      nextSend = null;
+      gathered.forEach((target, batch) -> send(target.partition(), batch.parts));
+      gathered.clear();
+    }
+  }
+
+  private void send(int partition, List<Part> parts) {
+    openQueries++;
+    reads.ask(
+        new Query.FreshKeys(partition, parts.stream().map(Part::key).toList()),
+        PATIENCE_MICROS,
+        answer -> {
+          take(partition, parts, answer);
+          if (--openQueries == 0) {
+            sendGathered();
+          }
+        });
+  }
+
+  private void take(int partition, List<Part> parts, Answer answer) {
+    if (answer instanceof Answer.FreshResults fresh) {
+      takeResults(parts, fresh.results());
+    } else if (answer instanceof Answer.Invalid && parts.size() > 1) {
+      // It may be about any one of them.
+      parts.forEach(part -> send(partition, List.of(part)));
+    } else {
+      parts.forEach(part -> part.read().end(answer));
+    }
+  }
+
+  private void takeResults(List<Part> parts, List<Optional<FreshResult>> results) {
+    if (results.size() != parts.size() || results.stream().allMatch(Optional::isEmpty)) {
+      parts.forEach(part -> part.read().end(MISFIT));
+      return;
+    }
+    for (int i = 0; i < parts.size(); i++) {
+      Part part = parts.get(i);
+      if (results.get(i).isPresent()) {
+        part.read().take(part.place(), results.get(i).get());
+      } else if (!part.read().isOver()) {
+        gather(part, part.key().view());
+      }
+    }
+  }
+}

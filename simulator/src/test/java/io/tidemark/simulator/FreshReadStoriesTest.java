@@ -1,0 +1,313 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.query.AlertSubscription;
+import io.tidemark.query.Answer;
+import io.tidemark.query.FreshKey;
+import io.tidemark.query.FreshRead;
+import io.tidemark.query.FreshReader;
+import io.tidemark.query.Query;
+import io.tidemark.result.AlertGrade;
+import io.tidemark.result.FreshResult;
+import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewOutline;
+import io.tidemark.simulator.check.ModelView;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
+import io.tidemark.time.Stamp;
+import io.tidemark.views.sql.SqlChange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** What a scorer sees of the newest payments. Each result is also held to brute force. */
+@Tag("slow")
+class FreshReadStoriesTest {
+  private static final ModelView.Column KEY = new ModelView.Column("key", Event::key);
+  private static final ModelView.Column DEVICE = new ModelView.Column("device", Event::device);
+  private static final ModelView.Column ID = new ModelView.Column("id", Event::id);
+
+  /** Enough for a payment to reach the owners of every region. */
+  private static final long ON_THE_WAY_MICROS = 300 * MILLI;
+
+  private final LossStory story = new LossStory(6, "10s");
+  private final World world = story.world;
+  private final SimulatedCluster nodes = story.nodes;
+  private final Map<Integer, FreshReader> readers = new HashMap<>();
+  private int sent;
+
+  @Test
+  void aLimitOfThreePaymentsStopsTheFourthWhereverTheStepsEnd() {
+    ViewOutline bySecond = create("by_second", 1, 60, DEVICE);
+    ViewOutline byTen = create("by_ten", 10, 60, DEVICE);
+    for (int card = 0; card < 12; card++) {
+      for (int payment = 1; payment <= 4; payment++) {
+        Event event = payment("m" + payment, "d" + card);
+        nodes.submit(payment, List.of(event), receipts -> {});
+        assertThat(read(card % 6, event, "d" + card, bySecond, byTen))
+            .extracting(
+                FreshReadStoriesTest::count, one -> one.grade().compareTo(AlertGrade.LIKELY) >= 0)
+            .containsOnly(tuple((long) payment, payment > 3));
+        world.runFor(ON_THE_WAY_MICROS);
+      }
+    }
+    end(96);
+  }
+
+  @Test
+  void thePaymentInHandCountsOnceAtEveryMomentOfItsWay() {
+    ViewOutline byDevice = create("by_device", 2, 60, DEVICE);
+    ViewOutline byShop = create("by_shop", 1, 60, KEY);
+    Event event = payment("same", "same");
+    List<FreshRead> reads = new ArrayList<>();
+    for (int tick = 0; tick < 400; tick++) {
+      if (tick == 5 || tick == 8 || tick == 200) {
+        nodes.submit(tick % 6, List.of(event), receipts -> {});
+      }
+      reads.add(begin(tick % 6, event, "same", byDevice, byShop));
+      world.runFor(10 * MILLI);
+    }
+    world.runFor(SECOND);
+
+    assertThat(reads)
+        .flatMap(FreshRead::results)
+        .extracting(FreshReadStoriesTest::count)
+        .containsOnly(1L);
+    end(800);
+  }
+
+  @Test
+  void aHoldKeepsNoPaymentBackEvenFromOwnersWithNextToNoMemory() {
+    world.machine(1).setMemoryBudget(64 << 10);
+    restart(1);
+    story.awaitWhole();
+    ViewOutline view = create("held", 1, 60, DEVICE);
+    long from = world.nowMicros();
+    nodes.call(0, node -> assertThat(node.hold("batch", from, "")).isNull());
+    for (int round = 1; round <= 12; round++) {
+      nodes.submit(round % 6, payments(400, 4), receipts -> {});
+      world.runFor(ON_THE_WAY_MICROS);
+      List<FreshRead> reads =
+          IntStream.range(0, 6).mapToObj(node -> begin(node, null, "d" + node % 4, view)).toList();
+      world.runFor(ON_THE_WAY_MICROS);
+      assertThat(reads)
+          .flatMap(FreshRead::results)
+          .extracting(FreshReadStoriesTest::count)
+          .containsOnly(100L * round);
+      assertThat(reads)
+          .flatMap(FreshRead::results)
+          .allMatch(one -> one.completeBeforeMicros() <= from);
+    }
+    nodes.call(0, node -> node.liftHold("batch", ""));
+    world.runFor(4 * SECOND);
+    assertThat(count(read(1, null, "d1", view).get(0))).isEqualTo(1_200);
+    end(1);
+  }
+
+  @Test
+  void anEarlierCopyTakesAPaymentAwayFromABusyKey() {
+    ViewOutline view = create("moved", 1, 60, DEVICE);
+    story.beginWindow();
+    long from = world.nowMicros();
+    nodes.call(0, node -> assertThat(node.hold("batch", from, "")).isNull());
+    world.runFor(100 * MILLI);
+    List<Event> busy = Stream.generate(() -> payment("m", "d0")).limit(50).toList();
+    nodes.submit(1, busy, receipts -> {});
+    world.runFor(ON_THE_WAY_MICROS);
+    assertThat(count(read(2, null, "d0", view).get(0))).isEqualTo(50);
+
+    Event earlier = busy.get(7).withDevice("d1").withStamp(new Stamp(from, from));
+    nodes.submit(0, List.of(earlier), receipts -> {});
+    world.runFor(ON_THE_WAY_MICROS);
+
+    assertThat(count(read(2, null, "d0", view).get(0))).isEqualTo(49);
+    assertThat(count(read(2, busy.get(7), "d0", view).get(0))).isEqualTo(49);
+    assertThat(count(read(2, null, "d1", view).get(0))).isEqualTo(1);
+    nodes.call(0, node -> node.liftHold("batch", ""));
+    end(1);
+  }
+
+  @Test
+  void readsGoOnAndMissNothingWhileEachNodeInTurnIsDown() {
+    ViewOutline view = create("failing", 5, 600, DEVICE);
+    long total = 0;
+    for (int victim = 0; victim < 3; victim++) {
+      world.machine(victim).crash();
+      for (int round = 0; round < 8; round++) {
+        int node = 3 + round % 3;
+        List<Receipts> saved = new ArrayList<>();
+        nodes.submit(node, payments(20, 1), saved::add);
+        world.runUntil(() -> !saved.isEmpty(), 5 * SECOND);
+        assertThat(saved.get(0).get(0)).isInstanceOf(Receipt.Saved.class);
+        total += 20;
+        world.runFor(SECOND);
+        assertThat(count(read(node, null, "d0", view).get(0))).isEqualTo(total);
+      }
+      world.machine(victim).start();
+      story.awaitWhole();
+    }
+    end(20);
+  }
+
+  @Test
+  void anOwnerThatIsCutOffRefusesInsteadOfGivingZeros() {
+    ViewOutline view = create("cut", 1, 60, KEY);
+    int owner = story.owners("m").get(0);
+    Cancellable cut = world.network().isolate(owner);
+    world.runFor(3 * SECOND);
+    Query query =
+        new Query.FreshKeys(
+            world.layout().partitionOf("m"),
+            List.of(new FreshKey(view.id(), ViewKey.of(List.of("m")), null)));
+
+    assertThat(story.ask(owner, query)).isInstanceOf(Answer.Missing.class);
+    cut.cancel();
+    story.awaitWhole();
+    world.runFor(3 * SECOND);
+    assertThat(story.ask(owner, query)).isInstanceOf(Answer.FreshResults.class);
+    end(1);
+  }
+
+  @Test
+  void oneCallersMistakeFailsNoOtherCallThatSharesItsQuery() {
+    ViewOutline kept = create("kept", 1, 60, KEY);
+    ViewOutline dropped = create("dropped", 1, 60, KEY);
+    run("DROP VIEW dropped");
+    Event old = payment("m", "d").withSent(world.nowMicros() - 11 * SECOND);
+
+    FreshRead good = begin(0, payment("m", "d"), "m", kept);
+    FreshRead tooOld = begin(0, old, "m", kept);
+    FreshRead gone = begin(0, null, "m", kept, dropped);
+    world.runFor(SECOND);
+
+    assertThat(count(good.results().get(0))).isEqualTo(1);
+    assertThat(String.valueOf(tooOld.failure())).contains("over a horizon");
+    assertThat(gone.failure()).isEqualTo(AlertSubscription.OVER);
+    end(1);
+  }
+
+  @Test
+  void viewsCostNothingMoreOnceNobodyReadsThemFresh() {
+    ViewOutline view = create("idle", 1, 60, DEVICE);
+    long[] messages = {0};
+    int firstFreshKind = 4;
+    world
+        .network()
+        .drop(
+            (from, to, message) -> {
+              messages[0] +=
+                  message[0] == MessageTopic.VIEWS.code() && message[1] >= firstFreshKind ? 1 : 0;
+              return false;
+            });
+    nodes.submit(0, payments(100, 1), receipts -> {});
+    world.runFor(ON_THE_WAY_MICROS);
+    assertThat(messages[0]).isZero();
+    assertThat(count(read(0, null, "d0", view).get(0))).isEqualTo(100);
+    world.runFor(SECOND);
+    long afterRead = messages[0];
+
+    nodes.submit(0, payments(100, 1), receipts -> {});
+    world.runFor(3 * SECOND);
+
+    assertThat(messages[0]).isPositive().isEqualTo(afterRead);
+    end(1);
+  }
+
+  private static long count(FreshResult result) {
+    return requireNonNull(result.value("a1").decimalValue()).longValueExact();
+  }
+
+  private Event payment(String shop, String device) {
+    return Event.authorization("p" + sent++, shop, 5)
+        .withDevice(device)
+        .withSent(world.nowMicros());
+  }
+
+  private List<Event> payments(int count, int devices) {
+    return IntStream.range(0, count)
+        .mapToObj(n -> payment("m" + n % 13, "d" + n % devices))
+        .toList();
+  }
+
+  private FreshRead begin(int node, @Nullable Event inHand, String key, ViewOutline... views) {
+    FreshRead read = readOf(inHand, key, views);
+    readerAt(node).start(read, () -> {});
+    return read;
+  }
+
+  private List<FreshResult> read(
+      int node, @Nullable Event inHand, String key, ViewOutline... views) {
+    FreshRead read = readOf(inHand, key, views);
+    boolean[] isOver = {false};
+    readerAt(node).start(read, () -> isOver[0] = true);
+    assertThat(world.runUntil(() -> isOver[0], 5 * SECOND)).isTrue();
+    assertThat(read.failure()).isNull();
+    return read.results();
+  }
+
+  private FreshRead readOf(@Nullable Event inHand, String key, ViewOutline... views) {
+    return new FreshRead(
+        world.layout(),
+        Stream.of(views).map(view -> new FreshRead.Wanted(view, ViewKey.of(List.of(key)))).toList(),
+        inHand);
+  }
+
+  private FreshReader readerAt(int node) {
+    return readers.computeIfAbsent(node, unused -> new FreshReader(nodes.reads(node, false)));
+  }
+
+  /** It has distinct ids and a count, and raises a key with more than three. */
+  private ViewOutline create(String name, int stepSeconds, int seconds, ModelView.Column group) {
+    ModelView.Sum distinct = new ModelView.Sum(ID, true, null);
+    ModelView view =
+        new ModelView(
+            name,
+            stepSeconds * SECOND,
+            seconds * SECOND,
+            0,
+            new ModelView.Filter("amount > 0", event -> event.amount() > 0),
+            List.of(group),
+            List.of(distinct, new ModelView.Sum(null, false, null)),
+            List.of(List.of(new ModelView.Limit(distinct, true, 3))));
+    nodes.views().proposed(view);
+    run(view.sql());
+    ViewOutline outline = ViewOutline.find(world.layout().schema(), name).orElseThrow();
+    nodes.views().opened(outline, view.sql());
+    return outline;
+  }
+
+  private void run(String sql) {
+    MemberChange change =
+        SqlChange.compile(sql, world.layout().schema(), world.layout().settings(), 0).orElseThrow();
+    nodes.call(0, node -> node.propose(change, outcome -> {}));
+    world.runFor(3 * SECOND);
+  }
+
+  private void restart(int node) {
+    world.machine(node).crash();
+    world.machine(node).start();
+  }
+
+  private void end(long leastExact) {
+    world.runFor(3 * SECOND);
+    nodes.checkResults();
+    assertThat(nodes.views().fresh().exactResults()).isGreaterThanOrEqualTo(leastExact);
+  }
+}
