@@ -9,6 +9,7 @@ import contract_changes as changes
 import contract_cli as cli
 import contract_clients as clients
 import contract_extremes as extremes
+import contract_fresh as fresh
 import contract_gateways as gateways
 import contract_http as http
 import contract_limits as limits
@@ -100,6 +101,8 @@ LONG = [
     (143, "Views that cost too much stop no node and no final", views.too_costly, (3, (), (), security.SMALL_HEAP)),
     (144, "The last of 64 full fields breaks a tie, also after a spill or a snapshot", views.widest_events, (3, ("horizon=300s",), (), security.SMALL_HEAP)),
     (145, "A view that is replaced under load misses no alert", views.replaced_under_load, (4, ("grace=5s",))),
+    (146, "Fresh reads of views are the reference's, through faults under load", fresh.through_faults, (4, ("grace=1s",))),
+    (147, "A fresh read has each payment under a hold, and the one in hand once", fresh.under_a_hold, (4,)),
     (150, "Objects that the cold store loses cost nothing while nodes have their files", store.loses_objects, (3, store.QUICK)),
     (151, "A write that the cold store garbles is made again", store.garbles_writes, (3, store.QUICK, (), bucket.CREDENTIALS)),
     (152, "A restore gives up nothing because one node lacks the cold store", store.missing_in_a_restore, (3, ("horizon=2s", "partitions=1"))),

@@ -149,6 +149,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [views-with-full-windows.md](views-with-full-windows.md) | Why did views delay alerts and totals only in long runs, and where does their CPU go? |
 | [replacing-a-view.md](replacing-a-view.md) | Who grades the events around a replacement? |
 | [view-versions.md](view-versions.md) | How do a view's versions meet, who clears its keys, and how does one subscription follow them? |
+| [fresh-reads.md](fresh-reads.md) | How does a scorer see the payments of the last second, and its own exactly once? |
 | [copied-view-steps.md](copied-view-steps.md) | How does a restarted owner get its views back, without everybody reading history again? |
 | [replay-speed.md](replay-speed.md) | How does `replay` stay within its memory, and how far is it from the roofline? |
 | [cold-store.md](cold-store.md) | How does history get to an object store once, and what does that cost? |

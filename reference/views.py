@@ -42,8 +42,11 @@ def bounds(tree: Tree, window: Window) -> dict[str, int | float | None]:
     return {"value": shown(of_events(tree, window.filed), tree), "low": shown(low, tree), "high": shown(high, tree)}
 
 
-def results(statement: str, events: list[Event]) -> Iterator[tuple[str, Event]]:
-    """("all", "rows" or "alerts", a result), for every key and every window near one of its events."""
+def results(statement: str, events: list[Event], only: Event | None = None) -> Iterator[tuple[str, Event]]:
+    """("all", "rows" or "alerts", a result), for every key and every window near one of its events.
+
+    With `only`, for its `key` and `window_end` alone, even if that window is empty.
+    """
     name, select, source, where, group, having = re.findall(VIEW, statement, re.I)[0]
     intervals = re.findall(r"INTERVAL :(\w+) (SECOND|MINUTE|HOUR|DAY)", source, re.I)
     lengths = [round(float(STRINGS[n]) * SECONDS[unit.upper()] * 1_000_000) for n, unit in intervals]
@@ -59,10 +62,13 @@ def results(statement: str, events: list[Event]) -> Iterator[tuple[str, Event]]:
         key = tuple(json.dumps(x) if isinstance(x := of_event(part, e), bool) else x for part in grouping)
         if None not in key and of_event(condition, e):
             by_key.setdefault(key, []).append(e)
+    if only:
+        by_key = {tuple(only["key"]): by_key.get(tuple(only["key"]), [])}
     for key, own in by_key.items():
         before = "none"
-        first, last = min(e["earliest"] for e in own), max(e["latest"] for e in own)
-        for end in range(first - (first - offset) % step, last + size + 2 * step, step):
+        first, last = min((e["earliest"] for e in own), default=0), max((e["latest"] for e in own), default=0)
+        ends = range(first - (first - offset) % step, last + size + 2 * step, step)
+        for end in [only["window_end"]] if only else ends:
             start = end - size
             touching = [e for e in own if e["earliest"] < end and e["latest"] >= start]
             sure = [e for e in touching if start <= e["earliest"] and e["latest"] < end]

@@ -308,10 +308,35 @@ paths:
         - {name: window_end, in: query, description: "A multiple of the view's step, after its `since`. By default, that of the newest final window.", schema: {$ref: "#/components/schemas/Time"}}
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/local"
+        - {name: fresh, in: query, description: "The open window, as `/v1/views/read` gives it. It goes with no other parameter.", schema: {type: boolean, default: false}}
       responses:
         "200":
           description: The result.
           content: {application/json: {schema: {$ref: "#/components/schemas/ViewResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/views/read:
+    post:
+      operationId: readViewsFresh
+      x-right: read
+      summary: Keys of any views in their open windows, with all saved events that their owners have. It waits for no final, and changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - $ref: "#/components/schemas/ViewKeys"
+                - type: object
+                  required: [keys]
+                  additionalProperties: false
+                  properties:
+                    keys: {$ref: "#/components/schemas/ViewKeys"}
+                    event: {type: [object, "null"], description: "The event that is being scored, as for `/v1/events`, but it needs no `sent`. It counts once, whether or not it has arrived. This call does not save it."}
+      responses:
+        "200":
+          description: A provisional result for each key, in the order given.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/ViewResult"}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/views/{view}/alerts:
@@ -990,6 +1015,15 @@ components:
         pairs: {$ref: "#/components/schemas/PairCounts"}
         totals: {$ref: "#/components/schemas/Totals"}
 
+    ViewKeys:
+      type: array
+      minItems: 1
+      maxItems: 256
+      items:
+        type: object
+        required: [view, key]
+        additionalProperties: false
+        properties: {view: {type: string}, key: {type: array, items: {type: [string, integer]}, description: One value for each column of GROUP BY.}}
     ViewResult:
       type: object
       required: [view, version, key, window_start, window_end, status, grade, values]
@@ -1008,7 +1042,7 @@ components:
           additionalProperties:
             type: object
             required: [value, low, high]
-            properties: {value: {type: integer}, low: {type: integer}, high: {type: integer}}
+            properties: {value: {type: [number, "null"]}, low: {type: [number, "null"]}, high: {type: [number, "null"]}}
         complete_before: {$ref: "#/components/schemas/CompleteBefore"}
 
     KeyTotals:

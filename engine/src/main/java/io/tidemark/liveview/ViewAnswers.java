@@ -1,6 +1,5 @@
 package io.tidemark.liveview;
 
-import io.tidemark.cluster.Schema.EndedView;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Schema;

@@ -1,6 +1,5 @@
 package io.tidemark.liveview;
 
-import io.tidemark.cluster.Schema.EndedView;
 import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Timing;

@@ -41,7 +41,8 @@ class FuzzCoverageTest {
             Answer.Events.class,
             Answer.Found.class,
             Answer.NotFound.class,
-            Answer.ViewResults.class);
+            Answer.ViewResults.class,
+            Answer.FreshResults.class);
   }
 
   @Test

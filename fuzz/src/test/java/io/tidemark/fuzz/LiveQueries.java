@@ -1,9 +1,11 @@
 package io.tidemark.fuzz;
 
+import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Follow;
+import io.tidemark.query.FreshKey;
 import io.tidemark.query.Query;
 import io.tidemark.query.QueryCodec;
 import io.tidemark.query.QuerySender;
@@ -130,6 +132,8 @@ final class LiveQueries implements FuzzTarget {
             new Query.KeyOfView(0, view.id(), key, Query.KeyOfView.NEWEST),
             new Query.KeyOfView(0, view.id(), key, view.firstEndMicros()),
             new Query.Alerts(0, view.id(), new AlertPosition(view.firstEndMicros(), key)),
+            new Query.FreshKeys(
+                0, List.of(new FreshKey(view.id(), key, Event.signal("in-hand", SeedSamples.KEY)))),
             new Query.Locate(0)));
     return queries.stream().map(LiveQueries::encode).toList();
   }

@@ -14,6 +14,9 @@ import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
+import io.tidemark.result.AlertGrade;
+import io.tidemark.result.Bounds;
+import io.tidemark.result.FreshResult;
 import io.tidemark.result.Grade;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Pair;
@@ -23,6 +26,8 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.result.Status;
 import io.tidemark.result.Totals;
+import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewResult;
 import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -30,6 +35,7 @@ import io.tidemark.wire.WireWriter;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -42,12 +48,16 @@ class CodecsTest {
   private static final ResultBlock BLOCK =
       new ResultBlock(3, WINDOW, Stage.TOTALS_FINAL, false, new byte[] {1, 2, 3});
 
+  private static final ViewKey VIEW_KEY = ViewKey.of(List.of("c81", 7L));
+
   private static final List<Query> QUERIES =
       List.of(
           new Query.Finals(1, WINDOW, Stage.FINAL, new KeyFilter(2, 6, List.of("m1", "m2"))),
           new Query.Changes(2, -3, KeyFilter.ALL, true),
           new Query.Window(3, WINDOW),
           new Query.Locate(9),
+          new Query.FreshKeys(
+              2, List.of(new FreshKey(7, VIEW_KEY, EVENT), new FreshKey(8, VIEW_KEY, null))),
           new Query.Pairs(5, "m42", WINDOW, Grade.LIKELY, null, null, 9, true, false),
           new Query.RecentTotals(3, List.of("m1", "m2"), Query.RecentTotals.OPEN, 30),
           new Query.Page(3, WINDOW, KeyFilter.only(List.of("m2")), "m1"),
@@ -74,6 +84,19 @@ class CodecsTest {
           new Answer.NotFound(WINDOW, WINDOW + 1, true),
           new Answer.NotFound(WINDOW, WINDOW + 1, false),
           new Answer.Large(WINDOW),
+          new Answer.FreshResults(
+              List.of(
+                  Optional.empty(),
+                  Optional.of(
+                      new FreshResult(
+                          new ViewResult(
+                              VIEW_KEY,
+                              WINDOW,
+                              Status.PROVISIONAL,
+                              AlertGrade.LIKELY,
+                              List.of(Bounds.of(4, 3, 5)),
+                              new ViewResult.Origin(2, List.of("n"), false)),
+                          WINDOW - 1)))),
           new Answer.Page(4, BLOCK, "m1"),
           new Answer.Page(4, BLOCK, null),
           new Answer.Digest(WINDOW, -1),

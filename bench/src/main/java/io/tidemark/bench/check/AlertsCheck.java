@@ -3,15 +3,13 @@ package io.tidemark.bench.check;
 import io.tidemark.bench.record.FailureKind;
 import io.tidemark.bench.record.Observations;
 import io.tidemark.bench.record.ReceivedAlerts;
+import io.tidemark.bench.traffic.EventRows;
 import io.tidemark.bench.traffic.GeneratedEvent;
 import io.tidemark.bench.workload.RunPlan;
-import io.tidemark.event.Event;
-import io.tidemark.event.Kind;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.result.ViewResult;
 import io.tidemark.time.Micros;
 import io.tidemark.views.View;
-import io.tidemark.views.ViewCatalog;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,25 +69,12 @@ final class AlertsCheck {
     GeneratedEvent draw = new GeneratedEvent(seen.traffic());
     for (CountedEvent event : events) {
       if (plan.settings().windowOf(event.midpointMicros()) == window) {
-        @Nullable Object[] columns = columnsOf(draw.at(event.serial()).toEvent());
-        columns[ViewCatalog.EVENT_TIME] = event.midpointMicros();
+        @Nullable Object[] columns =
+            EventRows.of(
+                draw.at(event.serial()).toEvent(), event.midpointMicros(), plan.settings());
         samples.forEach(sample -> sample.offer(event, columns));
       }
     }
-  }
-
-  private @Nullable Object[] columnsOf(Event event) {
-    List<@Nullable Object> fields = event.fields();
-    @Nullable Object[] columns = ViewCatalog.newRow();
-    columns[ViewCatalog.ID] = event.id();
-    columns[ViewCatalog.KEY] = event.key();
-    columns[ViewCatalog.KIND] = plan.settings().nameOf(event.kind());
-    columns[ViewCatalog.AMOUNT] = event.kind() == Kind.SIGNAL ? null : event.amount();
-    columns[ViewCatalog.DEVICE] = event.device();
-    for (int position = 0; position < fields.size(); position++) {
-      columns[ViewCatalog.FIRST_FIELD + position] = fields.get(position);
-    }
-    return columns;
   }
 
   /**

@@ -5,9 +5,11 @@ import io.tidemark.bench.traffic.BatchGenerator;
 import io.tidemark.bench.traffic.GeneratedBatch;
 import io.tidemark.bench.workload.RunPlan;
 import io.tidemark.client.BatchListener;
+import io.tidemark.event.Event;
 import io.tidemark.event.Receipts;
 import io.tidemark.time.Micros;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +23,18 @@ final class LoadProducer {
   private final BatchGenerator generator;
   private final ReceiptRecorder books;
   private final PairSampler sampler;
+  private final Optional<Scorer> scorer;
   private final int ticksBetweenSamples;
   private final AtomicLong open = new AtomicLong();
   private volatile boolean allSent;
 
-  LoadProducer(RegionClients site, Observations seen, ReceiptRecorder books, PairSampler sampler) {
+  LoadProducer(
+      RegionClients site,
+      Observations seen,
+      ReceiptRecorder books,
+      PairSampler sampler,
+      Optional<Scorer> scorer) {
+    this.scorer = scorer;
     this.site = site;
     this.books = books;
     this.sampler = sampler;
@@ -44,10 +53,16 @@ final class LoadProducer {
           tick % ticksBetweenSamples == 0 && !batches.isEmpty()
               ? tick / ticksBetweenSamples % batches.size()
               : -1;
+      List<Event> payments =
+          scorer.stream()
+              .flatMap(one -> batches.stream().map(one::choose))
+              .flatMap(List::stream)
+              .toList();
       WallClock.sleepUntil(plan.dueMicros(tick));
       for (int i = 0; i < batches.size(); i++) {
         send(batches.get(i), runs.get(i), i == sampled);
       }
+      scorer.ifPresent(one -> payments.forEach(one::score));
     }
     allSent = true;
   }

@@ -12,6 +12,7 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
@@ -30,6 +31,7 @@ public final class LoadRun implements AutoCloseable {
   private final RunPlan plan;
   private final List<ReceiptRecorder> books = new ArrayList<>();
   private final List<PairSampler> samplers = new ArrayList<>();
+  private final List<Scorer> scorers = new ArrayList<>();
   private final List<LoadProducer> producers = new ArrayList<>();
   private final List<LoadSubscriber> subscribers = new ArrayList<>();
   private final List<AlertRecorder> alerts = new ArrayList<>();
@@ -61,13 +63,15 @@ public final class LoadRun implements AutoCloseable {
         alerts.addAll(statements.follow(site.reader(), seen));
       }
       ProvisionalSampler.start(site, seen);
-      produce(site, new ReceiptRecorder(seen, site.part().region(), sharesClock, unknowns));
+      Optional<Scorer> scorer = statements.scorer(site, seen);
+      scorer.ifPresent(scorers::add);
+      produce(site, new ReceiptRecorder(seen, site.part().region(), sharesClock, unknowns), scorer);
     }
   }
 
-  private void produce(RegionClients site, ReceiptRecorder recorder) {
+  private void produce(RegionClients site, ReceiptRecorder recorder, Optional<Scorer> scorer) {
     PairSampler sampler = new PairSampler(site.reader(), seen);
-    LoadProducer producer = new LoadProducer(site, seen, recorder, sampler);
+    LoadProducer producer = new LoadProducer(site, seen, recorder, sampler, scorer);
     FutureTask<Void> task =
         new FutureTask<>(
             () -> {
@@ -126,6 +130,7 @@ public final class LoadRun implements AutoCloseable {
     return producers.stream().allMatch(LoadProducer::isDone)
         && alerts.stream().allMatch(AlertRecorder::isDone)
         && openSamples() == 0
+        && scorers.stream().allMatch(Scorer::isDone)
         && completeBeforeMicros() > seen.lastWindow();
   }
 
@@ -159,6 +164,7 @@ public final class LoadRun implements AutoCloseable {
       LockSupport.parkNanos(POLL_MICROS * 1000);
     }
     books.forEach(ReceiptRecorder::close);
+    scorers.forEach(Scorer::close);
     seen.failures()
         .add(
             FailureKind.MISSING_FINALS,

@@ -13,6 +13,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Runs a workload's statements before its load, and follows the cluster's views during it. */
@@ -54,6 +55,13 @@ public final class WorkloadStatements {
               .formatted(fields));
     }
     return new WorkloadStatements(client.fetchSchema().join(), begunMicros);
+  }
+
+  /** Empty unless the workload scores payments. */
+  Optional<Scorer> scorer(RegionClients site, Observations seen) {
+    return seen.plan().workload().shares().scored() > 0
+        ? Optional.of(new Scorer(site, schema, seen))
+        : Optional.empty();
   }
 
   /** Subscribes to the alerts of every view. */

@@ -20,6 +20,14 @@ public final class ProducerStatistics {
 
   public final long[] hotRefused = new long[Refusal.values().length];
 
+  /** How long scorers' reads took, those that succeeded and those that failed. */
+  public final Histogram freshRead = newHistogram();
+
+  public final Histogram failedFreshRead = newHistogram();
+
+  /** From a payment's sending until a read without it in hand had it. */
+  public final Histogram inFreshRead = newHistogram();
+
   /** Events of the whole run that were given up, because the cluster pushed back. */
   public long shed;
 
@@ -32,7 +40,10 @@ public final class ProducerStatistics {
   }
 
   public List<Histogram> histograms() {
-    return Stream.concat(Arrays.stream(ackByRegion), Stream.of(lateness, hotAck)).toList();
+    return Stream.concat(
+            Arrays.stream(ackByRegion),
+            Stream.of(lateness, hotAck, freshRead, failedFreshRead, inFreshRead))
+        .toList();
   }
 
   public Histogram ack() {
@@ -42,12 +53,12 @@ public final class ProducerStatistics {
   }
 
   public void add(ProducerStatistics other) {
-    for (int region = 0; region < ackByRegion.length; region++) {
-      ackByRegion[region].add(other.ackByRegion[region]);
+    List<Histogram> own = histograms();
+    for (int i = 0; i < own.size(); i++) {
+      own.get(i).add(other.histograms().get(i));
     }
-    lateness.add(other.lateness);
     Arrays.setAll(refused, code -> refused[code] + other.refused[code]);
-    hotAck.add(other.hotAck);
+
     Arrays.setAll(hotRefused, code -> hotRefused[code] + other.hotRefused[code]);
     offered += other.offered;
     saved += other.saved;

@@ -148,6 +148,14 @@ public final class BenchReport {
     alertLatencies();
     put(out, "authorization_final_ms", Latency.of(findings.authorizationFinal()));
     put(out, "provisional_ms", Latency.of(findings.provisional()));
+    if (workload.shares().scored() > 0) {
+      put(out, "fresh_read_ms", Latency.of(tally.freshRead));
+      put(out, "in_fresh_read_ms", Latency.of(tally.inFreshRead));
+      out.put(
+          "fresh_reads_per_s",
+          Math.round(tally.freshRead.getTotalCount() / plan.measuredSeconds()));
+      out.put("fresh_reads_failed", tally.failedFreshRead.getTotalCount());
+    }
     put(out, "stamp_width_ms", Latency.of(findings.stamps().widths()));
     ObjectNode byRegion = out.putObject("ack_ms_by_region");
     for (int region = 0; region < Workload.REGIONS; region++) {

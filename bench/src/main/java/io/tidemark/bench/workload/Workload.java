@@ -77,7 +77,8 @@ public record Workload(
       Range resendDelay,
       double late,
       Range lateAge,
-      double invalid) {}
+      double invalid,
+      double scored) {}
 
   /** The positions are those of {@code card} and {@code country} among the added fields. */
   public record Cards(int count, int cardPosition, int countryPosition) {}

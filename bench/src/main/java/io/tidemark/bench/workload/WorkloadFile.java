@@ -194,10 +194,14 @@ public final class WorkloadFile {
             file.has("resend_ms") ? range(file, "resend_ms") : new Range(0, millis(2000)),
             file.share("late_share", 0),
             file.has("late_ms") ? range(file, "late_ms") : new Range(millis(200), millis(5000)),
-            file.share("invalid_share", 0));
+            file.share("invalid_share", 0),
+            file.share("scored_share", 0));
     if (shares.authorization() * (1 + shares.paired()) > 1 + ROUNDING) {
       throw file.bad(
           "paired_share", "needs more signals than authorization_share leaves; lower one of them");
+    }
+    if (shares.scored() > 0 && !file.has("sql")) {
+      throw file.bad("scored_share", "needs views to read; name their statements in sql");
     }
     if (shares.late() + shares.invalid() > 1 + ROUNDING) {
       throw file.bad("late_share", "and invalid_share add up to more than 1");

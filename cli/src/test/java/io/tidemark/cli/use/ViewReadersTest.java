@@ -9,7 +9,10 @@ import io.tidemark.client.AlertStream;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
+import io.tidemark.client.ViewLookUp;
 import io.tidemark.client.ViewReader;
+import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
 import io.tidemark.result.Bounds;
@@ -114,6 +117,39 @@ class ViewReadersTest {
       assertThatThrownBy(() -> view.result(List.of(""), WAIT).join())
           .hasMessageContaining("[till, amount]");
       assertThatThrownBy(() -> client.view("absent")).isInstanceOf(TidemarkException.class);
+    }
+  }
+
+  @Test
+  void aScorerCountsEachPaymentOnceAndFollowsANewVersion() throws IOException {
+    String sql =
+        """
+        CREATE OR REPLACE VIEW scored AS SELECT device, COUNT(*) AS %s
+        FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
+        GROUP BY device, window_start, window_end""";
+    sql(sql.formatted("n"));
+    try (TidemarkClient client = connect()) {
+      ViewReader view = client.view("scored");
+      List<ViewLookUp> keys = List.of(view.key("scored"), view.key("unused"));
+      for (long count = 1; count <= 4; count++) {
+        Event payment = Event.authorization("p" + count, "scored" + count, 5).withDevice("scored");
+        CompletableFuture<Receipt> receipt = client.send(payment);
+        assertThat(client.fresh(keys, payment).join())
+            .extracting(one -> one.value("n").value().longValue())
+            .containsExactly(count, 0L);
+        assertThat(receipt.join()).isInstanceOf(Receipt.Saved.class);
+        long saved = count;
+        SharedClusters.await(
+            () -> view.fresh(List.of("scored")).join().value("n").value().longValue() == saved);
+      }
+      assertThatThrownBy(() -> client.fresh(List.of(view.key(7))))
+          .hasMessageContaining("'device' must be");
+
+      sql(sql.formatted("renamed"));
+      assertThat(client.fresh(keys).join().get(0).result().named()).containsOnlyKeys("renamed");
+      sql("DROP VIEW scored");
+      assertThatThrownBy(() -> client.fresh(keys).join())
+          .hasMessageContaining("replaced or dropped");
     }
   }
 

@@ -72,4 +72,14 @@ record OpenApiDescription(JsonNode root) {
           .isEmpty();
     }
   }
+
+  /** Returns the body, if it is what that operation gives with a 200. */
+  JsonNode checked(String operation, JsonNode value) {
+    check(
+        operations().stream().filter(one -> one.id().equals(operation)).findFirst().orElseThrow(),
+        200,
+        operation.equals("streamAlerts") ? "text/event-stream" : "application/json",
+        List.of(value));
+    return value;
+  }
 }

@@ -43,7 +43,7 @@ class ViewCallsTest {
   void aViewIsMadeReadFollowedAndDropped() {
     SavedEventsFixture.runSql(node, SQL);
     JsonNode first =
-        described(
+        description.checked(
             "getViewResult",
             other
                 .get(VIEW + "/keys/idle/1?wait=60s&window_end=" + (since() + Micros.SECOND))
@@ -64,11 +64,12 @@ class ViewCallsTest {
     }
     SavedEventsFixture.save(node, events);
     String path = VIEW + "/keys/a%2Fb/-5?window_end=" + end;
-    assertThat(described("getViewResult", other.get(path).json()).get("status").asText())
+    assertThat(description.checked("getViewResult", other.get(path).json()).get("status").asText())
         .isEqualTo("provisional");
     node.call("DELETE", "/v1/holds/spree", "");
 
-    JsonNode straddling = described("getViewResult", other.get(path + "&wait=60s").json());
+    JsonNode straddling =
+        description.checked("getViewResult", other.get(path + "&wait=60s").json());
     assertThat(straddling)
         .isEqualTo(
             HttpTestClient.parse(
@@ -84,7 +85,8 @@ class ViewCallsTest {
     List<HttpTestClient.SentEvent> alerts = node.firstEvents(99, stream);
     assertThat(alerts.get(0).data()).isEqualTo(straddling);
     assertThat(
-            alerts.stream().map(alert -> summary(described("streamAlerts", alert.data()), start)))
+            alerts.stream()
+                .map(alert -> summary(description.checked("streamAlerts", alert.data()), start)))
         .containsExactly("1 a/b likely", "1 z certain", "2 a/b certain", "3 a/b none", "3 z none");
     assertThat(other.firstEvents(99, stream, "Last-Event-ID", alerts.get(0).id()))
         .isEqualTo(alerts.subList(1, 5));
@@ -133,7 +135,7 @@ class ViewCallsTest {
 
     List<HttpTestClient.SentEvent> alerts = events.subList(0, events.size() - 1);
     assertThat(alerts)
-        .map(alert -> describe(described("streamAlerts", alert.data())))
+        .map(alert -> describe(description.checked("streamAlerts", alert.data())))
         .containsExactly(
             "1 former certain", "2 former none", "2 latter certain", "2 latter none closing");
     assertThat(events.get(4).data().path("code").asText()).isEqualTo("not-found");
@@ -213,17 +215,5 @@ class ViewCallsTest {
             (alert.get("window_end").asLong() - start) / Micros.SECOND,
             alert.at("/key/0").asText(),
             alert.get("grade").asText());
-  }
-
-  private JsonNode described(String operation, JsonNode value) {
-    description.check(
-        description.operations().stream()
-            .filter(one -> one.id().equals(operation))
-            .findFirst()
-            .orElseThrow(),
-        200,
-        operation.equals("streamAlerts") ? "text/event-stream" : "application/json",
-        List.of(value));
-    return value;
   }
 }

@@ -280,7 +280,9 @@ public final class HttpConnection extends ChannelDuplexHandler {
 
   private boolean isRead() {
     return request != null
-        && (request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD) || (admitted != null && admitted.onlyReads()));
+        && (request.method().equals(HttpMethod.GET)
+            || request.method().equals(HttpMethod.HEAD)
+            || (admitted != null && admitted.onlyReads()));
   }
 
   /** Only a read may be refused once it is done. Receipts are paid for as their events are read. */

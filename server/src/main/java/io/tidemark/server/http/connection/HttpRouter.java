@@ -1,7 +1,5 @@
 package io.tidemark.server.http.connection;
 
-import java.util.Optional;
-import io.tidemark.server.runtime.Permission;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -13,9 +11,11 @@ import io.tidemark.server.http.call.RequestBody;
 import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.limits.Lease;
 import io.tidemark.server.runtime.Caller;
+import io.tidemark.server.runtime.Permission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpRouter {
   /** {@code onlyReads} if the right to read is enough for it, whatever its method. */
-record Admitted(HttpRoute.Endpoint endpoint, HttpCall call, boolean onlyReads) {}
+  record Admitted(HttpRoute.Endpoint endpoint, HttpCall call, boolean onlyReads) {}
 
   /** Serves the requests for which there is no route, and judges their tokens. */
   public interface Fallback {

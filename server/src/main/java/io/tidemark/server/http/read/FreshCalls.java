@@ -74,7 +74,8 @@ public final class FreshCalls {
         false);
   }
 
-  private CompletableFuture<HttpReply> read(HttpCall call, Function<Schema, Request> parse, boolean isList) {
+  private CompletableFuture<HttpReply> read(
+      HttpCall call, Function<Schema, Request> parse, boolean isList) {
     return ViewCalls.withNewest(
         engine,
         schema -> {
@@ -86,9 +87,12 @@ public final class FreshCalls {
                     Answer failure = over.failure();
                     if (failure == null) {
                       return CompletableFuture.completedFuture(
-                          HttpReply.of(200, HttpReply.JSON, print(request, over.results(), isList)));
+                          HttpReply.of(
+                              200, HttpReply.JSON, print(request, over.results(), isList)));
                     } else if (failure.equals(AlertSubscription.OVER)) {
-                      return newerThan(schema).thenComposeAsync(newer -> read(call, parse, isList), call.connectionThread());
+                      return newerThan(schema)
+                          .thenComposeAsync(
+                              newer -> read(call, parse, isList), call.connectionThread());
                     }
                     throw requireNonNull(EngineGateway.problemOf(failure));
                   },
