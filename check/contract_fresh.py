@@ -27,7 +27,9 @@ def create(v: Visitor) -> dict[str, int]:
 
 def score(v: Visitor, node: str, payment: Json, is_in_hand: bool) -> web.Reply:
     keys = [{"view": name, "key": [payment[column] for column in columns]} for name, (_, columns) in VIEWS.items()]
-    return v.cluster.call(node, "/v1/views/read", "POST", {"keys": keys, "event": payment if is_in_hand else None}, timeout=2)
+    return v.cluster.call(
+        node, "/v1/views/read", "POST", {"keys": keys, "event": payment if is_in_hand else None}, timeout=2
+    )
 
 
 class Scorers:
@@ -43,7 +45,9 @@ class Scorers:
         pick = self.pick
         earliest = now() - pick.randrange(600 * MS)
         stamp = pick.choice([{}, {}, {"earliest": earliest, "latest": earliest + pick.randrange(500 * MS)}])
-        event: Json = self.v.event(f"m{pick.randrange(5)}", amount=pick.randrange(-300, 900), card=pick.choice(CARDS), **stamp)
+        event: Json = self.v.event(
+            f"m{pick.randrange(5)}", amount=pick.randrange(-300, 900), card=pick.choice(CARDS), **stamp
+        )
         return event
 
     def pay(self) -> None:
@@ -53,13 +57,17 @@ class Scorers:
         self.payments.append(self.payment())
 
     def flood(self) -> None:
-        self.v.post([self.v.event(f"m{n % 100}") for n in range(500)], self.pick.choice(self.v.cluster.names), timeout=0.3)
+        self.v.post(
+            [self.v.event(f"m{n % 100}") for n in range(500)], self.pick.choice(self.v.cluster.names), timeout=0.3
+        )
 
     def score(self) -> None:
         payment = self.pick.choice(self.payments[-self.pick.choice([1, 2, 4, 30]) :])
         is_in_hand = self.pick.random() < 0.7
         reply = score(self.v, self.pick.choice(self.v.cluster.names), payment, is_in_hand)
-        self.read.append({"reply": reply, "at": now(), "card": payment["card"], "in_hand": payment if is_in_hand else None})
+        self.read.append(
+            {"reply": reply, "at": now(), "card": payment["card"], "in_hand": payment if is_in_hand else None}
+        )
 
 
 def through_faults(v: Visitor) -> Evidence:
@@ -80,7 +88,10 @@ def through_faults(v: Visitor) -> Evidence:
         known = [r for r in records if r["card"] == each["card"] and users.sent_at[r["id"]] <= each["at"]]
         for got in each["reply"].body:
             statement = VIEWS[got["view"]][0]
-            yield reference.is_right(statement, since[got["view"]], got, known, ["card"], each["in_hand"]), (each, got, known)
+            yield (
+                reference.is_right(statement, since[got["view"]], got, known, ["card"], each["in_hand"]),
+                (each, got, known),
+            )
 
 
 def under_a_hold(v: Visitor) -> Evidence:

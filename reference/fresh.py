@@ -16,7 +16,9 @@ def identity(event: Event) -> tuple[str, str, str]:
     return event["key"], event["kind"], event["id"]
 
 
-def result(statement: str, since: int, got: Event, records: list[Event], fields: list[str], in_hand: Event | None) -> Event:
+def result(
+    statement: str, since: int, got: Event, records: list[Event], fields: list[str], in_hand: Event | None
+) -> Event:
     """For an owner that has just these records. Without its own stamp, the event in hand lies in the last step."""
     events = list(counted(records, fields))
     if in_hand and identity(in_hand) not in map(identity, records):
@@ -34,8 +36,10 @@ def choices(got: Event, records: list[Event]) -> Iterator[list[Event]]:
             yield [*owed, *some]
 
 
-def is_right(statement: str, since: int, got: Event, records: list[Event], fields: list[str], in_hand: Event | None) -> bool:
-    """`records` must include all copies of the key's events and of the one in hand that were saved before the answer."""
+def is_right(
+    statement: str, since: int, got: Event, records: list[Event], fields: list[str], in_hand: Event | None
+) -> bool:
+    """`records` has all copies that were saved before the answer, of the key's events and of the one in hand."""
     claimed = {name: value for name, value in got.items() if name != "complete_before"}
     return got["complete_before"] < got["window_end"] and any(
         result(statement, since, got, some, fields, in_hand) == claimed for some in choices(got, records)

@@ -2,7 +2,6 @@ package io.tidemark.bench.load;
 
 import static java.util.Objects.requireNonNull;
 
-import io.prometheus.metrics.core.metrics.Histogram;
 import io.tidemark.bench.record.Observations;
 import io.tidemark.bench.record.ProducerStatistics;
 import io.tidemark.bench.traffic.EventRows;
@@ -35,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**

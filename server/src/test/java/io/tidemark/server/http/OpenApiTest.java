@@ -21,8 +21,9 @@ class OpenApiTest {
         JsonNode result = node.firstEvents(1, path + "?from=0").get(0).data();
         description.check(
             operation, 200, node.call("HEAD", path, "").header("Content-Type"), List.of(result));
-      } else if (operation.path().contains("{view}")) {
-        // There is no such view here. ViewCallsTest holds these calls to their description.
+      } else if (operation.path().startsWith("/v1/views/")) {
+        // There is no such view here. ViewCallsTest and FreshCallsTest hold these calls to their
+        // description.
         assertThat(callUntilAvailable(operation, path).problem()).isEqualTo("404 not-found");
       } else if (operation.id().equals("found")) {
         assertThat(callUntilAvailable(operation, path).problem()).isEqualTo("409 already-founded");
@@ -129,6 +130,7 @@ class OpenApiTest {
           "{\"dry_run\": true, \"nodes\": [{\"name\": \"n\", \"region\": \"tokyo\", \"peer\": \"h:2\", \"client\": \"h:1\"}]}";
       case "declareGone" -> "{\"dry_run\": true, \"repeated\": true, \"nodes\": [\"london-0\"]}";
       case "removeMembers" -> "{\"dry_run\": true, \"nodes\": [\"london-0\"]}";
+      case "readViewsFresh" -> "[{\"view\": \"absent\", \"key\": [\"m42\"]}]";
       case "found" -> "{\"code\": \"3f9a-07c1\"}";
       case "breakClock" -> "{\"jump_ms\": 0}";
       case "adoptFolder" -> "{\"code\": \"0000-0000\"}";
