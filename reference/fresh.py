@@ -9,6 +9,7 @@ from itertools import combinations
 
 from expressions import Event
 from results import counted, midpoint
+
 from views import plain, results
 
 
