@@ -4,6 +4,7 @@ import importlib
 import random
 import time
 from functools import partial
+from typing import Any
 
 import web
 from contract_views import Evidence, Json, fail_in_turn, repeating, run_sql, view
@@ -25,7 +26,7 @@ def create(v: Visitor) -> dict[str, int]:
     return run_sql(v.cluster, ";".join(["ALTER TABLE events ADD card STRING", *(sql for sql, _ in VIEWS.values())]))
 
 
-def score(v: Visitor, node: str, payment: Json, is_in_hand: bool) -> web.Reply:
+def score(v: Visitor, node: str, payment: Json, is_in_hand: bool) -> Any:
     keys = [{"view": name, "key": [payment[column] for column in columns]} for name, (_, columns) in VIEWS.items()]
     return v.cluster.call(
         node, "/v1/views/read", "POST", {"keys": keys, "event": payment if is_in_hand else None}, timeout=2

@@ -15,11 +15,13 @@ import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A part's clients. Each has a thread, so that receipts and results never wait for each other.
- */
+/** A part's clients. Each has a thread, so that receipts and results never wait for each other. */
 public record RegionClients(
-    LoadPart part, TidemarkClient sender, TidemarkClient reader, int gatewaysInRegion, ClientConfig readerConfig)
+    LoadPart part,
+    TidemarkClient sender,
+    TidemarkClient reader,
+    int gatewaysInRegion,
+    ClientConfig readerConfig)
     implements AutoCloseable {
   private static final int MAX_BYTES_IN_FLIGHT = 512 << 20;
 
@@ -66,7 +68,8 @@ public record RegionClients(
             part,
             TidemarkClient.connect(config(gateways.isEmpty() ? nodes : gateways, part, access)),
             TidemarkClient.connect(config(nodes, part, access)),
-            gateways.size(), config(nodes, part, access));
+            gateways.size(),
+            config(nodes, part, access));
     site.sender.warmUp().runAfterBoth(site.reader.warmUp(), () -> {}).join();
     return site;
   }

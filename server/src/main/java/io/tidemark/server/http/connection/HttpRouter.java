@@ -60,7 +60,8 @@ public final class HttpRouter {
               new RequestBody(route.maxBodyBytes(), HttpUtil.getContentLength(request, 0L), lease);
           return new Admitted(
               guard.logged(route, request.uri(), client),
-              new HttpCall(caller, named, target.query(), request.headers(), body, lease, thread), route.permission().equals(Optional.of(Permission.READ)));
+              new HttpCall(caller, named, target.query(), request.headers(), body, lease, thread),
+              route.permission().equals(Optional.of(Permission.READ)));
         };
     List<String> allowed = new ArrayList<>();
     for (HttpRoute route : routes) {
