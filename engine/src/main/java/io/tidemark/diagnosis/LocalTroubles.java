@@ -113,6 +113,14 @@ final class LocalTroubles {
         "overloaded, so some events are refused at ",
         new Step("Send less, spread producers over more nodes, or use larger machines."));
     add(
+        "link-full",
+        Kind.LINK_FULL,
+        "the network carries too little, so finals may be late, from ",
+        new Step("Look at the bandwidth and the lost packets on that path."),
+        new Step(
+            "If it has room, let TCP's buffers grow at both ends, and restart the nodes in turn:",
+            "sysctl -w net.ipv4.tcp_wmem='4096 16384 33554432' net.ipv4.tcp_rmem='4096 131072 33554432'"));
+    add(
         "cold-store",
         Kind.COLD_STORE,
         "the cold store fails or lags at ",

@@ -31,6 +31,9 @@ final class Copier {
   /** However slow answers have been, a silent source is given up after this many usual limits. */
   private static final int MAX_PATIENCE = 16;
 
+  /** An answer may wait for a new connection, and then for TCP's slow start. */
+  private static final int ROUND_TRIPS_TO_ANSWER = 8;
+
   /**
    * A source drops requests beyond twice as many, and would be taken for silent. Each answer also
    * waits in memory until it is written.
@@ -204,7 +207,7 @@ final class Copier {
         (plan.urgency().speed - 1L) * host.tuning().get(SizeLimit.HISTORY_REPLY_BYTES);
     long usual =
         context.paced(Context.ANSWER_MICROS)
-            + 2 * sources.roundTripMicros(plan.source())
+            + ROUND_TRIPS_TO_ANSWER * sources.roundTripMicros(plan.source())
             + extraBytes * Micros.SECOND / recentBytesPerSecond();
     return Math.max(usual, Math.min(MAX_PATIENCE * usual, 2 * lastAnswerMicros));
   }

@@ -522,7 +522,8 @@ public final class History {
 
   /** A disk that can't be read just now gives an empty excerpt. */
   private void answer(int asker, SeriesId id, Fetch fetch) {
-    if (openFetches >= MAX_OPEN_FETCHES) {
+    if (openFetches >= MAX_OPEN_FETCHES
+        || host.network().bulkBacklogBytes(asker) > host.busyLinkBytes()) {
       return;
     }
     openFetches++;
@@ -543,7 +544,7 @@ public final class History {
 
   private void send(int asker, byte[] excerpt) {
     openFetches--;
-    host.network().send(asker, excerpt, excerpt.length);
+    host.network().sendBulk(asker, excerpt);
   }
 
   private void tick() {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The symptoms that leave a node ready. Only a survey asks for them. */
@@ -108,7 +109,14 @@ record Warnings(
                         .formatted(view.getKey(), view.getValue() / Micros.SECOND)));
   }
 
-  private static void addLinks(LinkHealth links, List<Symptom> found) {
+  private String names(List<Integer> nodes) {
+    return nodes.stream()
+        .limit(MAX_LANES_NAMED)
+        .map(host.layout().cluster()::name)
+        .collect(Collectors.joining(", "));
+  }
+
+  private void addLinks(LinkHealth links, List<Symptom> found) {
     long leftMicros = links.certificateLeftMicros();
     if (leftMicros < 0) {
       found.add(Kind.CERTIFICATE_EXPIRED.of("Its certificate has expired."));
@@ -117,6 +125,12 @@ record Warnings(
           Kind.CERTIFICATE_EXPIRING.of(
               "Its certificate, or its authority's, ends in %d h."
                   .formatted(24 * leftMicros / DAY_MICROS)));
+    }
+    if (!links.fullLinks().isEmpty()) {
+      found.add(
+          Kind.LINK_FULL.of(
+              "Its messages to %s have been queueing for seconds."
+                  .formatted(names(links.fullLinks()))));
     }
     for (LinkHealth.DialFailure how : LinkHealth.DialFailure.values()) {
       List<Integer> peers =

@@ -51,7 +51,9 @@ public record Symptom(Kind kind, String text, String subject, List<Integer> node
     CERTIFICATE_EXPIRED(false),
     CERTIFICATE_EXPIRING(false),
     /** The subject names a {@code DialFailure}, and the nodes are the peers. */
-    DIAL_FAILED(false);
+    DIAL_FAILED(false),
+    /** Its messages to some peers keep waiting. */
+    LINK_FULL(false);
 
     private final boolean makesUnready;
 

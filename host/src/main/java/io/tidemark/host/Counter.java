@@ -52,6 +52,8 @@ public enum Counter {
   TAIL_PROBES("Tiny messages to near nodes, sent so that TCP would notice a lost packet at once."),
   SPARE_BYTES_SENT("Bytes that were also sent on a spare connection, in case a packet was lost."),
   SPARE_FIRST_ARRIVALS("Copies on spare connections that came before their originals."),
+  BULK_BYTES_SENT("Bytes of snapshots and history that went to other nodes, apart from live ones."),
+  STRIPED_BYTES_SENT("Live bytes that took a further connection, since a far one was full."),
   CALLS_DENIED("Calls without a known token, or with one that lacks the right."),
   MALFORMED_MESSAGES("Messages from other nodes that could not be read.");
 

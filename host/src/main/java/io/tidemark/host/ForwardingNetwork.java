@@ -49,7 +49,9 @@ public final class ForwardingNetwork implements Network {
     /** To a proxy: the destination, the payload's size, and the message. */
     FORWARD,
     /** From a proxy: the node that it had the message from, and the message. */
-    FORWARDED;
+    FORWARDED,
+    /** As {@link #FORWARD}, and the proxy passes it on as bulk. */
+    FORWARD_BULK;
 
     WireWriter message(int capacity) {
       return MessageTopic.LINK.message(HEADER_BYTES + capacity).int8(ordinal());
@@ -130,6 +132,22 @@ public final class ForwardingNetwork implements Network {
     }
   }
 
+  /** Bulk follows the route of the live messages, which ask for it and so find a broken link. */
+  @Override
+  public void sendBulk(int to, Slices message, int payloadBytes) {
+    int hop = isPeer(to) ? link(to).firstHop : to;
+    if (isDirect(hop, to, message)) {
+      transport.sendBulk(to, message, payloadBytes);
+    } else {
+      transport.sendBulk(hop, wrap(Kind.FORWARD_BULK, to, message, payloadBytes), payloadBytes);
+    }
+  }
+
+  @Override
+  public long bulkBacklogBytes(int to) {
+    return transport.bulkBacklogBytes(link(to).firstHop);
+  }
+
   @Override
   public void expedite(int to) {
     transport.expedite(link(to).firstHop);
@@ -173,12 +191,12 @@ public final class ForwardingNetwork implements Network {
       case PING -> sendBy(hop, from, Kind.PONG);
       case PONG -> onPong(hop, link(from));
       case USE_ROUTE -> use(hop, link(from));
-      case FORWARD, FORWARDED -> {
+      case FORWARD, FORWARD_BULK, FORWARDED -> {
         int other = in.natural();
         if (hop != from || other == hop) {
           throw new MalformedException("A detour must lead through exactly one other node.");
-        } else if (isPeer(other) && kind == Kind.FORWARD) {
-          forward(from, other, in);
+        } else if (isPeer(other) && kind != Kind.FORWARDED) {
+          forward(from, other, kind == Kind.FORWARD_BULK, in);
         } else if (isPeer(other)) {
           receive(hop, other, in.bytes(), engine);
         }
@@ -187,12 +205,16 @@ public final class ForwardingNetwork implements Network {
   }
 
   /** The proxy names the sender, whom the transport has authenticated. No node names itself. */
-  private void forward(int from, int to, WireReader in) {
+  private void forward(int from, int to, boolean isBulk, WireReader in) {
     int payloadBytes = in.natural();
     byte[] message = in.bytes();
-    if (transport.backlogBytes(to) < host.busyLinkBytes()) {
+    if (isBulk || transport.backlogBytes(to) < host.busyLinkBytes()) {
       WireWriter out = Kind.FORWARDED.message(message.length).varint(from).bytes(message);
-      transport.send(to, out.toBytes(), Math.min(payloadBytes, message.length));
+      if (isBulk) {
+        transport.sendBulk(to, Slices.of(out), Math.min(payloadBytes, message.length));
+      } else {
+        transport.send(to, out.toBytes(), Math.min(payloadBytes, message.length));
+      }
       host.counters().add(Counter.MESSAGES_FORWARDED, 1);
     }
   }
@@ -306,12 +328,20 @@ public final class ForwardingNetwork implements Network {
   }
 
   private void sendBy(int hop, int to, Slices message, int payloadBytes) {
-    if (hop == to || message.sizeBytes() > MAX_MESSAGE_BYTES - HEADER_BYTES) {
+    if (isDirect(hop, to, message)) {
       transport.send(to, message, payloadBytes);
     } else {
-      WireWriter head = Kind.FORWARD.message(0).varint(to).varint(payloadBytes);
-      transport.send(hop, Slices.of(head.varint(message.sizeBytes())).add(message), payloadBytes);
+      transport.send(hop, wrap(Kind.FORWARD, to, message, payloadBytes), payloadBytes);
     }
+  }
+
+  private static boolean isDirect(int hop, int to, Slices message) {
+    return hop == to || message.sizeBytes() > MAX_MESSAGE_BYTES - HEADER_BYTES;
+  }
+
+  private static Slices wrap(Kind kind, int to, Slices message, int payloadBytes) {
+    WireWriter head = kind.message(0).varint(to).varint(payloadBytes);
+    return Slices.of(head.varint(message.sizeBytes())).add(message);
   }
 
   private long roundTripMicros(int hop, int to) {

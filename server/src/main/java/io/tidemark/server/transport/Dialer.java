@@ -13,6 +13,7 @@ import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,12 +26,24 @@ final class Dialer {
   /** To all peers together. Each takes a file at both ends. */
   private static final int MAX_SPARES = 128;
 
+  private static final int MAX_STRIPES = 256;
+
+  /** How many more connections of one kind may be opened. */
+  private static final class Allowance {
+    int left;
+
+    Allowance(int left) {
+      this.left = left;
+    }
+  }
+
   private final PeerNetwork network;
   private final PeerSetup setup;
   private final Bootstrap bootstrap;
   private final ConnectTimeouts timeouts = new ConnectTimeouts();
+  private final Allowance spares = new Allowance(MAX_SPARES);
+  private final Allowance stripes = new Allowance(MAX_STRIPES);
   private int unreachable;
-  private int spares;
 
   Dialer(PeerNetwork network, PeerSetup setup) {
     this.network = network;
@@ -53,20 +66,30 @@ final class Dialer {
     }
   }
 
-  /** Nobody is told of a failure: the connection works without spares, and asks again. */
-  void dialSpare(PeerConnection original) {
+  /** The user is offered the connection once it has been greeted. */
+  void dialSpare(PeerConnection original, Predicate<PeerConnection> user) {
+    dialBeside(original, spares, user);
+  }
+
+  void dialStripe(PeerConnection original, Predicate<PeerConnection> user) {
+    dialBeside(original, stripes, user);
+  }
+
+  /** Nobody is told of a failure: the connection works alone too, and asks again. */
+  private void dialBeside(
+      PeerConnection original, Allowance allowance, Predicate<PeerConnection> user) {
     resolve(
         setup.addresses().peer(original.peer()),
         address -> {
-          if (!address.isUnresolved() && spares < MAX_SPARES && original.channel().isActive()) {
-            spares++;
-            open(original.peer(), address, 0, original::newSpare)
+          if (!address.isUnresolved() && allowance.left > 0 && original.channel().isActive()) {
+            allowance.left--;
+            open(original.peer(), address, 0, channel -> original.newSpare(channel, user))
                 .addListener(
                     (ChannelFuture attempt) -> {
                       if (attempt.isSuccess()) {
-                        attempt.channel().closeFuture().addListener(closed -> spares--);
+                        attempt.channel().closeFuture().addListener(closed -> allowance.left++);
                       } else {
-                        setup.loop().execute(() -> spares--);
+                        setup.loop().execute(() -> allowance.left++);
                       }
                     });
           }

@@ -39,6 +39,14 @@ final class LinkMemory {
             && memory.heldBytes(Use.LINKS) < 2 * memory.ceilingBytes(Use.LINKS));
   }
 
+  /** Bulk leaves half of the room to live messages. Each link may have one message of any size. */
+  boolean hasRoomForBulk(PeerLink link, long allBulkBytes) {
+    long backlogBytes = link.bulkBacklogBytes();
+    long ceilingBytes = memory.ceilingBytes(Use.LINKS);
+    return backlogBytes == 0
+        || (backlogBytes < ceilingBytes / 4 && allBulkBytes < ceilingBytes / 2);
+  }
+
   /** Whether so much may be kept for copies, which must leave most of the room to messages. */
   boolean canSpare(int bytes) {
     return memory.heldBytes(Use.LINKS) + bytes < memory.roomBytes(Use.LINKS) / 3;

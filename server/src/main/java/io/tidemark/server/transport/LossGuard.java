@@ -19,24 +19,22 @@ final class LossGuard {
   /** A message of no topic, which the receiver drops. */
   static final byte PROBE = -1;
 
-  /** Up to this measured round trip, TCP's own repair is quick enough. */
-  private static final long NEAR_MICROS = 10 * Micros.MILLI;
-
   /**
    * A node probes for this long after it has lost a packet to some near peer. Acknowledgements are
    * mostly delayed, so probes nearly double a hub's packets while finals wait.
    */
   private static final long LOSS_MEMORY_MICROS = 60 * Micros.SECOND;
 
-  /** A link whose packets wait for longer is overloaded, and copies would only add to that. */
-  private static final long MAX_QUEUE_MICROS = 100 * Micros.MILLI;
+  /** Both ends' spares and stripes, and half as many again that are closing. */
+  private static final int MAX_ATTACHED =
+      3 * (Spares.MAX_CONNECTIONS + 2 * StripedWriter.MAX_STRIPES);
 
   private final PeerNetwork network;
   private final PeerConnection connection;
   private final TailProbe probe;
   private final StreamMerge merge;
 
-  /** The spares that either end has dialled. */
+  /** The spares and stripes that either end has dialled. */
   private final List<PeerConnection> attached = new ArrayList<>(0);
 
   private @Nullable Spares spares;
@@ -65,12 +63,12 @@ final class LossGuard {
   /** A final waits for what has been flushed. */
   void expedite(long nowMicros) {
     TcpState state = connection.tcpState();
-    if (state.roundTripMicros() <= NEAR_MICROS) {
+    if (!state.isFar()) {
       if (nowMicros - network.nearLossAtMicros() < LOSS_MEMORY_MICROS) {
         probe.watch();
       }
       return;
-    } else if (state.queueMicros() > MAX_QUEUE_MICROS) {
+    } else if (state.isOverloaded()) {
       return;
     }
     if (spares == null) {
@@ -83,7 +81,7 @@ final class LossGuard {
 
   /** Call it once a second. Idle spares close by themselves. */
   void age(TcpState state) {
-    if (state.losses() > losses && state.roundTripMicros() <= NEAR_MICROS) {
+    if (state.losses() > losses && !state.isFar()) {
       network.noteNearLoss();
     }
     losses = state.losses();
@@ -92,13 +90,10 @@ final class LossGuard {
     }
   }
 
-  /** Returns whether it takes a spare that has been greeted. */
+  /** Returns whether it takes a spare or a stripe that has been greeted. */
   boolean attach(PeerConnection spare) {
     attached.removeIf(other -> !other.channel().isActive());
-    return connection.channel().isActive()
-        && attached.size() < 3 * Spares.MAX_CONNECTIONS
-        && (!spare.dialed() || (spares != null && spares.add(spare)))
-        && attached.add(spare);
+    return connection.channel().isActive() && attached.size() < MAX_ATTACHED && attached.add(spare);
   }
 
   void takeOriginal(ByteBuf bytes) {

@@ -16,12 +16,14 @@ import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.runtime.Sockets;
 import io.tidemark.wire.MalformedException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One TCP connection to a peer: the dialer's hello, the other's hello, the history of changes from
  * whichever has the newer layout, and then messages both ways. A {@linkplain Spares spare} is
- * greeted in the same way, and then carries only copies, from its dialer.
+ * greeted in the same way, and then carries only copies, from its dialer. So is a {@linkplain
+ * StripedWriter stripe}, which carries only pieces.
  */
 final class PeerConnection extends ChannelInboundHandlerAdapter {
   static final int UNKNOWN = -1;
@@ -43,11 +45,15 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private final long number = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   private final LossGuard guard;
   private final ConnectionWatch watch = new ConnectionWatch();
+  private final WideLink live;
+  private final BulkLink bulk;
+  private final LinkReader reader = new LinkReader(this::deliver, this::deliverBulk);
   private long numberAtPeer = PeerHello.NO_CONNECTION;
 
-  /** The connection whose spare this is. */
+  /** The connection whose spare or stripe this is. */
   private @Nullable PeerConnection original;
 
+  private Predicate<PeerConnection> user = spare -> true;
   private boolean carriesCopies;
   private int peer;
   private @Nullable PeerLink link;
@@ -73,6 +79,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     this.peer = peer;
     dialed = peer != UNKNOWN;
     guard = new LossGuard(network, this, this::read);
+    live = new WideLink(network, this);
+    bulk = new BulkLink(network, this);
     Sockets.giveUpAfter(channel, UNACKNOWLEDGED_MILLIS);
     channel
         .config()
@@ -83,10 +91,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
             new AdaptiveRecvByteBufAllocator(2 << 10, 4 << 10, 256 << 10).maxMessagesPerRead(4));
   }
 
-  /** A spare for this connection, on a channel that is being dialled. */
-  PeerConnection newSpare(Channel dialled) {
+  /** A spare or a stripe for this connection, on a channel that is being dialled. */
+  PeerConnection newSpare(Channel dialled, Predicate<PeerConnection> user) {
     var spare = new PeerConnection(network, dialled, peer);
     spare.original = this;
+    spare.user = user;
     return spare;
   }
 
@@ -101,6 +110,29 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   LossGuard guard() {
     return guard;
+  }
+
+  WideLink live() {
+    return live;
+  }
+
+  BulkLink bulk() {
+    return bulk;
+  }
+
+  /** Whether it is some link's connection, and no spare or stripe. */
+  boolean isMain() {
+    return link != null;
+  }
+
+  /** What is kept against lost packets, and what has come before its turn. */
+  long heldBytes() {
+    return guard.heldBytes() + reader.heldBytes();
+  }
+
+  /** It is in use, although nothing may be sent on it. Its stripes would close with it. */
+  void keepOpen() {
+    quietSeconds = 0;
   }
 
   TcpState tcpState() {
@@ -130,10 +162,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   /** Writes frames of messages. */
   void write(ByteBuf bytes) {
     watch.noteSent();
-    writeFrames(bytes);
+    keepOpen();
+    live.write(bytes);
   }
 
-  private void writeFrames(ByteBuf bytes) {
+  void writeFrames(ByteBuf bytes) {
     quietSeconds = 0;
     guard.noteWritten(bytes);
     channel.write(bytes, channel.voidPromise());
@@ -150,9 +183,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     secondsUnheard++;
     guard.age(state);
     watch.age();
+    if (link != null) {
+      live.age(state);
+      bulk.age();
+    }
     if (++quietSeconds > idleSeconds()) {
       channel.close();
-    } else if (watch.isDead()) {
+    } else if (reader.age() > ConnectionWatch.UNANSWERED_SECONDS || watch.isDead()) {
       network.noteDeadConnection(peer);
       // Bytes of a frame that never ends must not make this look like the end of the peer's
       // process.
@@ -195,15 +232,16 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     for (byte[] message;
         !hangingUp && channel.isOpen() && (message = frames.read(bytes)) != null; ) {
       if (link != null || turnedAway) {
-        if (message.length > 1 || message[0] != LossGuard.PROBE) {
-          watch.noteMessage();
-          network.deliver(peer, message);
+        if (Piece.isIn(message)) {
+          readPiece(message, channel);
+        } else if (message.length > 1 || message[0] != LossGuard.PROBE) {
+          reader.takePlain(message);
         } else {
           watch.noteSignOfLife();
         }
       } else if (carriesCopies) {
         quietSeconds = 0;
-        requireNonNull(original).readCopy(message);
+        requireNonNull(original).readFromSpare(message, channel);
       } else if (theirs == null) {
         greet(PeerHello.decode(message));
       } else {
@@ -217,12 +255,40 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private void deliver(byte[] message) {
+    if (channel.isOpen()) {
+      quietSeconds = secondsUnheard = 0;
+      watch.noteMessage();
+      network.deliver(peer, message);
+    }
+  }
+
+  /** It may have come on a stripe, so it says nothing of this connection's health. */
+  private void deliverBulk(byte[] message) {
+    if (channel.isOpen()) {
+      network.deliver(peer, message);
+    }
+  }
+
+  private void readPiece(byte[] frame, Channel from) {
+    keepOpen();
+    Piece piece = Piece.decode(frame);
+    if (piece.stream() == Piece.LIVE) {
+      watch.noteBytes(frame.length);
+    }
+    reader.takePiece(piece, from);
+  }
+
   /**
    * A bad copy may have left a frame half read, so it ends this connection and not only the spare.
    */
-  private void readCopy(byte[] copy) {
+  private void readFromSpare(byte[] frame, Channel spare) {
     try {
-      guard.takeCopy(copy);
+      if (Piece.isIn(frame)) {
+        readPiece(frame, spare);
+      } else {
+        guard.takeCopy(frame);
+      }
     } catch (MalformedException e) {
       network.failed(channel, e);
       channel.close();
@@ -232,6 +298,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     network.closed(this);
+    live.close();
+    bulk.close();
     guard.close();
     if (link != null) {
       link.lost(this);
@@ -312,7 +380,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     if (!dialed) {
       original = network.connectionNumbered(peer, hello.spareFor()).orElse(null);
     }
-    carriesCopies = original != null && original.guard.attach(this);
+    carriesCopies = original != null && original.guard.attach(this) && user.test(this);
     if (carriesCopies) {
       frames.raiseLimit(Long.BYTES + Spares.MAX_COPIED_BYTES);
     } else {

@@ -16,6 +16,7 @@ final class PeerLink {
   private final Loop loop;
   private final int peer;
   private final Outbox outbox = new Outbox();
+  private final Outbox bulkOutbox = new Outbox();
   private @Nullable PeerConnection current;
   private boolean dialing;
   private boolean expedited;
@@ -45,12 +46,21 @@ final class PeerLink {
   }
 
   long backlogBytes() {
-    return outbox.sizeBytes() + (current == null ? 0 : current.unsentBytes());
+    return outbox.sizeBytes()
+        + (current == null ? 0 : current.unsentBytes() + current.live().queuedBytes());
   }
 
-  /** The backlog, and what is kept against lost packets. */
+  long bulkBacklogBytes() {
+    return bulkOutbox.sizeBytes() + (current == null ? 0 : current.bulk().queuedBytes());
+  }
+
+  boolean isTheLimit() {
+    return current != null && current.live().isTheLimit();
+  }
+
+  /** Both backlogs, and what the connection keeps. */
   long heldBytes() {
-    return backlogBytes() + (current == null ? 0 : current.guard().heldBytes());
+    return backlogBytes() + bulkBacklogBytes() + (current == null ? 0 : current.heldBytes());
   }
 
   Optional<PeerConnection> connection() {
@@ -69,6 +79,11 @@ final class PeerLink {
     flushSoon();
   }
 
+  void sendBulk(Slices message) {
+    bulkOutbox.add(message);
+    flushSoon();
+  }
+
   private void flushSoon() {
     if (!awaitsFlush) {
       awaitsFlush = true;
@@ -82,12 +97,13 @@ final class PeerLink {
     if (current == null) {
       connect();
     }
+    bulkOutbox.seal(dueMicros);
     return outbox.seal(dueMicros);
   }
 
   void release(long nowMicros) {
     if (current == null) {
-      if (!outbox.isEmpty()) {
+      if (!outbox.isEmpty() || !bulkOutbox.isEmpty()) {
         connect();
       }
       return;
@@ -96,7 +112,10 @@ final class PeerLink {
     for (ByteBuf bytes; (bytes = outbox.take(nowMicros)) != null; ) {
       connection.write(bytes);
     }
-    connection.channel().flush();
+    connection.live().flush();
+    for (ByteBuf bytes; (bytes = bulkOutbox.take(nowMicros)) != null; ) {
+      connection.bulk().add(bytes);
+    }
     if (expedited) {
       expedited = false;
       connection.guard().expedite(nowMicros);
@@ -127,6 +146,7 @@ final class PeerLink {
       setUnreachable(true);
       failedDials++;
       outbox.dropDue(loop.nowMicros());
+      bulkOutbox.dropDue(loop.nowMicros());
       nextDialMicros = loop.nowMicros() + network.dialer().pauseMicros();
     }
   }
@@ -164,6 +184,7 @@ final class PeerLink {
   void retire() {
     disconnect();
     outbox.dropDue(Micros.NEVER);
+    bulkOutbox.dropDue(Micros.NEVER);
     if (unreachable) {
       unreachable = false;
       network.dialer().reachabilityChanged(peer, true, false);

@@ -47,6 +47,9 @@ public final class PeerNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
   private static final long WARNING_INTERVAL_MICROS = 5 * Micros.SECOND;
 
+  /** Bulk of up to this size delays nothing, and is not worth a connection. */
+  private static final int TRIFLE_BYTES = 1 << 10;
+
   private final PeerSetup setup;
   private final Loop loop;
   private final Counters counters;
@@ -59,6 +62,8 @@ public final class PeerNetwork implements Network {
   private final Dialer dialer;
   private final DialFailures dialFailures;
   private final PeerHandshake handshake;
+  private final BulkPacer bulkPacer;
+  private SendBuffer sendBuffer = SendBuffer.ofThisMachine();
   private Receiver receiver = (from, message) -> {};
   private long nearLossAtMicros = Micros.BEGINNING;
   private IntConsumer onConnectionLost = peer -> {};
@@ -86,6 +91,7 @@ public final class PeerNetwork implements Network {
     delayLine = new DelayLine(loop);
     dialFailures = new DialFailures(loop);
     dialer = new Dialer(this, setup);
+    bulkPacer = new BulkPacer(this);
     handshake = new PeerHandshake(this, setup);
   }
 
@@ -192,7 +198,22 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
-  public void send(int to, Slices message, int payloadBytes) {
+  public void sendBulk(int to, Slices message, int payloadBytes) {
+    checkSize(message);
+    if (to == setup.self() || message.sizeBytes() <= TRIFLE_BYTES) {
+      send(to, message, payloadBytes);
+    } else if (talksTo(to) && memory.hasRoomForBulk(link(to), bulkPacer.queuedBytes())) {
+      link(to).sendBulk(message);
+      count(to, PeerFrameCodec.HEADER_BYTES + message.sizeBytes(), payloadBytes);
+    }
+  }
+
+  @Override
+  public long bulkBacklogBytes(int to) {
+    return to == setup.self() ? 0 : link(to).bulkBacklogBytes();
+  }
+
+  private static void checkSize(Slices message) {
     if (message.sizeBytes() > MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
           "A message has "
@@ -201,6 +222,11 @@ public final class PeerNetwork implements Network {
               + MAX_MESSAGE_BYTES
               + ".");
     }
+  }
+
+  @Override
+  public void send(int to, Slices message, int payloadBytes) {
+    checkSize(message);
     if (to == setup.self()) {
       loop.execute(() -> deliver(to, message.toBytes()));
     } else if (talksTo(to) && memory.hasRoom(link(to), message.sizeBytes())) {
@@ -229,7 +255,46 @@ public final class PeerNetwork implements Network {
             .expiry()
             .map(end -> (end.toEpochMilli() - System.currentTimeMillis()) * Micros.MILLI)
             .orElse(Micros.NEVER);
-    return new LinkHealth(leftMicros, dialFailures.recent());
+    List<Integer> full =
+        links.stream()
+            .filter(link -> link != null && link.isTheLimit())
+            .map(PeerLink::peer)
+            .toList();
+    return new LinkHealth(leftMicros, dialFailures.recent(), full);
+  }
+
+  long nowMicros() {
+    return loop.nowMicros();
+  }
+
+  void execute(Runnable task) {
+    loop.execute(task);
+  }
+
+  void schedule(long delayMicros, Runnable task) {
+    loop.schedule(delayMicros, task);
+  }
+
+  BulkPacer bulkPacer() {
+    return bulkPacer;
+  }
+
+  SendBuffer sendBuffer() {
+    return sendBuffer;
+  }
+
+  /** For tests, which can't change the machine's. */
+  void assumeSendBuffer(SendBuffer assumed) {
+    sendBuffer = assumed;
+  }
+
+  /** The most by which a round trip has risen, on any connection for live messages. */
+  long longestLiveQueueMicros() {
+    return connections.stream()
+        .filter(PeerConnection::isMain)
+        .mapToLong(connection -> connection.tcpState().queueMicros())
+        .max()
+        .orElse(0);
   }
 
   DialFailures dialFailures() {

@@ -56,7 +56,7 @@ final class Spares {
   }
 
   /** Returns whether it takes a spare that has been dialled and greeted. */
-  boolean add(PeerConnection spare) {
+  private boolean add(PeerConnection spare) {
     return connections.size() < MAX_CONNECTIONS && connections.add(spare);
   }
 
@@ -83,7 +83,7 @@ final class Spares {
     }
     if (tight && connections.size() < MAX_CONNECTIONS && nowMicros >= nextDialMicros) {
       nextDialMicros = nowMicros + 3 * Timing.ROUND_TRIP_MICROS;
-      network.dialer().dialSpare(original);
+      network.dialer().dialSpare(original, this::add);
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.server.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.unix.RawUnixChannelOption;
+import io.tidemark.time.Micros;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -15,6 +16,7 @@ import java.nio.ByteOrder;
  * @param roomBytes how much more would leave at once, without waiting for an acknowledgement
  * @param retransmissions packets that were sent again, since the connection began
  * @param losses those of them that the peer has not reported as duplicates
+ * @param waitingBytes the part of {@code unacknowledgedBytes} that has not left the socket
  */
 record TcpState(
     long roundTripMicros,
@@ -22,9 +24,16 @@ record TcpState(
     long unacknowledgedBytes,
     long roomBytes,
     long retransmissions,
-    long losses) {
+    long losses,
+    long waitingBytes) {
   /** For a closed connection, and on systems that don't tell. Nothing is then sent twice. */
-  static final TcpState UNKNOWN = new TcpState(0, 0, 0, 0, 0, 0);
+  static final TcpState UNKNOWN = new TcpState(0, 0, 0, 0, 0, 0, 0);
+
+  /** Up to this round trip, TCP repairs a loss quickly, and one connection carries any load. */
+  private static final long NEAR_MICROS = 10 * Micros.MILLI;
+
+  /** A path on which packets wait for longer is overloaded, and more would only add to that. */
+  private static final long MAX_QUEUE_MICROS = 100 * Micros.MILLI;
 
   private static final RawUnixChannelOption TCP_INFO =
       new RawUnixChannelOption("tcp_info", /* level= */ 6, /* optname= */ 11, /* length= */ 232);
@@ -45,6 +54,28 @@ record TcpState(
 
   /** Linux may cut an idle connection's window to this, and does so only at the next write. */
   private static final int RESTART_PACKETS = 10;
+
+  boolean isFar() {
+    return roundTripMicros > NEAR_MICROS;
+  }
+
+  boolean isOverloaded() {
+    return queueMicros > MAX_QUEUE_MICROS;
+  }
+
+  long flyingBytes() {
+    return unacknowledgedBytes - waitingBytes;
+  }
+
+  /** A peer that reads slowly closes its window, so that bytes wait and few are on their way. */
+  boolean isPeerReading() {
+    return flyingBytes() > 0 && 4 * flyingBytes() >= waitingBytes;
+  }
+
+  /** Whether a further connection would carry more. */
+  boolean isFlowing() {
+    return isPeerReading() && !isOverloaded();
+  }
 
   static TcpState of(Channel channel) {
     try {
@@ -80,6 +111,7 @@ record TcpState(
         flyingBytes + waitingBytes,
         Math.max(0, roomBytes - waitingBytes),
         retransmissions,
-        retransmissions - Integer.toUnsignedLong(info.getInt(DSACK_DUPS)));
+        retransmissions - Integer.toUnsignedLong(info.getInt(DSACK_DUPS)),
+        waitingBytes);
   }
 }

@@ -65,7 +65,7 @@ class LostPacketTest {
     long before = b.counters.get(Counter.SPARE_FIRST_ARRIVALS);
 
     // The one spare must have room for all of it, in its two writes.
-    state = new TcpState(FAR_MICROS, 0, 50_000, 2 * ROOM_BYTES, 0, 0);
+    state = new TcpState(FAR_MICROS, 0, 50_000, 2 * ROOM_BYTES, 0, 0, 0);
     a.send(1, "x".repeat(40_000));
     expedite("the window's end");
     assertThat(b.next()).isEqualTo("0:" + "x".repeat(40_000));
@@ -130,10 +130,10 @@ class LostPacketTest {
 
     a.send(1, "x".repeat(10_000));
     b.next();
-    state = new TcpState(FAR_MICROS, 0, 2L * Spares.MAX_COPIED_BYTES, ROOM_BYTES, 0, 0);
+    state = new TcpState(FAR_MICROS, 0, 2L * Spares.MAX_COPIED_BYTES, ROOM_BYTES, 0, 0, 0);
     expedite("behind a backlog");
     b.next();
-    state = new TcpState(FAR_MICROS, FAR_MICROS, 50_000, ROOM_BYTES, 0, 0);
+    state = new TcpState(FAR_MICROS, FAR_MICROS, 50_000, ROOM_BYTES, 0, 0, 0);
     expedite("behind a queue in the network");
     b.next();
 
@@ -155,12 +155,12 @@ class LostPacketTest {
 
   @Test
   void afterALossANearPeerGetsAProbeWhichItsEngineNeverSees() throws Exception {
-    state = new TcpState(Micros.MILLI, 0, 100, ROOM_BYTES, 2, 0);
+    state = new TcpState(Micros.MILLI, 0, 100, ROOM_BYTES, 2, 0, 0);
     until(() -> a.counters.get(Counter.TCP_RETRANSMISSIONS) == 2);
     expedite("nothing was lost");
     assertThat(b.next()).isEqualTo("0:nothing was lost");
 
-    state = new TcpState(Micros.MILLI, 0, 100, ROOM_BYTES, 3, 1);
+    state = new TcpState(Micros.MILLI, 0, 100, ROOM_BYTES, 3, 1, 0);
     until(() -> a.counters.get(Counter.TCP_RETRANSMISSIONS) == 3);
     assertThat(a.counters.get(Counter.TAIL_PROBES)).isZero();
     expedite("the window's end");
@@ -189,7 +189,7 @@ class LostPacketTest {
   }
 
   private void openSpare() throws InterruptedException {
-    state = new TcpState(FAR_MICROS, 0, 50_000, ROOM_BYTES, 0, 0);
+    state = new TcpState(FAR_MICROS, 0, 50_000, ROOM_BYTES, 0, 0, 0);
     long before = a.counters.get(Counter.SPARE_BYTES_SENT);
     until(
         () -> {

@@ -178,7 +178,7 @@ public final class SimulatedNetwork {
         lastArrivals[node].values().longStream().filter(at -> at >= countedSinceMicros).count();
   }
 
-  void send(SimulatedProcess sender, int to, byte[] message, int payloadBytes) {
+  void send(SimulatedProcess sender, int to, byte[] message, int payloadBytes, boolean isBulk) {
     int from = sender.self();
     if (message.length > Network.MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException("A message of " + message.length + " bytes is too long.");
@@ -192,10 +192,10 @@ public final class SimulatedNetwork {
     long realBytes =
         world.costs() == null ? 0 : world.costs().realBytes(message, 0, message.length);
     long readyAt = world.costs() == null ? world.nowMicros() : depart(sender, to, realBytes);
-    long departure = passLink(from, to, readyAt, Math.max(realBytes, message.length));
+    long departure = passLink(from, to, readyAt, Math.max(realBytes, message.length), isBulk);
     if (world.machine(from).processFor(to) == sender && !happens(conditions.loss())) {
       do {
-        new Delivery(from, to, message, realBytes, departure).start();
+        new Delivery(from, to, message, realBytes, departure).start(isBulk);
       } while (happens(conditions.repeats()));
     }
   }
@@ -242,14 +242,17 @@ public final class SimulatedNetwork {
     return Math.max(sentAt, connectedAt[from].get(to));
   }
 
-  private long passLink(int from, int to, long atMicros, long bytes) {
+  private long passLink(int from, int to, long atMicros, long bytes, boolean isBulk) {
     LinkLimit limit = farLimit;
     if (limit == null || regions[from] == regions[to]) {
       return atMicros;
     }
-    return farQueues
-        .computeIfAbsent((long) from << 32 | to, link -> limit.new Queue())
-        .pass(atMicros, bytes, delayMicros(from, to) + delayMicros(to, from));
+    LinkLimit.Queue queue =
+        farQueues.computeIfAbsent((long) from << 32 | to, link -> limit.new Queue());
+    long roundTripMicros = delayMicros(from, to) + delayMicros(to, from);
+    return isBulk
+        ? queue.passBulk(atMicros, bytes, roundTripMicros)
+        : queue.pass(atMicros, bytes, roundTripMicros);
   }
 
   private boolean isConnected(int one, int other) {
@@ -341,7 +344,12 @@ public final class SimulatedNetwork {
       this.message = message;
     }
 
-    void start() {
+    /** Bulk has connections of its own, so it neither waits for live messages nor holds them up. */
+    void start(boolean isBulk) {
+      if (isBulk) {
+        world.eventQueue.at(departureMicros + drawTransitMicros(from, to), this);
+        return;
+      }
       world.eventQueue.at(drawArrival(from, to, departureMicros), this);
       listed = packetLoss > 0;
       if (listed) {

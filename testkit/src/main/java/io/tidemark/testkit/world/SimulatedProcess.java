@@ -82,8 +82,19 @@ final class SimulatedProcess implements Host {
         new Network() {
           @Override
           public void send(int to, Slices message, int payloadBytes) {
+            send(to, message, payloadBytes, false);
+          }
+
+          @Override
+          public void sendBulk(int to, Slices message, int payloadBytes) {
+            send(to, message, payloadBytes, true);
+          }
+
+          private void send(int to, Slices message, int payloadBytes, boolean isBulk) {
             if (alive) {
-              world.network().send(SimulatedProcess.this, to, message.toBytes(), payloadBytes);
+              world
+                  .network()
+                  .send(SimulatedProcess.this, to, message.toBytes(), payloadBytes, isBulk);
             }
           }
 

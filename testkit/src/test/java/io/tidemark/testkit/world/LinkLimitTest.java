@@ -20,7 +20,16 @@ class LinkLimitTest {
   }
 
   @Test
-  void aSmallMessageWaitsBehindBulk() {
+  void bulkGetsWhatLiveMessagesLeave() {
+    LinkLimit.Queue link = new LinkLimit(1_000_000, Long.MAX_VALUE).new Queue();
+
+    assertThat(link.passBulk(0, 2_000_000, ROUND_TRIP)).isEqualTo(2 * SECOND);
+    assertThat(link.pass(SECOND, 1_000, ROUND_TRIP)).isEqualTo(SECOND + MILLI);
+    assertThat(link.passBulk(SECOND, 1_000, ROUND_TRIP)).isEqualTo(2 * SECOND + 2 * MILLI);
+  }
+
+  @Test
+  void aSmallMessageWaitsBehindALargeOne() {
     LinkLimit.Queue link = new LinkLimit(1_000_000, Long.MAX_VALUE).new Queue();
 
     assertThat(link.pass(0, 2_000_000, ROUND_TRIP)).isEqualTo(2 * SECOND);
