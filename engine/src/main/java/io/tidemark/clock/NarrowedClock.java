@@ -81,6 +81,10 @@ public final class NarrowedClock implements Clock {
       take(vote.number, sample != null && meet(sample, now.own()) ? reading : null, askedAt);
     }
 
+    private void ask(ClockInstant now) {
+      ask.accept(writeInstant(new WireWriter(3 * Long.BYTES), now).toBytes());
+    }
+
     private Stamp sampleOf(Stamp reading, ClockInstant askedAt) {
       long roundTripMicros = Math.max(0, host.loop().nowMicros() - askedAt.beforeMicros());
       return new Stamp(reading.earliest(), reading.latest() + roundTripMicros);
@@ -219,10 +223,9 @@ public final class NarrowedClock implements Clock {
     int nodes = witnesses.nodes().size();
     if (witness < nodes) {
       host.network().send(witnesses.nodes().get(witness), message(true, run, now));
-      return;
+    } else {
+      requireNonNull(gateways.chosen().get(witness - nodes).connection).ask(now);
     }
-    Gateway gateway = requireNonNull(gateways.chosen().get(witness - nodes).connection);
-    gateway.ask.accept(writeInstant(new WireWriter(3 * Long.BYTES), now).toBytes());
   }
 
   private int askedCount() {

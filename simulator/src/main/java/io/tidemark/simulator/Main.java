@@ -9,6 +9,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.simulator.client.HeavyLoad;
 import io.tidemark.testkit.log.SimulatedLog;
 import io.tidemark.testkit.log.SimulatedLogProvider;
+import io.tidemark.testkit.world.CostModel;
 import io.tidemark.testkit.world.LinkLimit;
 import io.tidemark.time.Micros;
 import java.io.PrintWriter;
@@ -47,6 +48,7 @@ import picocli.CommandLine.Spec;
       "  ./tidemark simulate --seeds 1..500",
       "  ./tidemark simulate --seeds 42 --verbose",
       "  ./tidemark simulate --seeds 1 --nodes 400 --calm",
+      "  ./tidemark simulate --seeds 1 --nodes 18 --gateways 400 --calm --fault GATEWAYS_KILLED",
       "  ./tidemark simulate --seeds 6 --nodes 48 --calm --load 5000 --fault KILL,REGION_KILL --for 20"
     })
 public final class Main implements Callable<Integer> {
@@ -70,6 +72,13 @@ public final class Main implements Callable<Integer> {
       paramLabel = "N",
       description = "The cluster's size. By default each seed chooses 1, or 3 to 13.")
   private int nodes;
+
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description =
+          "So many gateways stand before the nodes. With --calm they get all events. By default two seeds in 17 have a few.")
+  private int gateways;
 
   // Off by default, as it leaves all other faults out. It reaches rare losses in far fewer seeds.
   // Turn it on after a change to founding, copies or accepted losses. See
@@ -140,8 +149,14 @@ public final class Main implements Callable<Integer> {
       names = "--load",
       paramLabel = "RATE",
       description =
-          "With --fault: charge for work as two-core machines would, at so many events a second for each node, and begin with two horizons of history.")
+          "With --fault: charge for work as two-core machines would, at so many events a second for each gateway or else each node, and begin with two horizons of history.")
   private int load;
+
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description = "With --load: the cores of each node. Default: ${DEFAULT-VALUE}.")
+  private int cores = CostModel.CORES;
 
   @Option(
       names = "--explain",
@@ -208,6 +223,11 @@ public final class Main implements Callable<Integer> {
     require(!calm || !disasters, "--disasters excludes --calm.");
     require(!calm || !cold, "--cold excludes --calm. Use --set cold=file:/any there.");
     require(!disasters || nodes != 1, "--disasters needs at least three nodes.");
+    require(gateways >= 0 && cores > 0, "--gateways and --cores must be 1 or more.");
+    require(gateways == 0 || (!cold && !disasters), "--gateways excludes --cold and --disasters.");
+    require(
+        gateways > 0 || faults.stream().noneMatch(MeasuredFault::needsGateways),
+        "A fault of gateways needs --gateways.");
     require(windows > 0, "--for must be 1 or more.");
     require(
         load >= 0 && load % HeavyLoad.EVENTS_PER_SECOND == 0,
@@ -233,7 +253,9 @@ public final class Main implements Callable<Integer> {
   }
 
   private SeedResult run(long seed) {
-    if (!calm) {
+    if (!calm && gateways > 0) {
+      return SeedRun.runWithGateways(seed, nodes, gateways);
+    } else if (!calm) {
       return cold
           ? SeedRun.runWithColdStore(seed, nodes, disasters)
           : disasters ? SeedRun.runDisasters(seed, nodes) : SeedRun.run(seed, nodes);
@@ -241,6 +263,8 @@ public final class Main implements Callable<Integer> {
     MeasuredRun.Plan plan =
         new MeasuredRun.Plan(
             calmCluster(),
+            gateways,
+            cores,
             clocks,
             load,
             faults,
@@ -297,7 +321,7 @@ public final class Main implements Callable<Integer> {
     err.printf(
         "  Replay: ./tidemark simulate --seeds %d%s%s --verbose%n",
         outcome.seed(),
-        nodes == 0 ? "" : " --nodes " + nodes,
+        (nodes == 0 ? "" : " --nodes " + nodes) + (gateways == 0 ? "" : " --gateways " + gateways),
         (calm ? " --calm" : disasters ? " --disasters" : "") + (cold ? " --cold" : ""));
   }
 

@@ -6,6 +6,9 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.host.SimulatedClock;
 import io.tidemark.simulator.check.FaultAllowances;
 import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.simulator.check.SimulatedGateway;
+import io.tidemark.simulator.fault.GatewayFault;
+import io.tidemark.simulator.fault.RandomDraws;
 import io.tidemark.testkit.world.Hiccups;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -79,7 +82,18 @@ enum MeasuredFault {
   /** Eight nodes join at once. They stay when the strike is over. */
   ADD_NODES,
   /** Nothing fails, but the node gets no events. */
-  NO_PRODUCERS;
+  NO_PRODUCERS,
+  /** A third of the gateways die. This and the rest need {@code --gateways}. */
+  GATEWAYS_KILLED,
+  GATEWAYS_POWER_CUT,
+  GATEWAYS_SHUTDOWN,
+  GATEWAYS_PAUSED,
+  /** Each of that third stands still for up to 80 ms, and then runs for 20. */
+  GATEWAYS_STARVED,
+  GATEWAYS_CUT,
+  GATEWAYS_SLOW,
+  /** A twelfth of the gateways have clocks that jump, freeze, drift, or are tight and wrong. */
+  GATEWAY_CLOCKS;
 
   private static final long SLOWNESS_MICROS = 200 * Micros.MILLI;
   private static final long SLOWNESS_OF_TWO_MICROS = 500 * Micros.MILLI;
@@ -131,7 +145,9 @@ enum MeasuredFault {
       }
       case NOISY_NEIGHBOURS -> {
         List<Hiccups> hiccups =
-            world.machines().stream()
+            Stream.concat(
+                    world.machines().stream(),
+                    nodes.gateways().stream().map(SimulatedGateway::machine))
                 .flatMap(one -> Stream.of(Hiccups.collections(one), Hiccups.neighbours(one)))
                 .toList();
         return () -> hiccups.forEach(Hiccups::cancel);
@@ -165,6 +181,16 @@ enum MeasuredFault {
           IntStream.of(region).mapToObj(world::machine).forEach(SimulatedMachine::kill);
       case ADD_NODES -> addNodes(nodes, victim);
       case NO_PRODUCERS -> {}
+      case GATEWAYS_KILLED,
+          GATEWAYS_POWER_CUT,
+          GATEWAYS_SHUTDOWN,
+          GATEWAYS_PAUSED,
+          GATEWAYS_STARVED,
+          GATEWAYS_CUT,
+          GATEWAYS_SLOW,
+          GATEWAY_CLOCKS -> {
+        return strikeGateways(nodes);
+      }
     }
     return () -> {
       network.heal();
@@ -217,6 +243,40 @@ enum MeasuredFault {
       case COLLECTIONS, SLUGGISH, ALL_SLUGGISH, NOISY_NEIGHBOURS -> false;
       case REGION_CUT, GRADUAL_CUT -> isNear;
       case PACKET_LOSS, REGION_KILL, ATTRITION, ADD_NODES, NO_PRODUCERS -> false;
+      case GATEWAYS_KILLED, GATEWAYS_POWER_CUT, GATEWAYS_SHUTDOWN, GATEWAYS_PAUSED -> false;
+      case GATEWAYS_STARVED, GATEWAYS_CUT, GATEWAYS_SLOW, GATEWAY_CLOCKS -> false;
+    };
+  }
+
+  boolean needsGateways() {
+    return compareTo(GATEWAYS_KILLED) >= 0;
+  }
+
+  /** Strikes the same share in each region. Returns what ends that for all at once. */
+  private Runnable strikeGateways(SimulatedCluster nodes) {
+    World world = nodes.world();
+    RandomDraws draws = new RandomDraws(world.random());
+    int regions = world.layout().cluster().regions().names().size();
+    int oneIn = this == GATEWAY_CLOCKS ? 12 : 3;
+    List<Runnable> repairs =
+        IntStream.range(0, nodes.gateways().size())
+            .filter(number -> number / regions % oneIn == oneIn - 1)
+            .mapToObj(
+                number -> gatewayFault(draws).begin(world, nodes.gateways().get(number), draws))
+            .toList();
+    return () -> repairs.forEach(Runnable::run);
+  }
+
+  private GatewayFault gatewayFault(RandomDraws draws) {
+    return switch (this) {
+      case GATEWAYS_KILLED -> GatewayFault.KILL;
+      case GATEWAYS_POWER_CUT -> GatewayFault.POWER_CUT;
+      case GATEWAYS_SHUTDOWN -> GatewayFault.SHUTDOWN;
+      case GATEWAYS_PAUSED -> GatewayFault.PAUSE;
+      case GATEWAYS_STARVED -> GatewayFault.STARVE;
+      case GATEWAYS_CUT -> GatewayFault.CUT;
+      case GATEWAYS_SLOW -> GatewayFault.SLOW;
+      default -> draws.pick(Stream.of(GatewayFault.values()).filter(GatewayFault::isLie).toList());
     };
   }
 

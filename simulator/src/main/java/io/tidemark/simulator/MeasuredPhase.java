@@ -29,6 +29,7 @@ final class MeasuredPhase {
   private final Reading after;
   private final int mostPeers;
   private final int eventWeight;
+  private final StampQuality stamps;
 
   /** What has been counted and used since the run began. */
   private record Reading(
@@ -40,6 +41,8 @@ final class MeasuredPhase {
       long unavailable,
       long impairments,
       long messages,
+      long throughGateways,
+      long restamped,
       long[][] byNode) {
     static Reading of(SimulatedCluster nodes) {
       World world = nodes.world();
@@ -54,6 +57,8 @@ final class MeasuredPhase {
           IntStream.range(0, nodes.size())
               .mapToLong(node -> world.network().traffic(node).messages())
               .sum(),
+          nodes.count(counters -> counters.get(Counter.GATEWAY_EVENTS)),
+          nodes.count(counters -> counters.get(Counter.GATEWAY_EVENTS_RESTAMPED)),
           world.machines().stream().map(Reading::usage).toArray(long[][]::new));
     }
 
@@ -76,12 +81,14 @@ final class MeasuredPhase {
       SimulatedCluster nodes,
       List<SimulatedSubscriber> totals,
       List<SimulatedSubscriber> pairs,
+      StampQuality stamps,
       long firstEndMicros,
       Runnable story) {
     World world = nodes.world();
     this.name = name;
     this.totals = totals;
     this.pairs = pairs;
+    this.stamps = stamps;
     eventWeight = world.costs() == null ? 1 : world.costs().eventWeight();
     world.network().resetTraffic();
     before = Reading.of(nodes);
@@ -133,6 +140,11 @@ final class MeasuredPhase {
     figures.put("impairments", (double) after.impairments - before.impairments);
     figures.put("messages_s", (after.messages - before.messages) / seconds() / after.byNode.length);
     figures.put("peers_max", (double) mostPeers);
+    figures.putAll(stamps.figures(before.timeMicros, after.timeMicros));
+    if (after.throughGateways > 0) {
+      long saved = Math.max(1, after.throughGateways - before.throughGateways);
+      figures.put("restamped_ppm", 1e6 * (after.restamped - before.restamped) / saved);
+    }
     if (used(MachineUsage.CPU_NANOS).sum() > 0) {
       double nanos = seconds() * 1e9;
       figures.put("cpu_pct", 100 * used(MachineUsage.CPU_NANOS).average().orElseThrow() / nanos);

@@ -9,7 +9,10 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.simulator.check.SimulatedGateway;
+import io.tidemark.simulator.client.GatewayBalancer;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
@@ -115,7 +118,9 @@ final class MeasuredRun {
   }
 
   /**
-   * @param load real events a second for each node, or 0 for a light load in a world where work is
+   * @param gateways how many stand before the nodes, and get all events
+   * @param cores of each node, where work is charged for
+   * @param load real events a second for each gateway, or else for each node, or 0 for a light load in a world where work is
    *     free
    * @param faults one after another
    * @param windows how long each strike lasts, and how long the cluster is then watched
@@ -124,6 +129,8 @@ final class MeasuredRun {
    */
   record Plan(
       Cluster cluster,
+      int gateways,
+      int cores,
       Clocks clocks,
       int load,
       List<MeasuredFault> faults,
@@ -132,7 +139,7 @@ final class MeasuredRun {
       Absence absence,
       Optional<LinkLimit> farLinks,
       long explainOverMicros) {
-    /** With links that carry any amount. */
+    /** With no gateways, usual machines, and links that carry any amount. */
     Plan(
         Cluster cluster,
         Clocks clocks,
@@ -144,6 +151,8 @@ final class MeasuredRun {
         long explainOverMicros) {
       this(
           cluster,
+          0,
+          CostModel.CORES,
           clocks,
           load,
           faults,
@@ -171,11 +180,25 @@ final class MeasuredRun {
   private List<SimulatedSubscriber> totals = List.of();
   private List<SimulatedSubscriber> pairs = List.of();
 
-  private MeasuredRun(World world) {
+  private final StampQuality stamps;
+  private final GatewayBalancer balancer;
+
+  private MeasuredRun(World world, Plan plan) {
     this.world = world;
     nodes = new SimulatedCluster(world);
     size = nodes.size();
-    generator = new EventGenerator(world, 100 * size, new RandomDraws(world.random()));
+    RandomDraws draws = new RandomDraws(world.random());
+    for (int gateway = 0; gateway < plan.gateways; gateway++) {
+      int region = gateway % world.layout().cluster().regions().names().size();
+      SimulatedMachine machine = nodes.addGateway(region, world.random().split()).machine();
+      if (plan.clocks != Clocks.WIDE) {
+        fit(machine, plan.clocks, draws);
+      }
+    }
+    balancer = new GatewayBalancer(nodes, draws);
+    stamps = new StampQuality(world.layout().settings().withinMicros());
+    nodes.receipts().watchStamps(stamps);
+    generator = new EventGenerator(world, 100 * Math.max(size, plan.gateways), draws);
     heavyLoad =
         world.costs() == null ? null : new HeavyLoad(nodes, new RandomDraws(world.random()));
   }
@@ -217,6 +240,7 @@ final class MeasuredRun {
         plan.load == 0 ? null : new CostModel(plan.load / HeavyLoad.EVENTS_PER_SECOND);
     World world = new World(seed, plan.cluster);
     world.charge(costs);
+    world.machines().forEach(machine -> machine.setCores(plan.cores));
     plan.farLinks.ifPresent(world.network()::limitFarLinks);
     if (plan.clocks != Clocks.WIDE) {
       world
@@ -230,8 +254,8 @@ final class MeasuredRun {
         world,
         () ->
             plan.faults.isEmpty()
-                ? new MeasuredRun(world).play(plan.absence, victim, plan.restart)
-                : new MeasuredRun(world).play(plan, victim, report));
+                ? new MeasuredRun(world, plan).play(plan.absence, victim, plan.restart)
+                : new MeasuredRun(world, plan).play(plan, victim, report));
   }
 
   /** Returns the end of the first window that is worth measuring. */
@@ -250,6 +274,10 @@ final class MeasuredRun {
     }
     nodes.call(0, first -> first.found(requireNonNull(first.status().foundCode()), outcome -> {}));
     new RecoveryCheck(nodes).awaitReady();
+    if (!nodes.gateways().isEmpty()) {
+      nodes.gateways().forEach(gateway -> gateway.machine().startWarm());
+      world.runFor(SETTLING_MICROS);
+    }
     Settings settings = world.layout().settings();
     return settings.windowOf(world.nowMicros() + WARM_UP_MICROS) + settings.windowMicros();
   }
@@ -265,7 +293,7 @@ final class MeasuredRun {
     if (heavyLoad != null) {
       heavyLoad.batchUntil(from);
     }
-    IntStream.range(0, size).forEach(this::offerLoad);
+    offerLoad(node -> true);
     world.runFor(from - world.nowMicros());
     world.setWarmingUp(false);
     totals = subscribe(from, Stage.TOTALS_FINAL, node -> true);
@@ -346,7 +374,7 @@ final class MeasuredRun {
     long firstEnd = world.layout().settings().windowOf(world.nowMicros() - EARLIEST_STRIKE_MICROS);
     LOG.info("Phase {} begins", name);
     return new MeasuredPhase(
-        name, nodes, only(totals, spared), only(pairs, spared), firstEnd, story);
+        name, nodes, only(totals, spared), only(pairs, spared), stamps, firstEnd, story);
   }
 
   private static List<SimulatedSubscriber> only(
@@ -381,9 +409,7 @@ final class MeasuredRun {
         subscribe(start - window, Stage.TOTALS_FINAL, stopped.negate());
     List<SimulatedSubscriber> pairSubscribers =
         subscribe(start - window, Stage.FINAL, stopped.negate());
-    IntStream.range(0, size)
-        .filter(node -> absence.takesEvents(cluster, victim, node))
-        .forEach(this::offerLoad);
+    offerLoad(node -> absence.takesEvents(cluster, victim, node));
     world.runFor(start - world.nowMicros());
     int peersAtStart = peers().getMax();
     world.network().resetTraffic();
@@ -490,37 +516,58 @@ final class MeasuredRun {
         .toList();
   }
 
-  private void offerLoad(int node) {
-    long light = Math.max(BATCH_PERIOD_MICROS, size * Micros.SECOND / MAX_LIGHT_EVENTS_PER_SECOND);
+  /** Each gateway gets a producer, or if there are none, each of those nodes. */
+  private void offerLoad(IntPredicate where) {
+    int producers = nodes.gateways().isEmpty() ? size : nodes.gateways().size();
+    long light =
+        Math.max(BATCH_PERIOD_MICROS, producers * Micros.SECOND / MAX_LIGHT_EVENTS_PER_SECOND);
     long period = heavyLoad == null ? light : HeavyLoad.PERIOD_MICROS;
-    Runnable send =
-        () -> {
-          if (withoutProducers.get(node)) {
-            return;
-          } else if (heavyLoad == null) {
-            send(node, generator.plain());
-          } else {
-            heavyLoad.sendNext(node);
-          }
-        };
     Loop loop = world.loop();
-    loop.schedule(world.random().nextLong(period), () -> loop.every(period, send));
+    for (int producer = 0; producer < producers; producer++) {
+      int number = producer;
+      Runnable send =
+          nodes.gateways().isEmpty() ? () -> sendToNode(number) : () -> sendToGateway(number);
+      if (!nodes.gateways().isEmpty() || where.test(producer)) {
+        loop.schedule(world.random().nextLong(period), () -> loop.every(period, send));
+      }
+    }
   }
 
-  private void send(int node, Event event) {
+  private void sendToNode(int node) {
+    if (withoutProducers.get(node)) {
+      return;
+    } else if (heavyLoad == null) {
+      Event event = generator.plain();
+      nodes.submit(node, List.of(event), timed(node, event));
+    } else {
+      heavyLoad.sendNext(node);
+    }
+  }
+
+  private void sendToGateway(int number) {
+    SimulatedGateway gateway = nodes.gateways().get(number);
+    List<Event> batch =
+        heavyLoad == null
+            ? List.of(generator.plain())
+            : heavyLoad.nextBatch(number, gateway.region());
+    if (!batch.isEmpty()) {
+      balancer.send(gateway, batch, timed(number % size, batch.get(0)));
+    }
+  }
+
+  /** Takes the receipts of an event that is sent now. Its pairs are asked for beside that node. */
+  private Consumer<Receipts> timed(int node, Event event) {
     long sentAt = world.nowMicros();
-    nodes.submit(
-        node,
-        List.of(event),
-        receipts -> {
-          if (measuring && receipts.get(0) instanceof Receipt.Saved saved) {
-            receiptLags.add(world.nowMicros() - sentAt);
-            stampWidths.accept(saved.stamp().uncertainty());
-            if (event.kind() == Kind.AUTHORIZATION && world.random().nextInt(size) == 0) {
-              awaitPairs(node, event, sentAt);
-            }
-          }
-        });
+    return receipts -> {
+      if (measuring && receipts.get(0) instanceof Receipt.Saved saved) {
+        receiptLags.add(world.nowMicros() - sentAt);
+        stampWidths.accept(saved.stamp().uncertainty());
+        int oneIn = Math.max(size, nodes.gateways().size());
+        if (event.kind() == Kind.AUTHORIZATION && world.random().nextInt(oneIn) == 0) {
+          awaitPairs(node, event, sentAt);
+        }
+      }
+    };
   }
 
   private void awaitPairs(int node, Event event, long sentAtMicros) {

@@ -250,6 +250,10 @@ record Scenario(
         .toList();
   }
 
+  boolean hasWrongClocks() {
+    return faults.stream().anyMatch(WRONG_CLOCKS::contains);
+  }
+
   boolean mayLoseEntries() {
     return sequence == FaultSequence.DISASTERS || sequence == FaultSequence.MOST_DISKS_GONE;
   }

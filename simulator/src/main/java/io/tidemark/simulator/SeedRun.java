@@ -59,6 +59,8 @@ final class SeedRun {
   private static final int SEEDS_PER_VIEWS = 3;
   private static final int SEEDS_PER_REHEARSAL = 4;
   private static final int SEEDS_PER_RECOVERY_READER = 8;
+  private static final int SEEDS_PER_GATEWAY_ROUND = 17;
+  private static final List<Long> SEEDS_WITH_GATEWAYS = List.of(8L, 13L);
 
   /** The load controls, by their names in the report. Back-pressure is counted by its messages. */
   private static final Map<String, Counter> LOAD_CONTROLS =
@@ -84,6 +86,7 @@ final class SeedRun {
   private final Optional<ColdStoreRun> cold;
   private final Optional<SchemaOperator> fields;
   private Optional<ViewUsers> viewUsers = Optional.empty();
+  private Optional<GatewayRun> gateways = Optional.empty();
   private Optional<RandomDraws> rehearsalDraws = Optional.empty();
 
   private SeedRun(
@@ -127,6 +130,11 @@ final class SeedRun {
     return run(seed, draws -> Scenario.draw(seed, draws, nodes).withPlacement(seed));
   }
 
+  /** Every seed has so many gateways. */
+  static SeedResult runWithGateways(long seed, int nodes, int gateways) {
+    return run(seed, gateways, draws -> Scenario.draw(seed, draws, nodes).withPlacement(seed));
+  }
+
   static SeedResult runDisasters(long seed, int nodes) {
     return run(seed, draws -> Scenario.withDisasters(draws, nodes).withPlacement(seed));
   }
@@ -143,6 +151,11 @@ final class SeedRun {
   }
 
   private static SeedResult run(long seed, Function<RandomDraws, Scenario> drawScenario) {
+    return run(seed, 0, drawScenario);
+  }
+
+  private static SeedResult run(
+      long seed, int gateways, Function<RandomDraws, Scenario> drawScenario) {
     RandomDraws draws = new RandomDraws(new SplittableRandom(seed));
     Scenario scenario = drawScenario.apply(draws);
     World world = new World(draws.random().nextLong(), scenario.cluster());
@@ -168,6 +181,10 @@ final class SeedRun {
     if (seed % SEEDS_PER_REHEARSAL == 3 && run.cold.isPresent()) {
       run.rehearsalDraws = Optional.of(new RandomDraws(new SplittableRandom(-seed)));
     }
+    if (gateways > 0 || SEEDS_WITH_GATEWAYS.contains(seed % SEEDS_PER_GATEWAY_ROUND)) {
+      RandomDraws gatewayDraws = new RandomDraws(new SplittableRandom(Long.rotateLeft(seed, 32)));
+      run.gateways = Optional.of(new GatewayRun(run.nodes, gateways, gatewayDraws));
+    }
     return SeedResult.of(seed, world, run::play);
   }
 
@@ -175,6 +192,7 @@ final class SeedRun {
     LOG.info("{} nodes under {}, with {}", nodes.size(), scenario.faults(), settings.toMap());
     LOG.info("Tolerable: {}; memory: {} bytes", scenario.tolerable(), scenario.memoryBudget());
     boot();
+    gateways.ifPresent(run -> run.start(scenario.tolerable(), scenario.hasWrongClocks()));
     SimulatedProducer producer = new SimulatedProducer(nodes, generator, draws.split());
     producer.start(
         scenario.batchGapMicros(), scenario.tolerable() ? Micros.NEVER : 4 * Micros.SECOND);
@@ -218,11 +236,13 @@ final class SeedRun {
     LOG.info("Healing");
     altering.ifPresent(Cancellable::cancel);
     nemesis.heal();
+    gateways.ifPresent(GatewayRun::heal);
     cold.ifPresent(ColdStoreRun::heal);
     producer.stop();
     viewUsers.ifPresent(ViewUsers::stopChanging);
     recoveryReader.ifPresent(RecoveryReader::stopSending);
     recovery.require(generator, queryClient, subscribers);
+    gateways.ifPresent(run -> run.requireReturn(generator));
     cold.ifPresent(store -> recovery.requireFromColdStore(store, queryClient));
     viewUsers.ifPresent(recovery::requireViews);
     asking.cancel();
@@ -366,6 +386,7 @@ final class SeedRun {
     viewUsers.ifPresent(
         users ->
             figures.put("fresh_results_per_seed", (double) nodes.views().fresh().exactResults()));
+    figures.put("gateways_pct", percent(gateways.isPresent()));
     figures.put("lost_statements_pct", percent(nodes.changes().hasLostAny()));
     figures.put("overload_pct", percent(overload.isPresent()));
     figures.put(

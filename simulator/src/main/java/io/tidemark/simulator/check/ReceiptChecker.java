@@ -37,6 +37,8 @@ public final class ReceiptChecker {
   /** A reading counts for 5 s, may have been on its way, and may have moved a frontier ahead. */
   private static final long READING_COUNTS_MICROS = 7 * Micros.SECOND;
 
+  private static final int MOST_WITNESSES = 128;
+
   private final World world;
   private final Settings settings;
   private final ReplicationChecker replication;
@@ -54,7 +56,28 @@ public final class ReceiptChecker {
 
   private final Map<Map.Entry<Integer, Layout>, ClockWitnesses> witnessesByLayout = new HashMap<>();
 
-  public ReceiptChecker(World world, ReplicationChecker replication, FaultAllowances allowances) {
+  private final List<SimulatedGateway> gateways;
+  private StampWatcher watcher = (arrivalMicros, stamp) -> {};
+
+  /** Is told of each batch that was saved with a stamp of the cluster's. */
+  public interface StampWatcher {
+    /** {@code arrivalMicros} is when it first reached a gateway or a node, by true time. */
+    void stamped(long arrivalMicros, Stamp stamp);
+  }
+
+  /**
+   * A batch's arrival at a gateway.
+   *
+   * @param mayBeWrong whether a clock that the gateway may stamp by has an excuse
+   */
+  record Entry(long timeMicros, boolean mayBeWrong) {}
+
+  ReceiptChecker(
+      World world,
+      ReplicationChecker replication,
+      FaultAllowances allowances,
+      List<SimulatedGateway> gateways) {
+    this.gateways = gateways;
     this.world = world;
     this.settings = world.layout().settings();
     this.replication = replication;
@@ -66,16 +89,75 @@ public final class ReceiptChecker {
     long arrival = world.nowMicros();
     Stamp own = world.machine(node).clock().read();
     boolean mayBeWrong = mayStampWrongly(node);
+    return expect(
+        node,
+        batch,
+        arrival,
+        (copy, stamp, receipts) -> {
+          replication.requireSynced(node, asSaved(copy, stamp));
+          if (copy.stamp() == null) {
+            requireTrue(node, stamp, mayBeWrong ? null : arrival, own);
+          }
+        });
+  }
+
+  public void watchStamps(StampWatcher watcher) {
+    this.watcher = watcher;
+  }
+
+  /** Notes that a batch reaches a gateway of that region now. */
+  Entry enter(int region, boolean bothClocksLied) {
+    return new Entry(
+        world.nowMicros(),
+        bothClocksLied
+            || IntStream.of(world.layout().nodesIn(region))
+                .anyMatch(
+                    node -> world.machine(node).findHost().isPresent() && mayStampWrongly(node)));
+  }
+
+  /**
+   * Notes that a gateway's batch reaches a node now. Its receipts come only after their way back,
+   * when the disks may have changed, so they are held against the logs alone.
+   */
+  Consumer<Receipts> passedOn(int node, List<Event> batch, Entry entry) {
+    long arrival = world.nowMicros();
+    boolean mayBeWrong = entry.mayBeWrong() || mayStampWrongly(node);
+    return expect(
+        node,
+        batch,
+        entry.timeMicros(),
+        (copy, stamp, receipts) -> {
+          // Only a batch that has kept its gateway's stamp has that gateway's own reading.
+          long stampedAt = receipts.ownClock() != null ? entry.timeMicros() : arrival;
+          Promise.TRUE_STAMPS.require(
+              copy.stamp() != null
+                  || mayBeWrong
+                  || (stamp.earliest() <= stampedAt && stampedAt <= stamp.latest()),
+              "a batch that reached a gateway at %d, and node %d at %d, was stamped %s by the %s",
+              entry.timeMicros(),
+              node,
+              arrival,
+              stamp,
+              receipts.ownClock() != null ? "gateway" : "node");
+        });
+  }
+
+  private interface SavedCheck {
+    void check(Event copy, Stamp stamp, Receipts receipts);
+  }
+
+  private Consumer<Receipts> expect(int node, List<Event> batch, long arrival, SavedCheck check) {
     batch.forEach(event -> undecided.merge(new Copy(node, event).unstamped(), 1, Integer::sum));
     batch.forEach(this::noteSent);
     return receipts -> {
+      if (receipts.usual() instanceof Receipt.Saved usual) {
+        watcher.stamped(arrival, usual.stamp());
+      }
       for (int i = 0; i < batch.size(); i++) {
         Copy copy = new Copy(node, batch.get(i));
         if (receipts.get(i) instanceof Receipt.Saved receipt) {
+          check.check(copy.event, receipt.stamp(), receipts);
           saved(copy, receipt.stamp());
-          if (copy.event.stamp() == null) {
-            requireTrue(node, receipt.stamp(), mayBeWrong ? null : arrival, own);
-          }
         } else if (receipts.get(i) instanceof Receipt.Refused receipt) {
           refused(copy, receipt, arrival);
         }
@@ -152,7 +234,6 @@ public final class ReceiptChecker {
     Event event = copy.event;
     undecided.merge(copy.unstamped(), -1, Integer::sum);
     saved.add(new Copy(copy.lane, asSaved(event, stamp)));
-    replication.requireSynced(copy.lane, asSaved(event, stamp));
     Promise.FAIR_JUDGEMENT.require(
         isWellFormed(event)
             && stamp.uncertainty() <= settings.maxUncertaintyMicros()
@@ -196,8 +277,25 @@ public final class ReceiptChecker {
               return found;
             });
     long since = world.nowMicros() - READING_COUNTS_MICROS;
+    long liars = ever.stream().filter(one -> allowances.hasLiedSince(one, since)).count();
     return allowances.hasLied(node)
-        || ever.stream().filter(one -> allowances.hasLiedSince(one, since)).count() > now.faults();
+        || (gateways.isEmpty() ? liars > now.faults() : haveTooManyLied(node, ever, now));
+  }
+
+  /** Each of many witnesses is asked less often, and a gateway keeps its node's reading a while. */
+  private boolean haveTooManyLied(int node, Set<Integer> everPeers, ClockWitnesses peers) {
+    long since = world.nowMicros() - 2 * READING_COUNTS_MICROS;
+    int region = world.layout().cluster().region(node);
+    long liars = everPeers.stream().filter(one -> allowances.hasLiedSince(one, since)).count();
+    int witnesses = peers.nodes().size();
+    for (SimulatedGateway gateway : gateways) {
+      if (gateway.region() == region) {
+        liars += gateway.hasLiedSince(since) ? 1 : 0;
+        witnesses += gateway.machine().isUp() ? 1 : 0;
+      }
+    }
+    int faults = settings.clockFaults().inRegionOf(Math.min(witnesses, MOST_WITNESSES)).orElse(0);
+    return liars > Math.max(peers.faults(), faults);
   }
 
   private void refused(Copy copy, Receipt.Refused receipt, long arrivalMicros) {

@@ -33,6 +33,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import io.tidemark.gateway.GatewayStatus;
+import java.util.Collections;
+import java.util.SplittableRandom;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -68,6 +71,7 @@ public final class SimulatedCluster {
   private final ViewChecker views;
   private final Map<Integer, Node> nodes = new HashMap<>();
 
+  private final List<SimulatedGateway> gateways = new ArrayList<>();
   private final List<Host> processes = new ArrayList<>();
   private boolean opening;
   private final ClockTrustMonitor clockWatch;
@@ -75,7 +79,7 @@ public final class SimulatedCluster {
   public SimulatedCluster(World world) {
     this.world = world;
     replication = new ReplicationChecker(world, allowances);
-    receipts = new ReceiptChecker(world, replication, allowances);
+    receipts = new ReceiptChecker(world, replication, allowances, gateways);
     losses = new LossChecker(world, replication);
     answers = new AnswerChecker(world, replication, losses);
 
@@ -101,6 +105,21 @@ public final class SimulatedCluster {
 
   public int size() {
     return world.machines().size();
+  }
+
+  /** Adds a gateway's machine, not yet started. It draws only from {@code random}. */
+  public SimulatedGateway addGateway(int region, SplittableRandom random) {
+    gateways.add(new SimulatedGateway(this, gateways.size(), region, random));
+    return gateways.get(gateways.size() - 1);
+  }
+
+  public List<SimulatedGateway> gateways() {
+    return Collections.unmodifiableList(gateways);
+  }
+
+  /** What the node's latest process knows of its gateways. */
+  public List<GatewayStatus> gatewaysOf(int node) {
+    return process(node).gateways().status();
   }
 
   /** How many processes have started so far. */
@@ -498,6 +517,9 @@ public final class SimulatedCluster {
    */
   private void requireCause(int node, String reason, Throwable cause) {
     LOG.info("Node {} halts: {}", node, reason);
+    if (node < 0) {
+      throw new Violation(Promise.NO_HALTS, "a gateway halted: " + reason, cause);
+    }
     boolean starting = opening;
     opening = false;
     if (cause instanceof DiskUnavailableException error) {

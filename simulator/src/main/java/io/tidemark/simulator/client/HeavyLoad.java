@@ -45,7 +45,7 @@ public final class HeavyLoad {
     Layout layout = world.layout();
     keysByPartition =
         Stream.<List<String>>generate(ArrayList::new).limit(layout.partitions()).toList();
-    for (int merchant = 0; merchant < KEYS_PER_NODE * nodes.size(); merchant++) {
+    for (int merchant = 0; merchant < KEYS_PER_NODE * Math.max(nodes.size(), nodes.gateways().size()); merchant++) {
       String key = "m" + merchant;
       keysByPartition.get(layout.partitionOf(key)).add(key);
     }
@@ -58,19 +58,20 @@ public final class HeavyLoad {
 
   /** Sends the next event of that node's producer. It is to be called once for each period. */
   public void sendNext(int node) {
-    int periods = world.nowMicros() < batchedUntilMicros ? PERIODS_PER_BATCH : 1;
-    if ((world.nowMicros() / PERIOD_MICROS + node) % periods != 0) {
-      return;
-    }
-    double mean =
-        periods
-            * REGION_SHARES[world.layout().cluster().region(node) % REGION_SHARES.length]
-            * REGION_SHARES.length;
-    List<Event> batch =
-        Stream.generate(this::event).limit((long) (mean + draws.random().nextDouble())).toList();
+    List<Event> batch = nextBatch(node, world.layout().cluster().region(node));
     if (!batch.isEmpty()) {
       send(world.machine(node).isUp() ? node : nearOther(node), batch);
     }
+  }
+
+  /** What one producer of a region has in this period, which may be nothing. */
+  public List<Event> nextBatch(int producer, int region) {
+    int periods = world.nowMicros() < batchedUntilMicros ? PERIODS_PER_BATCH : 1;
+    if ((world.nowMicros() / PERIOD_MICROS + producer) % periods != 0) {
+      return List.of();
+    }
+    double mean = periods * REGION_SHARES[region % REGION_SHARES.length] * REGION_SHARES.length;
+    return Stream.generate(this::event).limit((long) (mean + draws.random().nextDouble())).toList();
   }
 
   /**

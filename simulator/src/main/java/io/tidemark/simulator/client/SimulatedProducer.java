@@ -10,7 +10,9 @@ import io.tidemark.simulator.fault.RandomDraws;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
+import io.tidemark.event.Receipts;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -41,6 +43,9 @@ public final class SimulatedProducer {
    */
   public void start(long meanGapMicros, long holdGapMicros) {
     repeat(meanGapMicros, () -> sendInRequests(anyNode(), mixedBatch()));
+    if (!nodes.gateways().isEmpty()) {
+      repeat(meanGapMicros, () -> sendThroughGateway(mixedBatch(), 1));
+    }
     repeat(Micros.SECOND, this::reuseAnId);
     repeat(holdGapMicros, this::workUnderHold);
   }
@@ -88,15 +93,34 @@ public final class SimulatedProducer {
   }
 
   private void send(int node, List<Event> batch, int attempt) {
+    send(
+        done -> nodes.submit(node, batch, done),
+        batch,
+        attempt,
+        again -> send(anyNode(), again, attempt + 1));
+  }
+
+  private void sendThroughGateway(List<Event> burst, int attempt) {
+    List<Event> batch = burst.subList(0, Math.min(burst.size(), 2 * USUAL_EVENTS));
+    send(
+        done -> draws.pick(nodes.gateways()).submit(batch, done),
+        batch,
+        attempt,
+        again -> sendThroughGateway(again, attempt + 1));
+  }
+
+  private void send(
+      Consumer<Consumer<Receipts>> submit,
+      List<Event> batch,
+      int attempt,
+      Consumer<List<Event>> resend) {
     if (attempt == MAX_ATTEMPTS) {
-      nodes.submit(node, batch, receipts -> {});
+      submit.accept(receipts -> {});
       return;
     }
     long timeoutMicros = draws.oneIn(8) ? draws.between(0, 100 * Micros.MILLI) : 500 * Micros.MILLI;
-    Cancellable timeout = later(timeoutMicros, () -> send(anyNode(), batch, attempt + 1));
-    nodes.submit(
-        node,
-        batch,
+    Cancellable timeout = later(timeoutMicros, () -> resend.accept(batch));
+    submit.accept(
         receipts -> {
           timeout.cancel();
           List<Event> again =
@@ -105,7 +129,7 @@ public final class SimulatedProducer {
                   .mapToObj(batch::get)
                   .toList();
           if (!again.isEmpty()) {
-            later(0, () -> send(anyNode(), again, attempt + 1));
+            later(0, () -> resend.accept(again));
           }
         });
   }
@@ -155,7 +179,7 @@ public final class SimulatedProducer {
     }
   }
 
-  private static boolean isWorthResending(Receipt receipt) {
+  static boolean isWorthResending(Receipt receipt) {
     return receipt instanceof Receipt.Unknown
         || (receipt instanceof Receipt.Refused refused && refused.refusal().tryAnotherNode());
   }

@@ -32,11 +32,15 @@ public final class SimulatedLog extends LegacyAbstractLogger {
     System.err.printf(
         "%10.6f %-8s %-5s %s: %s%s%n",
         (world.nowMicros() - World.EPOCH_MICROS) / 1e6,
-        world.running() < 0 ? "world" : "node " + world.running(),
+        who(world.running()),
         level,
         name,
         MessageFormatter.basicArrayFormat(pattern, arguments),
         cause == null ? "" : " (" + cause + ")");
+  }
+
+  private static String who(int machine) {
+    return machine == -1 ? "world" : machine >= 0 ? "node " + machine : "gate " + (-2 - machine);
   }
 
   @Override

@@ -17,7 +17,7 @@ import io.tidemark.time.Micros;
 public record CostModel(int eventWeight) {
   public static final String FILLER = "~".repeat(56);
 
-  static final int CORES = 2;
+  public static final int CORES = 2;
 
   /** Each task pays for itself, and one that finds its thread asleep also pays for waking it. */
   static final double TASK_NANOS = 5_000;

@@ -172,7 +172,7 @@ final class SimulatedCpu {
       busy.add(this);
       int working =
           busy.size() + (now < compilingUntilMicros ? 1 : 0) + (machine.card.isBusy(now) ? 1 : 0);
-      crowding = Math.max(1, (double) working / CostModel.CORES);
+      crowding = Math.max(1, (double) working / machine.cores());
       if (world.isWarmingUp()) {
         code.workedNanos = CostModel.WORKER_WARM_AFTER_NANOS;
       }

@@ -48,6 +48,8 @@ public final class SimulatedMachine {
   private final long[] used = new long[MachineUsage.values().length];
   private long longestWaitMicros;
   private double slowdown = 1;
+  private int cores = CostModel.CORES;
+  private boolean poweredOff;
   private Optional<SimulatedStore> otherStore = Optional.empty();
 
   SimulatedMachine(World world, int node, SplittableRandom random) {
@@ -65,6 +67,7 @@ public final class SimulatedMachine {
     memoryBytes = other.memoryBytes;
     memoryBudget = other.memoryBudget;
     tuning = other.tuning;
+    cores = other.cores;
     return this;
   }
 
@@ -137,6 +140,20 @@ public final class SimulatedMachine {
     return slowdown;
   }
 
+  /** How many cores its next processes have, where work is charged for. */
+  public void setCores(int count) {
+    cores = count;
+  }
+
+  int cores() {
+    return cores;
+  }
+
+  /** A machine that has power refuses a connection to a dead process. One without stays silent. */
+  boolean hasPower() {
+    return !poweredOff;
+  }
+
   public void install(NodeProgram program) {
     this.program = program;
   }
@@ -146,11 +163,18 @@ public final class SimulatedMachine {
     start(false);
   }
 
-  /** A warm process runs at full speed at once, as if it had been running for long. */
+  /** The process runs at full speed at once, as if it had been running for long. */
+  public void startWarm() {
+    start(true);
+  }
+
   void start(boolean warm) {
     if (!isUp()) {
       world.record(node);
-      world.network().closeConnections(node);
+      poweredOff = false;
+      if (node >= 0) {
+        world.network().closeConnections(node);
+      }
       process = new SimulatedProcess(this, warm);
       process.open(requireNonNull(program, "No program is installed."));
     }
@@ -161,8 +185,11 @@ public final class SimulatedMachine {
    * their connections reset.
    */
   public void kill() {
-    if (isUp()) {
+    if (isUp() && node >= 0) {
       world.network().resetConnections(node);
+    }
+    if (isUp()) {
+      process().resetConnections();
     }
     halt();
   }
@@ -178,6 +205,7 @@ public final class SimulatedMachine {
   /** Cuts the power: each unsynced write is dropped, torn or kept. */
   public void crash() {
     halt();
+    poweredOff = true;
     disk.losePower();
   }
 
@@ -260,6 +288,10 @@ public final class SimulatedMachine {
   /** The same, but empty if the machine has never been started. */
   public Optional<Host> findHost() {
     return Optional.ofNullable(process == null ? replaced : process);
+  }
+
+  @Nullable SimulatedProcess latestProcess() {
+    return process;
   }
 
   boolean runs(SimulatedProcess some) {

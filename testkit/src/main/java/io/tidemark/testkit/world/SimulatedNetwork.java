@@ -163,6 +163,20 @@ public final class SimulatedNetwork {
             .noneMatch(cut -> cut.matches(one, other, RESET) || cut.matches(other, one, RESET));
   }
 
+  /** From a machine that is no member, in that region, to a node or back. */
+  long outsiderDelayMicros(int region, int node, boolean fromNode) {
+    return oneWay[region][regions[node]] + slowness[node] + (fromNode ? sendingSlowness[node] : 0);
+  }
+
+  long jitterMicros() {
+    return conditions.jitterMicros();
+  }
+
+  /** Whether nothing at all gets from one node to the other. */
+  boolean isCut(int from, int to) {
+    return from != to && cuts.stream().anyMatch(cut -> cut.matches(from, to, RESET));
+  }
+
   public NetworkUsage traffic(int node) {
     return traffic[node];
   }

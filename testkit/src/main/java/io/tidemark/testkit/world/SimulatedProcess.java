@@ -25,7 +25,9 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -58,6 +60,7 @@ final class SimulatedProcess implements Host {
         }
       };
   private final Deque<Runnable> waiting = new ArrayDeque<>();
+  final Set<SimulatedConnection.End> connections = new LinkedHashSet<>();
   private NodeProgram.Receiver receiver = (from, message) -> {};
   private Layout layout;
   private boolean alive = true;
@@ -76,7 +79,7 @@ final class SimulatedProcess implements Host {
         new RunResources(random, new TableHash(monotonicShiftMicros), new Counters(), memory);
     processor = new SimulatedCpu(this, machine, warm);
     loopThread = processor.newLoopThread();
-    ownerThreads = Stream.generate(processor::newLoopThread).limit(CostModel.CORES).toList();
+    ownerThreads = Stream.generate(processor::newLoopThread).limit(machine.cores()).toList();
     loop = new SimulatedLoop(this, machine, loopThread);
     Network transport =
         new Network() {
@@ -183,6 +186,10 @@ final class SimulatedProcess implements Host {
     receiver.connectionLost(peer);
   }
 
+  void resetConnections() {
+    List.copyOf(connections).forEach(SimulatedConnection.End::close);
+  }
+
   long monotonicTimeMicros() {
     return machine.monotonic().read() + monotonicShiftMicros;
   }
@@ -236,7 +243,7 @@ final class SimulatedProcess implements Host {
   public Loop ownerLoop(int index) {
     return ownerLoops.computeIfAbsent(
         index,
-        unused -> new SimulatedLoop(this, machine, ownerThreads.get(index % CostModel.CORES)));
+        unused -> new SimulatedLoop(this, machine, ownerThreads.get(index % ownerThreads.size())));
   }
 
   @Override

@@ -62,6 +62,7 @@ public final class World {
   private long trace;
   private int foundings;
   private int running = -1;
+  private int lastOutsider = -1;
 
   public World(long seed, Cluster cluster) {
     this.seed = seed;
@@ -171,6 +172,14 @@ public final class World {
 
   public SimulatedMachine machine(int node) {
     return machines.get(node);
+  }
+
+  /**
+   * A machine that is no member, such as a gateway's. It has a number below -1, is not among {@link
+   * #machines}, and reaches nodes only by a {@link SimulatedConnection}.
+   */
+  public SimulatedMachine newOutsider(SplittableRandom ownRandom) {
+    return new SimulatedMachine(this, --lastOutsider, ownRandom);
   }
 
   public List<SimulatedMachine> machines() {
