@@ -33,7 +33,7 @@ final class GatewayWitnesses {
     private final long sinceMicros;
     private long goneAtMicros = Micros.NEVER;
     private boolean chosen;
-    NarrowedClock.@Nullable Gateway connection;
+    NarrowedClock.@Nullable Witness connection;
 
     private Vote(int number, long rank, long sinceMicros) {
       this.number = number;
@@ -57,7 +57,7 @@ final class GatewayWitnesses {
   }
 
   /** The newest connection of a name answers for it. */
-  Vote add(String name, NarrowedClock.Gateway connection, long nowMicros) {
+  Vote add(String name, NarrowedClock.Witness connection, long nowMicros) {
     Vote vote =
         votes.computeIfAbsent(
             name, unused -> new Vote(--lastNumber, KeyHash.hash(self + " " + name), nowMicros));
@@ -67,7 +67,7 @@ final class GatewayWitnesses {
     return vote;
   }
 
-  void remove(Vote vote, NarrowedClock.Gateway connection, long nowMicros) {
+  void remove(Vote vote, NarrowedClock.Witness connection, long nowMicros) {
     if (vote.connection == connection) {
       vote.connection = null;
       vote.goneAtMicros = nowMicros;

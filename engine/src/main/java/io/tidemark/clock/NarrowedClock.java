@@ -15,9 +15,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,25 +52,32 @@ public final class NarrowedClock implements Clock {
   /** Samples widen as they age, so each witness is asked at least once in so many periods. */
   private static final int MAX_PERIODS_PER_TURN = 24;
 
+  private static final int PERIODS_PER_GATEWAY_TURN = 3;
+
   private record Sampled(Stamp own, ClockInstant at) {}
 
   /** One connection of a gateway, as a witness. */
-  public final class Gateway {
-    private final Consumer<byte[]> ask;
+  public final class Witness {
+    private final Runnable question;
     private final GatewayWitnesses.Vote vote;
+
+    /** Null unless a question is open. */
+    private @Nullable ClockInstant openQuestion;
+
     private @Nullable Stamp lastReading;
     private boolean outvoted;
 
-    private Gateway(String name, Consumer<byte[]> ask) {
-      this.ask = ask;
+    private Witness(String name, Runnable question) {
+      this.question = question;
       vote = gateways.add(name, this, host.loop().nowMicros());
     }
 
-    /** Takes the question that this connection was asked, and the gateway's own reading. */
-    public void answer(WireReader question, @Nullable Stamp reading) {
-      ClockInstant askedAt = readInstant(question);
+    /** Takes the gateway's own reading, which it made when the question reached it. */
+    public void answer(@Nullable Stamp reading) {
+      ClockInstant askedAt = openQuestion;
+      openQuestion = null;
       Reading now = read();
-      if (!isWitness() || now == null) {
+      if (askedAt == null || now == null || !isWitness()) {
         return;
       }
       lastReading = reading;
@@ -82,7 +88,10 @@ public final class NarrowedClock implements Clock {
     }
 
     private void ask(ClockInstant now) {
-      ask.accept(writeInstant(new WireWriter(3 * Long.BYTES), now).toBytes());
+      if (openQuestion == null) {
+        openQuestion = now;
+        question.run();
+      }
     }
 
     private Stamp sampleOf(Stamp reading, ClockInstant askedAt) {
@@ -116,7 +125,7 @@ public final class NarrowedClock implements Clock {
   private final Host host;
   private final GatewayWitnesses gateways;
   private final CheckedClock checked;
-  private final Map<Integer, List<TimeBounds>> samples = new TreeMap<>();
+  private final SortedMap<Integer, List<TimeBounds>> samples = new TreeMap<>();
 
   /** Tells answers to this run from answers to an earlier one, whose monotonic time was another. */
   private final long run;
@@ -124,6 +133,7 @@ public final class NarrowedClock implements Clock {
   private Layout layout;
   private ClockWitnesses witnesses;
   private int turn;
+  private int gatewayTurn;
   private boolean contradicted;
 
   /** What the witnesses prove, or null. */
@@ -179,17 +189,17 @@ public final class NarrowedClock implements Clock {
   /**
    * Makes a gateway of this region a witness.
    *
-   * @param ask sends it a question, which it gives back with its reading
+   * @param question asks it for its reading
    */
-  public Gateway addGateway(String name, Consumer<byte[]> ask) {
-    return new Gateway(name, ask);
+  public Witness addGateway(String name, Runnable question) {
+    return new Witness(name, question);
   }
 
   /** A message is either a question or an answer. An answer repeats when its question was asked. */
   public void receive(int from, WireReader in) {
     boolean question = in.bool();
     long askersRun = in.int64();
-    ClockInstant askedAt = readInstant(in);
+    ClockInstant askedAt = new ClockInstant(Micros.read(in), Micros.read(in), Micros.read(in));
     if (question) {
       // Never the narrowed reading: passing that on would turn one wrong clock into many.
       Stamp reading = checked.trusted();
@@ -210,26 +220,23 @@ public final class NarrowedClock implements Clock {
       return;
     }
     combine(now.at());
-    int count = askedCount();
-    int hurried = 2 * samples.size() > count ? 0 : INITIAL_REQUESTS_PER_PERIOD;
+    int count = witnesses.nodes().size();
+    int hurried = 2 * samples.tailMap(0).size() > count ? 0 : INITIAL_REQUESTS_PER_PERIOD;
     int questions = Math.min(count, Math.max(hurried, usualQuestions()));
     for (int i = 0; i < questions; i++) {
       turn = (turn + 1) % count;
-      ask(turn, now.at());
+      host.network().send(witnesses.nodes().get(turn), message(true, run, now.at()));
     }
+    askGateways(now.at());
   }
 
-  private void ask(int witness, ClockInstant now) {
-    int nodes = witnesses.nodes().size();
-    if (witness < nodes) {
-      host.network().send(witnesses.nodes().get(witness), message(true, run, now));
-    } else {
-      requireNonNull(gateways.chosen().get(witness - nodes).connection).ask(now);
+  /** A gateway's stamp is wider than its node's by a round trip. Fresh samples make up for that. */
+  private void askGateways(ClockInstant now) {
+    List<GatewayWitnesses.Vote> chosen = gateways.chosen();
+    gatewayTurn = (gatewayTurn + 1) % PERIODS_PER_GATEWAY_TURN;
+    for (int i = gatewayTurn; i < chosen.size(); i += PERIODS_PER_GATEWAY_TURN) {
+      requireNonNull(chosen.get(i).connection).ask(now);
     }
-  }
-
-  private int askedCount() {
-    return witnesses.nodes().size() + gateways.chosen().size();
   }
 
   private int roomForGateways() {
@@ -249,7 +256,7 @@ public final class NarrowedClock implements Clock {
 
   /** How many witnesses are asked in each period. */
   private int usualQuestions() {
-    return 1 + askedCount() / MAX_PERIODS_PER_TURN;
+    return 1 + witnesses.nodes().size() / MAX_PERIODS_PER_TURN;
   }
 
   private void take(int witness, @Nullable Stamp reading, ClockInstant askedAt) {
@@ -267,12 +274,15 @@ public final class NarrowedClock implements Clock {
       kept.removeIf(old -> old.contradicts(sample, now.at()));
       kept.add(sample);
     }
-    combine(now.at());
+    // Gateways answer too often for this. Their samples count from the next round on.
+    if (witness >= 0) {
+      combine(now.at());
+    }
   }
 
   private void combine(ClockInstant now) {
     // Several samples of each witness are kept, so that one slow answer costs nothing.
-    long turnMicros = PERIOD_MICROS * askedCount() / usualQuestions();
+    long turnMicros = PERIOD_MICROS * witnesses.nodes().size() / usualQuestions();
     long life = Math.max(Timing.EXPIRY_MICROS, 2 * turnMicros);
     samples.values().forEach(all -> all.removeIf(one -> one.ageMicros(now) > life));
     samples.values().removeIf(List::isEmpty);
@@ -332,16 +342,12 @@ public final class NarrowedClock implements Clock {
   }
 
   private static WireWriter message(boolean question, long askersRun, ClockInstant askedAt) {
-    return writeInstant(MessageTopic.CLOCK.message().bool(question).int64(askersRun), askedAt);
-  }
-
-  private static WireWriter writeInstant(WireWriter out, ClockInstant instant) {
-    return out.int64(instant.beforeMicros())
-        .int64(instant.wallMicros())
-        .int64(instant.afterMicros());
-  }
-
-  private static ClockInstant readInstant(WireReader in) {
-    return new ClockInstant(Micros.read(in), Micros.read(in), Micros.read(in));
+    return MessageTopic.CLOCK
+        .message()
+        .bool(question)
+        .int64(askersRun)
+        .int64(askedAt.beforeMicros())
+        .int64(askedAt.wallMicros())
+        .int64(askedAt.afterMicros());
   }
 }

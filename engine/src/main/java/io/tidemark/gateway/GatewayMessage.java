@@ -13,9 +13,9 @@ enum GatewayMessage {
   PING,
   /** To the gateway: the node's narrowed reading, and why it takes no events, if so. */
   PONG,
-  /** To a gateway that is a witness: bytes for it to give back. */
+  /** To a gateway that is a witness: nothing more. The next waits for the answer. */
   CLOCK_QUESTION,
-  /** To the node: the gateway's own reading, and the question's bytes. */
+  /** To the node: the gateway's own reading. */
   CLOCK_ANSWER,
   /**
    * To the node: a list of batches, and then the gateway's frontier if the node is to wait for it

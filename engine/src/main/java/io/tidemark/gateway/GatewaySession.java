@@ -48,7 +48,7 @@ final class GatewaySession implements GatewayLink.Listener {
   private @Nullable String region;
 
   /** Null unless the gateway is in this node's region. */
-  private NarrowedClock.@Nullable Gateway witness;
+  private NarrowedClock.@Nullable Witness witness;
 
   /** All that one turn of the loop owes the gateway goes in one message. */
   private @Nullable WireWriter replies;
@@ -151,7 +151,7 @@ final class GatewaySession implements GatewayLink.Listener {
       witness =
           clock.addGateway(
               name,
-              question -> link.send(GatewayMessage.CLOCK_QUESTION.begin().raw(question).toBytes()));
+              () -> link.send(GatewayMessage.CLOCK_QUESTION.begin(1).toBytes()));
     }
   }
 
@@ -165,7 +165,7 @@ final class GatewaySession implements GatewayLink.Listener {
   private void takeReading(WireReader in) {
     Stamp reading = ClockReadingCodec.read(in);
     if (witness != null) {
-      witness.answer(in, reading);
+      witness.answer(reading);
     }
   }
 

@@ -191,7 +191,7 @@ final class Uplink implements GatewayLink.Listener {
           // Never the borrowed reading: the node would be its own witness.
           WireWriter out =
               ClockReadingCodec.write(GatewayMessage.CLOCK_ANSWER.begin(), host.clock().read());
-          link.send(out.raw(bytes, in.position(), in.remaining()).toBytes());
+          link.send(out.toBytes());
         }
         case RECEIPTS -> {
           while (in.remaining() > 0 && !closed) {
