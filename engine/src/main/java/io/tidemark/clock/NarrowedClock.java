@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -125,7 +125,7 @@ public final class NarrowedClock implements Clock {
   private final Host host;
   private final GatewayWitnesses gateways;
   private final CheckedClock checked;
-  private final SortedMap<Integer, List<TimeBounds>> samples = new TreeMap<>();
+  private final NavigableMap<Integer, List<TimeBounds>> samples = new TreeMap<>();
 
   /** Tells answers to this run from answers to an earlier one, whose monotonic time was another. */
   private final long run;
@@ -221,7 +221,7 @@ public final class NarrowedClock implements Clock {
     }
     combine(now.at());
     int count = witnesses.nodes().size();
-    int hurried = 2 * samples.tailMap(0).size() > count ? 0 : INITIAL_REQUESTS_PER_PERIOD;
+    int hurried = 2 * samples.tailMap(0, true).size() > count ? 0 : INITIAL_REQUESTS_PER_PERIOD;
     int questions = Math.min(count, Math.max(hurried, usualQuestions()));
     for (int i = 0; i < questions; i++) {
       turn = (turn + 1) % count;

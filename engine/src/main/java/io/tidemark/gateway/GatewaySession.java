@@ -149,9 +149,7 @@ final class GatewaySession implements GatewayLink.Listener {
     Cluster cluster = host.layout().cluster();
     if (itsRegion.equals(cluster.regions().names().get(cluster.region(host.self())))) {
       witness =
-          clock.addGateway(
-              name,
-              () -> link.send(GatewayMessage.CLOCK_QUESTION.begin(1).toBytes()));
+          clock.addGateway(name, () -> link.send(GatewayMessage.CLOCK_QUESTION.begin(1).toBytes()));
     }
   }
 

@@ -222,7 +222,8 @@ class GatewayTest {
   }
 
   private Gateway start(String name, long errorMicros, long boundMicros) {
-    return new Gateway(new Machine(name, errorMicros, boundMicros), Gateway.USUAL_UNCONFIRMED_BYTES);
+    return new Gateway(
+        new Machine(name, errorMicros, boundMicros), Gateway.USUAL_UNCONFIRMED_BYTES);
   }
 
   private Event event() {

@@ -125,7 +125,9 @@ final class GatewayRun {
     LOG.info("Gateway {} suffers {}", number, fault);
     Runnable repair = fault.begin(world, gateway, draws);
     repairs.put(gateway, repair);
-    world.loop().schedule(draws.roughly(5 * Micros.MILLI, 12 * Micros.SECOND), () -> repair(gateway));
+    world
+        .loop()
+        .schedule(draws.roughly(5 * Micros.MILLI, 12 * Micros.SECOND), () -> repair(gateway));
   }
 
   private void repair(SimulatedGateway gateway) {

@@ -11,14 +11,14 @@ import io.tidemark.event.Kind;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.host.MessageTopic;
-import io.tidemark.simulator.check.SimulatedGateway;
-import io.tidemark.simulator.client.GatewayBalancer;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
 import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.simulator.check.SimulatedGateway;
 import io.tidemark.simulator.client.EventGenerator;
+import io.tidemark.simulator.client.GatewayBalancer;
 import io.tidemark.simulator.client.HeavyLoad;
 import io.tidemark.simulator.client.ProvisionalWatcher;
 import io.tidemark.simulator.client.SimulatedSubscriber;
@@ -120,8 +120,8 @@ final class MeasuredRun {
   /**
    * @param gateways how many stand before the nodes, and get all events
    * @param cores of each node, where work is charged for
-   * @param load real events a second for each gateway, or else for each node, or 0 for a light load in a world where work is
-   *     free
+   * @param load real events a second for each gateway, or else for each node, or 0 for a light load
+   *     in a world where work is free
    * @param faults one after another
    * @param windows how long each strike lasts, and how long the cluster is then watched
    * @param restart whether a node is restarted as planned, in a run without strikes

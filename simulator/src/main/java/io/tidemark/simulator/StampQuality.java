@@ -52,8 +52,7 @@ final class StampQuality implements ReceiptChecker.StampWatcher {
       if (end > first + 1) {
         Stamp other = batches.get(random.nextInt(first + 1, end)).stamp;
         long gapMicros =
-            Math.max(
-                other.earliest() - one.stamp.latest(), one.stamp.earliest() - other.latest());
+            Math.max(other.earliest() - one.stamp.latest(), one.stamp.earliest() - other.latest());
         pairs++;
         impossible += gapMicros > withinMicros ? 1 : 0;
         unlikely += Math.abs(other.midpoint() - one.stamp.midpoint()) > withinMicros ? 1 : 0;

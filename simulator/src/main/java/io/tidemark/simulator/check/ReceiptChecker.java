@@ -57,6 +57,7 @@ public final class ReceiptChecker {
   private final Map<Map.Entry<Integer, Layout>, ClockWitnesses> witnessesByLayout = new HashMap<>();
 
   private final List<SimulatedGateway> gateways;
+  private final Set<SimulatedGateway> gatewaysThatLied = new LinkedHashSet<>();
   private StampWatcher watcher = (arrivalMicros, stamp) -> {};
 
   /** Is told of each batch that was saved with a stamp of the cluster's. */
@@ -287,15 +288,23 @@ public final class ReceiptChecker {
     long since = world.nowMicros() - 2 * READING_COUNTS_MICROS;
     int region = world.layout().cluster().region(node);
     long liars = everPeers.stream().filter(one -> allowances.hasLiedSince(one, since)).count();
-    int witnesses = peers.nodes().size();
-    for (SimulatedGateway gateway : gateways) {
-      if (gateway.region() == region) {
-        liars += gateway.hasLiedSince(since) ? 1 : 0;
-        witnesses += gateway.machine().isUp() ? 1 : 0;
-      }
+    for (SimulatedGateway gateway : gatewaysThatLied) {
+      liars += gateway.region() == region && gateway.hasLiedSince(since) ? 1 : 0;
     }
-    int faults = settings.clockFaults().inRegionOf(Math.min(witnesses, MOST_WITNESSES)).orElse(0);
-    return liars > Math.max(peers.faults(), faults);
+    if (liars <= peers.faults()) {
+      return false;
+    }
+    long witnesses =
+        peers.nodes().size()
+            + gateways.stream()
+                .filter(one -> one.region() == region && one.machine().isUp())
+                .count();
+    return liars
+        > settings.clockFaults().inRegionOf((int) Math.min(witnesses, MOST_WITNESSES)).orElse(0);
+  }
+
+  void noteLiar(SimulatedGateway gateway) {
+    gatewaysThatLied.add(gateway);
   }
 
   private void refused(Copy copy, Receipt.Refused receipt, long arrivalMicros) {

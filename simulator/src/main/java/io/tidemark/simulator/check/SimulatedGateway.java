@@ -100,6 +100,7 @@ public final class SimulatedGateway {
   /** Its wall clock may leave its bound from now on. */
   public void noteLie() {
     liedUntilMicros = Micros.NEVER;
+    nodes.receipts().noteLiar(this);
   }
 
   /** Both of its clocks are off by the same amount, so that it can't tell. */

@@ -45,7 +45,9 @@ public final class HeavyLoad {
     Layout layout = world.layout();
     keysByPartition =
         Stream.<List<String>>generate(ArrayList::new).limit(layout.partitions()).toList();
-    for (int merchant = 0; merchant < KEYS_PER_NODE * Math.max(nodes.size(), nodes.gateways().size()); merchant++) {
+    for (int merchant = 0;
+        merchant < KEYS_PER_NODE * Math.max(nodes.size(), nodes.gateways().size());
+        merchant++) {
       String key = "m" + merchant;
       keysByPartition.get(layout.partitionOf(key)).add(key);
     }

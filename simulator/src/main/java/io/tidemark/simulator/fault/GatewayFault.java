@@ -50,8 +50,7 @@ public enum GatewayFault {
                 machine.start();
               });
       case PAUSE -> endedBy(machine::pause, machine::resume);
-      case STARVE ->
-          machine.starve(draws.between(1, 80) * Micros.MILLI, 20 * Micros.MILLI)::cancel;
+      case STARVE -> machine.starve(draws.between(1, 80) * Micros.MILLI, 20 * Micros.MILLI)::cancel;
       case CUT -> endedBy(() -> gateway.setIsolated(true), () -> gateway.setIsolated(false));
       case SLOW ->
           endedBy(

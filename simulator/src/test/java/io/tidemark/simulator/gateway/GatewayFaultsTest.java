@@ -87,7 +87,8 @@ class GatewayFaultsTest {
     assertThat(restamped() - before).isZero();
     assertThat(receipts)
         .hasSizeGreaterThan(2_500)
-        .allMatch(one -> one instanceof Receipt.Saved saved && saved.stamp().uncertainty() < 12 * MILLI);
+        .allMatch(
+            one -> one instanceof Receipt.Saved saved && saved.stamp().uncertainty() < 12 * MILLI);
     nodes.checkResults();
   }
 
@@ -100,7 +101,8 @@ class GatewayFaultsTest {
     world.machines().forEach(machine -> machine.setClock(0, MILLI, 0));
     world.runFor(SECOND);
     Interest totals = new Interest(Stage.TOTALS_FINAL, KeyFilter.ALL, false);
-    var subscriber = new SimulatedSubscriber(nodes, totals, world.nowMicros(), nodes.reads(1, true));
+    var subscriber =
+        new SimulatedSubscriber(nodes, totals, world.nowMicros(), nodes.reads(1, true));
     world.runFor(2 * SECOND);
     long calm = slowestWindow(subscriber, SECOND);
 
@@ -142,7 +144,8 @@ class GatewayFaultsTest {
         .extracting(GatewayStatus::name)
         .containsExactly("gateway-0", "gateway-1", "gateway-2");
     assertThat(receipts)
-        .allMatch(one -> one instanceof Receipt.Saved saved && saved.stamp().uncertainty() < 12 * MILLI);
+        .allMatch(
+            one -> one instanceof Receipt.Saved saved && saved.stamp().uncertainty() < 12 * MILLI);
     nodes.checkResults();
   }
 
@@ -226,7 +229,11 @@ class GatewayFaultsTest {
   }
 
   private List<Integer> nodesInUse() {
-    return gateways.stream().map(one -> one.status().node().orElse(-1)).distinct().sorted().toList();
+    return gateways.stream()
+        .map(one -> one.status().node().orElse(-1))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Of the windows that have ended in so long a time, up to a second ago. */

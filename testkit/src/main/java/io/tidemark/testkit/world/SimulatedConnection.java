@@ -213,7 +213,9 @@ public final class SimulatedConnection {
   }
 
   private long delayMicros(boolean fromNode) {
-    return world.network().outsiderDelayMicros(place.regionNumber(), server.machine.node(), fromNode)
+    return world
+            .network()
+            .outsiderDelayMicros(place.regionNumber(), server.machine.node(), fromNode)
         + place.slownessMicros();
   }
 }
