@@ -1,6 +1,7 @@
 package io.tidemark.ingest;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.lane.FrontierSteps;
@@ -16,10 +17,15 @@ import java.util.function.LongSupplier;
  * when all awaited gateways have, or after {@link #PATIENCE_MICROS}. Those that lack then are not
  * awaited until they are on time again. Nothing but time rests on a gateway's frontier: a batch
  * that comes behind the lane's gets a new stamp.
+ *
+ * <p>A new stamp can part a pair. So where no window's final waits, only the entry goes on after
+ * that time, and the frontier stays with the late gateway for up to two more slots.
  */
 public final class GatewayFrontiers {
-  /** The most that gateways add to a final, at a pace of 1. */
+  /** The most that gateways add to a window's final, at a pace of 1. */
   public static final long PATIENCE_MICROS = 10 * Micros.MILLI;
+
+  private static final long MID_WINDOW_LAG_MICROS = 3 * FrontierSteps.SLOT_MICROS;
 
   /** One connection of a gateway. */
   public final class Source {
@@ -132,14 +138,19 @@ public final class GatewayFrontiers {
   }
 
   private void passOver() {
-    host.counters().add(Counter.GATEWAY_WAITS_EXPIRED, 1);
+    Settings settings = host.layout().settings();
+    int before = sources.size();
     for (Source source : sources) {
-      if (source.frontier < slot) {
+      boolean excused =
+          slot - source.frontier <= settings.paced(MID_WINDOW_LAG_MICROS)
+              && FrontierSteps.isMidWindow(settings, source.frontier, slot);
+      if (source.frontier < slot && !excused) {
         source.awaited = false;
         source.timesPassedOver++;
       }
     }
     sources.removeIf(source -> !source.awaited);
+    host.counters().add(Counter.GATEWAY_WAITS_EXPIRED, sources.size() < before ? 1 : 0);
     lacking = 0;
   }
 

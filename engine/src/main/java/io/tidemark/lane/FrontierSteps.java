@@ -178,12 +178,15 @@ public final class FrontierSteps {
 
   /** Whether the work on that entry may be put off for a moment, with no final the later for it. */
   public static boolean isQuiet(Layout layout, long fromMicros, LaneEntry entry) {
-    Settings settings = layout.settings();
-    long end = settings.windowOf(fromMicros) + settings.windowMicros();
     return isLarge(layout)
         && !isBusy(entry)
-        && arePairsDone(settings, fromMicros)
-        && entry.frontier() < end - settings.paced(SLOT_MICROS);
+        && isMidWindow(layout.settings(), fromMicros, entry.frontier());
+  }
+
+  /** Whether no window's final waits for a frontier that moves from one time to the other. */
+  public static boolean isMidWindow(Settings settings, long fromMicros, long toMicros) {
+    long end = settings.windowOf(fromMicros) + settings.windowMicros();
+    return arePairsDone(settings, fromMicros) && toMicros < end - settings.paced(SLOT_MICROS);
   }
 
   private static boolean isBusy(LaneEntry entry) {

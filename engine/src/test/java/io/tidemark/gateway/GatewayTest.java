@@ -48,7 +48,8 @@ class GatewayTest {
           node = Node.open(host);
           return node::receive;
         });
-    world.runFor(2 * SECOND);
+    // An idle gateway is not awaited, so its first batch would be late at a slot itself.
+    world.runFor(2 * SECOND + 5 * MILLI);
   }
 
   @Test

@@ -34,6 +34,7 @@ public final class Fuzz {
           new Listed("peer-port", 100, PeerPort::new),
           new Listed("history", 100, HistoryDecoders::new),
           new Listed("link-messages", 30, LinkMessages::new),
+          new Listed("gateway-messages", 10, GatewayMessages::new),
           new Listed("cluster-file", 50, ClusterFiles::new),
           new Listed("sql", 30, SqlStatements::new),
           new Listed("event-files", 50, EventFiles::new),
