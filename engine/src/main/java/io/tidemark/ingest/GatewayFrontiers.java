@@ -46,10 +46,11 @@ public final class GatewayFrontiers {
         if (lacked && frontier >= slot) {
           arrived();
         }
-      } else if (micros >= Math.max(slot, passedMicros.getAsLong() - patienceMicros())) {
+      } else if (isWorthAwaiting(micros, passedMicros.getAsLong())) {
         frontier = micros;
         awaited = true;
         sources.add(this);
+        lacking += frontier < slot ? 1 : 0;
       }
     }
 
@@ -137,14 +138,20 @@ public final class GatewayFrontiers {
     }
   }
 
-  private void passOver() {
+  private boolean isWorthAwaiting(long frontier, long passedMicros) {
+    return frontier >= passedMicros - patienceMicros() || mayTrail(frontier, passedMicros);
+  }
+
+  private boolean mayTrail(long frontier, long timeMicros) {
     Settings settings = host.layout().settings();
+    return timeMicros - frontier <= settings.paced(MID_WINDOW_LAG_MICROS)
+        && FrontierSteps.isMidWindow(settings, frontier, timeMicros);
+  }
+
+  private void passOver() {
     int before = sources.size();
     for (Source source : sources) {
-      boolean excused =
-          slot - source.frontier <= settings.paced(MID_WINDOW_LAG_MICROS)
-              && FrontierSteps.isMidWindow(settings, source.frontier, slot);
-      if (source.frontier < slot && !excused) {
+      if (source.frontier < slot && !mayTrail(source.frontier, slot)) {
         source.awaited = false;
         source.timesPassedOver++;
       }
