@@ -13,13 +13,12 @@ import java.util.stream.IntStream;
  * by rendezvous hash. So gateways spread over the nodes with no coordinator, and those of a node
  * that fails spread over the rest.
  *
- * @param usual how many of the first are kept connected. The rest are for when none of those works
+ * @param usual how many of the first are kept connected. The rest, one in each further region, are
+ *     for when none of those works
  */
 record NodePreference(List<Integer> nodes, int usual) {
   /** Every node of a small region gets every gateway as a witness. */
   private static final int MOST_IN_FIRST_REGION = 6;
-
-  private static final int MOST_IN_OTHER_REGIONS = 2;
 
   /** One to use, and one to move to at once. */
   private static final int FEWEST_CONNECTED = 2;
@@ -39,7 +38,7 @@ record NodePreference(List<Integer> nodes, int usual) {
           .sorted(
               Comparator.comparingLong(
                   node -> KeyHash.hash(gateway + " " + layout.cluster().name(node))))
-          .limit(nodes.isEmpty() ? MOST_IN_FIRST_REGION : MOST_IN_OTHER_REGIONS)
+          .limit(nodes.isEmpty() ? MOST_IN_FIRST_REGION : 1)
           .forEach(nodes::add);
       inFirstRegion = inFirstRegion == 0 ? nodes.size() : inFirstRegion;
     }

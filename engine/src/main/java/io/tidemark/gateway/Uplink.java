@@ -93,7 +93,7 @@ final class Uplink implements GatewayLink.Listener {
   void tick(boolean inUse) {
     ticks++;
     healthyTicks = isHealthy() ? healthyTicks + 1 : 0;
-    if (silentTicks() > (hasAnswered() ? GIVE_UP_TICKS : CONNECT_TICKS)) {
+    if (silentTicks() > paced(hasAnswered() ? GIVE_UP_TICKS : CONNECT_TICKS)) {
       close("It does not answer.");
     } else if (hasAnswered()
         && (inUse || blocker != null || ticks - pingedAtTick >= STANDBY_PING_TICKS)) {
@@ -108,16 +108,11 @@ final class Uplink implements GatewayLink.Listener {
 
   /** Whether it also answers on time. */
   boolean isHealthy() {
-    return isWilling() && silentTicks() < SUSPECT_TICKS + roundTripMicros / TICK_MICROS;
+    return isWilling() && silentTicks() < paced(SUSPECT_TICKS) + roundTripMicros / TICK_MICROS;
   }
 
   long healthyForMicros() {
     return healthyTicks * TICK_MICROS;
-  }
-
-  /** Whether it is too soon to tell how the node is. */
-  boolean isConnecting() {
-    return !hasAnswered() && ticks * TICK_MICROS < Timing.RETRY_MICROS;
   }
 
   boolean isDrained() {
@@ -203,6 +198,10 @@ final class Uplink implements GatewayLink.Listener {
     } catch (MalformedException e) {
       close("Its message can't be read. " + e.getMessage());
     }
+  }
+
+  private long paced(long tickCount) {
+    return tickCount * host.layout().settings().pace();
   }
 
   private boolean hasAnswered() {

@@ -26,9 +26,17 @@ final class Uplinks {
   private NodePreference preference;
   private String lastTrouble = "It is still connecting.";
 
+  /**
+   * Beyond the usual nodes. It grows slowly, since all gateways see a cluster's trouble at once.
+   */
+  private int further;
+
+  private long widenedAtMicros;
+
   Uplinks(GatewayHost host, Uplink.Events events) {
     this.host = host;
     this.events = events;
+    widenedAtMicros = host.loop().nowMicros();
     layout = host.layout();
     preference = NodePreference.of(layout, host.name(), host.region());
   }
@@ -40,10 +48,14 @@ final class Uplinks {
       preference = NodePreference.of(layout, host.name(), host.region());
     }
     List.copyOf(open.values()).forEach(uplink -> uplink.tick(uplink == inUse));
-    List<Integer> usual = preference.nodes().subList(0, preference.usual());
     long now = host.loop().nowMicros();
-    boolean suffice = usual.stream().anyMatch(this::mayServe);
-    List<Integer> wanted = suffice ? usual : preference.nodes();
+    if (anyHealthy(preference.usual())) {
+      further = 0;
+    } else if (!anyHealthy(wantedCount()) && now - widenedAtMicros >= REDIAL_MICROS) {
+      further = Math.min(further + 1, preference.nodes().size());
+      widenedAtMicros = now;
+    }
+    List<Integer> wanted = preference.nodes().subList(0, wantedCount());
     for (int node : wanted) {
       if (!open.containsKey(node)
           && now - lostAtMicros.getOrDefault(node, Micros.BEGINNING) >= REDIAL_MICROS) {
@@ -57,11 +69,15 @@ final class Uplinks {
     }
   }
 
-  /** A node that has failed once gets no benefit of the doubt while it is dialled again. */
-  private boolean mayServe(int node) {
-    Uplink uplink = open.get(node);
-    boolean untried = !lostAtMicros.containsKey(node);
-    return uplink == null ? untried : uplink.isHealthy() || (untried && uplink.isConnecting());
+  private int wantedCount() {
+    return Math.min(preference.usual() + further, preference.nodes().size());
+  }
+
+  private boolean anyHealthy(int firstNodes) {
+    return preference.nodes().stream()
+        .limit(firstNodes)
+        .map(open::get)
+        .anyMatch(uplink -> uplink != null && uplink.isHealthy());
   }
 
   /**

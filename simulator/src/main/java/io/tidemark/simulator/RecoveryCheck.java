@@ -105,6 +105,12 @@ final class RecoveryCheck {
     awaitAll("to be found", settledEvents(end), queryClient::findSettled);
   }
 
+  void requireGateways(GatewayRun gateways, EventGenerator generator) {
+    if (!isAheadOfTime()) {
+      gateways.requireReturn(generator);
+    }
+  }
+
   /** Every owner must have every view in the present again, and subscribers all of their alerts. */
   void requireViews(ViewUsers users) {
     if (isAheadOfTime()) {

@@ -242,7 +242,7 @@ final class SeedRun {
     viewUsers.ifPresent(ViewUsers::stopChanging);
     recoveryReader.ifPresent(RecoveryReader::stopSending);
     recovery.require(generator, queryClient, subscribers);
-    gateways.ifPresent(run -> run.requireReturn(generator));
+    gateways.ifPresent(run -> recovery.requireGateways(run, generator));
     cold.ifPresent(store -> recovery.requireFromColdStore(store, queryClient));
     viewUsers.ifPresent(recovery::requireViews);
     asking.cancel();

@@ -1,0 +1,85 @@
+# Gateways
+
+How do events arrive at 400 machines, while a window waits for only 18?
+
+## The problem
+
+On 400 two-core machines, totals took 570 ms at p99, and a million events cost 46 CPU s ([fleet-tail.md](fleet-tail.md)). A window waits for the slowest of all lanes, and each node pays for its own syncs and wake-ups.
+Eighteen large nodes avoid both. But events arrive at 400 machines with poor clocks, and three nodes in a region can't narrow each other's. So the 400 became a tier in front.
+
+## The design, and what else we could have done
+
+| Choice | Instead of | Why |
+|---|---|---|
+| No disk, no lane, no membership | 400 lanes, with followers and owners on large machines | Every window would still wait for 400 homes |
+| Gateways are clock witnesses | A TCP proxy | The nodes' stamps would be as wide as their own poor clocks |
+| A gateway stamps with its node's clock | Its own, or one that it narrows itself | Its own clock's error then does no harm, and it needs no peers |
+| The node stamps a late batch itself | Sending it back for a new stamp | That costs another slot, and a slow gateway could be sent back for ever |
+| The same | Moving the stamp only as far as the frontier | That moves it less, but rests on the gateway's stamp, which may be late because it is wrong |
+| The node cuts both edges of a stamp to its own | Refusing stamps in the future | The gateway had the batch first, so the cut is always right, and it needs no further rule |
+| Rows | Columns | The node must check every byte anyway, and the gateway then reads no event |
+| A refused batch goes to one more node, and an unknown one to its producer | Resending both | Two layers of retries multiply an overload |
+| A link of its own, behind `GatewayLink` | The peers' `Network` | A gateway has no node's number, and must not be trusted like a node |
+
+None of those alternatives was built in this code. The comparisons below were.
+
+## Measurements
+
+All are from the simulation, so the load on the machine that ran them does not matter. Clocks are `everyday`. *Pairs lost* are two batches that arrived within 10 ms, and whose stamps make no possible pair.
+*Unlikely* ones have midpoints that are further apart than that.
+
+```sh
+./tidemark simulate --calm --clocks everyday --set horizon=3s --nodes 18 --gateways 400 --seeds 1..3 --fault NO_PRODUCERS --for 2
+```
+
+**In calm, with work free of charge,** for seeds 1, 2 and 3:
+
+| | Stamps, ms | Totals, ms | Pairs, ms | Pairs lost | Unlikely, % | Stamped again |
+|---|---|---|---|---|---|---|
+| 400 nodes | 14.9, 13.4, 12.1 | 152, 153, 150 | 177, 179, 176 | 0 | 10.4, 10.5, 6.4 | |
+| 400 gateways, 18 nodes | 14.7, 13.6, 13.6 | 152, 154, 150 | 178, 180, 176 | 0 | 8.5, 9.4, 9.2 | 0 |
+| 4,000 gateways, 18 nodes, seed 1 | 13.2 | 155 | 181 | 0 | 7.9 | 0 |
+
+The two shapes draw different clocks, so half a millisecond between their means says little.
+
+**The first stamps were 16.0 ms wide** on seed 1. A gateway's stamp is wider than its node's by a round trip, which is 2 ms here. Nodes ask each witness about every 5 s, and a sample widens by 1 ms in each second.
+Asking gateways every 600 ms won 1.3 ms back. It costs a node with 66 gateways 220 small messages a second.
+
+**Faults of a third of 400 gateways at once,** seed 1, three windows each, where calm took 153 ms. This is the rule of 10 ms at every slot, described below.
+
+| Fault | Slowest totals, ms | When it ends | Stamped again, % |
+|---|---|---|---|
+| Killed; power cut; stopped cleanly | 155; 154; 155 | 155; 155; 156 | 0.03 when they start |
+| Paused; cut off | 154; 154 | 154; 154 | What they held, when they return |
+| Stopped for up to 80 ms in every 100 | 162 | 154 | 6 |
+| Up to 500 ms further away | 160 | 159 | 23 |
+| A twelfth have clocks that jump, freeze, drift or are tight and wrong | 154 | 154 | 2 |
+
+Of 4,000 gateways, a third killed, started or paused at once gave at most 156 ms. Nothing was refused as overloaded.
+
+## How long a node waits
+
+The first rule was 10 ms at every slot, after which a gateway was passed over until it was on time. With work free of charge that stamps nothing again.
+With `--cores 8 --load RATE --fault NOISY_NEIGHBOURS --for 8` it did, even in calm. The model's network card is that of a two-core machine behind a tunnel, and a hub's is 80% busy at these loads. Its queue passes 10 ms just after a window's end.
+
+| Rule | Events a second | Stamped again, %: calm | Noisy | Pairs lost, %: calm | Noisy | Median totals, ms: calm | Noisy |
+|---|---|---|---|---|---|---|---|
+| 10 ms at every slot | 400,000 | 1.03 | 4.25 | 0.74 | 3.83 | 191 | 217 |
+| In mid-window the frontier may trail by three slots | 400,000 | 0.96 | 2.22 | 0.67 | 1.82 | 191 | 214 |
+| And there a late gateway is awaited again | 400,000 | 0.30 | 1.04 | 0.09 | 0.72 | 191 | 241 |
+| 10 ms at every slot | 200,000 | 0.072 | 1.81 | 0.040 | 1.69 | 177 | 190 |
+| Both changes | 200,000 | 0.024 | 0.29 | 0.014 | 0.21 | 177 | 185 |
+
+Each row is one seed. Noisy windows vary a lot: the slowest took 257, 250 and 260 ms in the first three rows.
+
+We expected the second rule to remove most of the calm share, and it removed almost none. A trace showed why: gateways were passed over at an early step, and were then 10 ms late for as long as the card was busy. So they were never awaited again. The third rule mends that.
+What is left in calm comes at the window's end itself, where the wait can't be longer without delaying the final. **At 400,000 a second this model misses the aim of 0.1%.** It can't hold 2 million on 18 nodes at all, although real machines have, so real runs must decide.
+
+The price of the rule is that one authorization's own final can wait 65 ms longer for a late gateway. A window's does not.
+
+## Pitfalls
+
+- The wait runs from when the node first looks, and not from the slot. Silence is counted in ticks on both sides. So neither side blames the other for its own pause.
+- The tolerated number of wrong witnesses follows the number of gateways. So a gateway counts in that number a second before its readings do, and a minute after it has gone. Otherwise the first two to connect could be a region's only two liars.
+- A gateway that has been idle for 5 s is not awaited, so that an idle cluster stays idle. Its first batch is stamped again if a slot passes while that is on its way, which moves it by a one-way delay.
+- At first a gateway without a healthy node dialled two nodes in every region at once. When a whole cluster starts, that is 4,000 needless handshakes. It now dials one more region every 500 ms.
