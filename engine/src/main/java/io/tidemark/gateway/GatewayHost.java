@@ -19,6 +19,6 @@ public interface GatewayHost {
 
   ClockSource clock();
 
-  /** Begins to connect to a node, which hands its end to {@link GatewaySessions#accept}. */
+  /** Begins to connect to a node, which hands its end to {@link ConnectedGateways#accept}. */
   GatewayLink connect(int node, GatewayLink.Listener listener);
 }

@@ -1,6 +1,6 @@
 /**
  * Gateways: processes with no disk and no membership, which stamp events and stream them to a node.
  * {@link io.tidemark.gateway.Gateway} is their program, and {@link
- * io.tidemark.gateway.GatewaySessions} is the node's side.
+ * io.tidemark.gateway.ConnectedGateways} is the node's side.
  */
 package io.tidemark.gateway;

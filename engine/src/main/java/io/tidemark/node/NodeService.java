@@ -6,7 +6,7 @@ import io.tidemark.cluster.Schema;
 import io.tidemark.event.EventBatch;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
-import io.tidemark.gateway.GatewaySessions;
+import io.tidemark.gateway.ConnectedGateways;
 import io.tidemark.history.HistoryRequest;
 import io.tidemark.history.HistoryService;
 import io.tidemark.liveview.ViewOwner;
@@ -34,7 +34,7 @@ public interface NodeService {
   int submit(EventBatch events, Consumer<Receipts> done);
 
   /** Where gateways connect. */
-  GatewaySessions gateways();
+  ConnectedGateways gateways();
 
   /** Places or moves a hold, in the name of a token. Returns null, or why not. */
   Receipt.@Nullable Refused hold(String name, long fromMicros, String token);

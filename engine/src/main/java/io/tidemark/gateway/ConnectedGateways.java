@@ -11,14 +11,14 @@ import java.util.List;
 import java.util.Set;
 
 /** The gateways that are connected to a node. Without any, it does nothing. Call it on the loop. */
-public final class GatewaySessions {
+public final class ConnectedGateways {
   private final Host host;
   private final NarrowedClock clock;
   private final Ingest ingest;
   private final Set<GatewaySession> sessions = new LinkedHashSet<>();
   private Cancellable watch = Cancellable.NOTHING;
 
-  public GatewaySessions(Host host, NarrowedClock clock, Ingest ingest) {
+  public ConnectedGateways(Host host, NarrowedClock clock, Ingest ingest) {
     this.host = host;
     this.clock = clock;
     this.ingest = ingest;
