@@ -142,11 +142,17 @@ public final class UpCommand implements Callable<Integer> {
     Optional.ofNullable(gateways).ifPresent(spec::gateways);
     Optional.ofNullable(gatewaysPerProcess).ifPresent(spec::gatewaysPerProcess);
     Optional.ofNullable(wan).ifPresent(spec::wan);
-    Optional.ofNullable(clocksOf).ifPresent(file -> spec.clocks(drawClocks(file)));
+    Optional.ofNullable(clocksOf)
+        .ifPresent(
+            file -> {
+              spec.clocks(drawClocks(file, nodes));
+              Optional.ofNullable(gateways)
+                  .ifPresent(count -> spec.gatewayClocks(drawClocks(file, count)));
+            });
     return spec;
   }
 
-  private List<ClockSpec> drawClocks(Path file) {
+  private static List<ClockSpec> drawClocks(Path file, @Nullable Integer count) {
     JsonNode workload;
     try {
       workload = new ObjectMapper().readTree(file.toFile());
@@ -159,7 +165,7 @@ public final class UpCommand implements Callable<Integer> {
     long most = micros(clocks.at("/bound_ms/1"));
     long drift = clocks.path("drift_ppm").asLong();
     JsonNode share = clocks.path("error_share");
-    if (nodes == null
+    if (count == null
         || least < 0
         || offset < 0
         || most < Math.max(offset, least)
@@ -172,7 +178,7 @@ public final class UpCommand implements Callable<Integer> {
     OptionalDouble errorShare =
         share.isNumber() ? OptionalDouble.of(share.asDouble()) : OptionalDouble.empty();
     return new ClockSpec.Limits(offset, least, most, drift, errorShare)
-        .draw(nodes, workload.path("seed").asLong());
+        .draw(count, workload.path("seed").asLong());
   }
 
   private static long micros(JsonNode millis) {

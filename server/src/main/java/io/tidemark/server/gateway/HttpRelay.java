@@ -15,6 +15,7 @@ import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.limits.LimitException;
 import io.tidemark.server.limits.Resource;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -33,6 +34,8 @@ public final class HttpRelay {
   private static final int MAX_TRIES = 3;
   private static final int MAX_IDLE_CONNECTIONS = 16;
   private static final long WATCH_MILLIS = 500;
+  private static final long PROMPT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final String UNAVAILABLE = "\"code\":\"" + Refusal.UNAVAILABLE.code() + "\"";
   private static final List<String> PASSED_HEADERS =
       List.of("Authorization", "Accept", "Content-Type", "Last-Event-ID", "Idempotency-Key");
 
@@ -73,6 +76,7 @@ public final class HttpRelay {
       throw Problem.refused(Refusal.UNAVAILABLE, "This gateway reaches no node. Ask another.");
     }
     NodeDialer.Target node = nodes.get(0);
+    long beganNanos = System.nanoTime();
     return connection(node, isRead(head))
         .thenComposeAsync(exchange -> ask(exchange, node, head, call), thread)
         .handleAsync(
@@ -81,7 +85,7 @@ public final class HttpRelay {
                   failure instanceof CompletionException ? failure.getCause() : failure;
               if (cause instanceof LimitException) {
                 throw Problem.of(cause);
-              } else if (nodes.size() > 1 && (failure != null || reply.status() == 503)) {
+              } else if (nodes.size() > 1 && (failure != null || sendsAway(reply, beganNanos))) {
                 return tryEach(head, call, nodes.subList(1, nodes.size()));
               } else if (failure != null) {
                 throw Problem.refused(
@@ -96,6 +100,16 @@ public final class HttpRelay {
             },
             thread)
         .thenCompose(reply -> reply);
+  }
+
+  /**
+   * As a node does that stops or starts. To repeat any other refusal would add to an overload, or
+   * to a wait.
+   */
+  private static boolean sendsAway(HttpReply reply, long beganNanos) {
+    return reply.status() == 503
+        && System.nanoTime() - beganNanos < PROMPT_NANOS
+        && new String(reply.body(), StandardCharsets.UTF_8).contains(UNAVAILABLE);
   }
 
   /** Only a read takes one that was idle, which the node may be closing just then. */

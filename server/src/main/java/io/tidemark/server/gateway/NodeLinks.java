@@ -18,6 +18,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,9 @@ final class NodeLinks {
   private static final long SEARCH_LINK_MICROS = 5 * Micros.SECOND;
   private static final long BETWEEN_WARNINGS_MICROS = 30 * Micros.SECOND;
 
+  /** Nodes that are slow to greet hundreds of gateways must not be called ever more. */
+  private static final int MAX_SEARCHING = 3;
+
   /** A node that has said nothing for this long gets no reads. */
   private static final long SILENCE_MICROS = 2 * Micros.SECOND;
 
@@ -64,6 +68,7 @@ final class NodeLinks {
   private final Loop loop;
   private final Observer observer;
   private final Set<DialedLink> links = new LinkedHashSet<>();
+  private final Set<DialedLink> searching = new HashSet<>();
   private final Map<String, HostPort> addresses = new ConcurrentHashMap<>();
   private volatile Layout layout;
   private volatile @Nullable ClusterNews news;
@@ -194,11 +199,14 @@ final class NodeLinks {
   }
 
   private void search() {
-    if (answering(OptionalInt.empty()).isEmpty()) {
-      List<NodeDialer.Target> known = searchOrder();
-      loop.schedule(SEARCH_LINK_MICROS, open(known.get(searches++ % known.size()), DEAF, 0)::close);
-    } else {
+    searching.retainAll(links);
+    if (!answering(OptionalInt.empty()).isEmpty()) {
       searches = 0;
+    } else if (searching.size() < MAX_SEARCHING) {
+      List<NodeDialer.Target> known = searchOrder();
+      DialedLink link = open(known.get(searches++ % known.size()), DEAF, 0);
+      searching.add(link);
+      loop.schedule(SEARCH_LINK_MICROS, link::close);
     }
   }
 

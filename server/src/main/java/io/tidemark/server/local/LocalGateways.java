@@ -76,7 +76,10 @@ public final class LocalGateways {
   }
 
   private List<GatewayEntry> describe(LocalSpec spec, int count) {
-    boolean keepsPorts = count <= entries.size() && spec.port == 0;
+    boolean keepsPorts =
+        count <= entries.size()
+            && (spec.port == 0
+                || entries.get(0).client().port() == spec.port + 2 * local.file().cluster().size());
     int first =
         keepsPorts
             ? 0
