@@ -51,74 +51,112 @@ public final class Join {
   /** {@code hash} stands for all that matters to a pair, apart from the stamp. */
   public void addAuthorization(int key, int group, long earliest, long latest, long hash) {
     digestAuthorization(key, earliest, latest, hash);
-    pairAuthorizations(key, group, earliest, latest, 1);
+    reserveAuthorizations(1);
+    keyOfAuthorization[counter.authorizations.size] = key;
+    counter.authorizations.add(group, earliest, latest);
   }
 
-  public void digestAuthorization(int key, long earliest, long latest, long hash) {
+  public void digestAuthorizations(StampRuns events) {
+    int[] keys = events.keys;
+    long[] hashes = events.hashes;
+    for (int run = 0; run < events.runs(); run++) {
+      long earliest = events.earliest(run);
+      long latest = events.latest(run);
+      for (int n = events.start(run), end = events.end(run); n < end; n++) {
+        digestAuthorization(keys[n], earliest, latest, hashes[n]);
+      }
+    }
+  }
+
+  /** Whether a span widens follows no pattern, so this does without a branch. */
+  private void digestAuthorization(int key, long earliest, long latest, long hash) {
     int at = key * WIDTH;
-    spans[at + FROM] = Math.min(spans[at + FROM], earliest - withinMicros);
-    spans[at + TO] = Math.max(spans[at + TO], latest + withinMicros);
+    long earlier = earliest - withinMicros - spans[at + FROM];
+    long later = spans[at + TO] - (latest + withinMicros);
+    spans[at + FROM] += earlier & earlier >> 63;
+    spans[at + TO] -= later & later >> 63;
     spans[at + DIGEST] += mix(hash, earliest, latest);
   }
 
-  /** Adds so many with one stamp. */
-  public void pairAuthorizations(int key, int group, long earliest, long latest, int count) {
-    int number = counter.authorizations.size;
-    if (number == keyOfAuthorization.length) {
-      keyOfAuthorization = Arrays.copyOf(keyOfAuthorization, 2 * number);
+  public void pairAuthorizations(StampRuns events) {
+    reserveAuthorizations(events.events());
+    JoinSide side = counter.authorizations;
+    for (int run = 0; run < events.runs(); run++) {
+      int entry = side.size;
+      side.add(events, run);
+      for (int n = events.start(run); entry < side.size; n += side.weights[entry++]) {
+        keyOfAuthorization[entry] = events.keys[n];
+      }
     }
-    keyOfAuthorization[number] = key;
-    counter.authorizations.add(group, earliest, latest, count);
+  }
+
+  private void reserveAuthorizations(int more) {
+    int needed = counter.authorizations.size + more;
+    if (needed > keyOfAuthorization.length) {
+      keyOfAuthorization =
+          Arrays.copyOf(keyOfAuthorization, Math.max(needed, 2 * keyOfAuthorization.length));
+    }
   }
 
   /** Ignores a signal that is out of reach of all the key's authorizations. */
   public void addSignal(int key, int group, long earliest, long latest, long hash) {
     if (reaches(key, earliest, latest)) {
       digestSignal(key, earliest, latest, hash);
-      pairSignals(group, earliest, latest, 1);
+      pairSignal(group, earliest, latest);
     }
   }
 
   /** Whether a signal is within reach of the span of the key's authorizations. */
   public boolean reaches(int key, long earliest, long latest) {
-    return latest >= spans[key * WIDTH + FROM] && earliest <= spans[key * WIDTH + TO];
+    return oneIfReaches(key, earliest, latest) == 1;
   }
 
-  /**
-   * Keeps only those of the chosen signals that {@link #reaches} their key, and returns how many.
-   *
-   * @param keys the key of each that is chosen, or -1
-   */
-  public int keepInReach(long[] earliest, long[] latest, int[] chosen, int[] keys, int count) {
+  private int oneIfReaches(int key, long earliest, long latest) {
+    int at = key * WIDTH;
+    return (int) (~((latest - spans[at + FROM]) | (spans[at + TO] - earliest)) >>> 63);
+  }
+
+  /** Keeps only each signal that {@link #reaches} its key, before groups and hashes are set. */
+  public void keepInReach(StampRuns signals) {
+    int[] places = signals.places;
+    int[] keys = signals.keys;
     int kept = 0;
-    for (int n = 0; n < count && spans.length > 0; n++) {
-      int i = chosen[n];
-      int key = keys[n];
-      int at = Math.max(0, key) * WIDTH;
-      long negativeIfOut = key | (latest[i] - spans[at + FROM]) | (spans[at + TO] - earliest[i]);
-      chosen[kept] = i;
-      keys[kept] = key;
-      kept += (int) (~negativeIfOut >>> 63);
+    for (int run = 0, n = 0; run < signals.runs(); run++) {
+      long earliest = signals.earliest(run);
+      long latest = signals.latest(run);
+      for (int end = signals.end(run); n < end; n++) {
+        int key = keys[n];
+        places[kept] = places[n];
+        keys[kept] = key;
+        kept += oneIfReaches(key, earliest, latest);
+      }
+      signals.starts[run + 1] = kept;
     }
-    return kept;
   }
 
   public void digestSignal(int key, long earliest, long latest, long hash) {
     spans[key * WIDTH + DIGEST] += mix(hash, earliest, latest);
   }
 
-  /** Digests the chosen events, which differ only in their hashes from one that has been. */
-  public void digestAlike(
-      int key, long earliest, long latest, long[] hashes, int[] chosen, int from, int to) {
-    long digest = 0;
-    for (int n = from; n < to; n++) {
-      digest += mix(hashes[chosen[n]], earliest, latest);
+  public void digestSignals(StampRuns signals) {
+    int[] keys = signals.keys;
+    long[] hashes = signals.hashes;
+    for (int run = 0; run < signals.runs(); run++) {
+      long earliest = signals.earliest(run);
+      long latest = signals.latest(run);
+      for (int n = signals.start(run), end = signals.end(run); n < end; n++) {
+        digestSignal(keys[n], earliest, latest, hashes[n]);
+      }
     }
-    spans[key * WIDTH + DIGEST] += digest;
   }
 
-  public void pairSignals(int group, long earliest, long latest, int count) {
-    counter.signals.add(group, earliest, latest, count);
+  public void pairSignal(int group, long earliest, long latest) {
+    counter.signals.add(group, earliest, latest);
+  }
+
+  /** Adds one run, but for those whose group is -1. */
+  public void pairSignals(StampRuns signals, int run) {
+    counter.signals.add(signals, run);
   }
 
   /**
@@ -194,7 +232,7 @@ public final class Join {
 
   /** Whether most of its room went unused, so that it is not worth using again. */
   public boolean isOversized() {
-    return keyOfAuthorization.length > 8 * (counter.authorizations.size + 64);
+    return keyOfAuthorization.length > 8 * (counter.authorizations.size + 256);
   }
 
   private static long mix(long hash, long earliest, long latest) {

@@ -57,6 +57,17 @@ public final class KeyDictionary {
     }
   }
 
+  /** As that {@code find}, but new names get numbers. */
+  public void intern(ByteColumn names, int[] hashes, int[] chosen, int count, int[] numbers) {
+    guess(names, hashes, chosen, count, numbers);
+    for (int n = 0; n < count; n++) {
+      if (numbers[n] < 0) {
+        int i = chosen[n];
+        numbers[n] = intern(hashes[i], names.bytes(), names.start(i), names.length(i));
+      }
+    }
+  }
+
   /** As that {@code find}, but it gives -1 for some names that it has, and for all long ones. */
   void guess(ByteColumn names, int[] hashes, int[] chosen, int count, int[] numbers) {
     int mask = slots.length - 1;

@@ -105,6 +105,15 @@ public final class ByteColumn {
     add(source.bytes, source.start(row), source.length(row));
   }
 
+  /** Adds one value: the four bytes of a number, and then another column's value. */
+  public void addAfter(int number, ByteColumn source, int row) {
+    int length = source.length(row);
+    int at = reserve(1, Integer.BYTES + length);
+    LittleEndian.setLong(bytes, at, number);
+    LittleEndian.copyShort(source.bytes, source.start(row), bytes, at + Integer.BYTES, length);
+    starts[++count] = at + Integer.BYTES + length;
+  }
+
   /** Adds another column's values from {@code from} up to {@code to}. */
   void addAll(ByteColumn source, int from, int to) {
     int first = source.start(from);

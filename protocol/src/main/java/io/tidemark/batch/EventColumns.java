@@ -97,6 +97,15 @@ public final class EventColumns {
     return end;
   }
 
+  /** Sets the bit of each row from that one on which has another run than the row before. */
+  public void markRunStarts(int from, long[] bits) {
+    for (int row = Math.max(1, from); row < count; row++) {
+      if (!isSameRun(row - 1, row)) {
+        bits[row >> 6] |= 1L << row;
+      }
+    }
+  }
+
   private boolean isSameRun(int row, int other) {
     return earliest[row] == earliest[other]
         && latest[row] == latest[other]

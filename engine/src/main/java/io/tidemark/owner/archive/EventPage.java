@@ -31,6 +31,9 @@ public final class EventPage {
 
   private boolean hasRows;
 
+  /** A bit for each copy that starts a run, noted while it is in the cache. Only appending does. */
+  private long @Nullable [] runStarts;
+
   public static EventPage of(List<Event> events) {
     EventPage page = new EventPage();
     events.forEach(page.events::add);
@@ -66,8 +69,29 @@ public final class EventPage {
 
   /** Appends {@code chosen[from]} to {@code chosen[to - 1]} of the source. */
   public void append(EventColumns source, int[] chosen, int from, int to, Identities hasher) {
+    int first = count();
     events.add(source, chosen, from, to);
     identify(hasher);
+    if (first == 0) {
+      runStarts = new long[MAX_EVENTS / Long.SIZE];
+    }
+    if (runStarts != null) {
+      events.markRunStarts(first, runStarts);
+    }
+  }
+
+  /** As {@link EventColumns#runEnd}, mostly without reading the rows. */
+  public int runEnd(int i) {
+    if (runStarts == null) {
+      return events.runEnd(i);
+    }
+    for (int next = i + 1; next < count(); next = (next | Long.SIZE - 1) + 1) {
+      long later = runStarts[next >> 6] >>> next;
+      if (later != 0) {
+        return next + Long.numberOfTrailingZeros(later);
+      }
+    }
+    return count();
   }
 
   private void identify(Identities hasher) {
@@ -112,6 +136,7 @@ public final class EventPage {
     copy.rows = Arrays.copyOf(rows, count());
     copy.identified = count();
     copy.hasRows = hasRows;
+    copy.runStarts = runStarts == null ? null : runStarts.clone();
     return copy;
   }
 
@@ -119,6 +144,7 @@ public final class EventPage {
     events.clear();
     identified = 0;
     hasRows = false;
+    runStarts = null;
   }
 
   public long earliest(int i) {

@@ -63,7 +63,7 @@ final class PageCodec {
     int count = events.count();
     boolean hasDevices = events.devices().sizeBytes() > 0;
     boolean hasFields = events.fields().sizeBytes() > 0;
-    int runs = findRuns(events);
+    int runs = findRuns(page);
     out.varint(stamps)
         .varint(runs)
         .int8((hasDevices ? HAS_DEVICES : 0) | (hasFields ? HAS_FIELDS : 0));
@@ -83,11 +83,12 @@ final class PageCodec {
   }
 
   /** Leaves the length of each run among the values. */
-  private int findRuns(EventColumns events) {
+  private int findRuns(EventPage page) {
+    EventColumns events = page.events;
     stamps = 0;
     int runs = 0;
     for (int first = 0, end; first < events.count(); first = end) {
-      end = events.runEnd(first);
+      end = page.runEnd(first);
       long from = events.earliest()[first];
       long width = events.latest()[first] - from;
       int slot = (int) HashCommon.mix(from + (width << 32)) & stampSlots.length - 1;

@@ -104,7 +104,7 @@ public final class KeyJoin {
         }
         int group = devices.find(0, page, i);
         if (group >= 0) {
-          join.pairSignals(group, page.earliest(i), page.latest(i), 1);
+          join.pairSignal(group, page.earliest(i), page.latest(i));
         }
       }
     }

@@ -3,12 +3,15 @@ package io.tidemark.owner.pairs;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.TableHash;
 import io.tidemark.join.Join;
+import io.tidemark.join.StampRuns;
 import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.result.PairCounts;
 import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import io.tidemark.window.WindowTotals;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,15 +29,12 @@ public final class WindowJoin {
   /** About the most that an event takes, with a stamp and a device of its own. */
   private static final long MAX_EVENT_BYTES = 400;
 
-  private static final int SAMPLED_EVENTS = 16;
-
   private final Settings settings;
   private final TableHash hash;
 
-  /** The events of a page that are being added, and their keys' rows. */
-  private int[] chosen = {};
+  /** The events of a page that are being added. Their keys are rows of the totals. */
+  private final StampRuns chosen = new StampRuns();
 
-  private int[] rows = {};
   private int[] keyHashes = {};
 
   private Join join;
@@ -215,96 +215,55 @@ public final class WindowJoin {
   private void addAuthorizations(
       WindowTotals totals, PageView view, EventPage page, boolean digests, boolean pairs) {
     long start = totals.startMicros();
-    long within = settings.withinMicros();
-    long[] earliest = page.events.earliest();
-    long[] latest = page.events.latest();
-    int count = chooseAuthorizations(view, page, start, start + settings.windowMicros() - 1);
-    findRows(totals, view, page, count);
-    long from = Micros.NEVER;
-    long to = Micros.BEGINNING;
-    boolean isHot = isHot(count);
-    for (int n = 0, end; n < count; n = end) {
-      end = isHot ? endOfAlike(earliest, latest, n, count) : n + 1;
-      int i = chosen[n];
-      int row = rows[n];
-      if (row >= 0) {
-        from = Math.min(from, earliest[i] - within);
-        to = Math.max(to, latest[i] + within);
-        if (digests) {
-          join.digestAuthorization(row, earliest[i], latest[i], devices.hash(page, i));
-          digestAlike(page, n, end);
-        }
-        if (pairs) {
-          join.pairAuthorizations(
-              row, devices.group(row, page, i), earliest[i], latest[i], end - n);
-        }
-      }
-    }
+    choose(
+        view,
+        page,
+        0,
+        (earliest, latest) -> settings.windowOf(Stamp.midpoint(earliest, latest)) == start);
+    findRows(totals, view, page);
     if (digests) {
-      ofAll.widen(from, to);
+      devices.hashAll(page, chosen);
+      join.digestAuthorizations(chosen);
+      widen(ofAll);
     }
     if (pairs) {
-      ofSlice.widen(from, to);
+      devices.groupAll(page, chosen);
+      join.pairAuthorizations(chosen);
+      widen(ofSlice);
+    }
+  }
+
+  private void widen(Reach reach) {
+    long within = settings.withinMicros();
+    for (int run = 0; run < chosen.runs(); run++) {
+      if (chosen.start(run) < chosen.end(run)) {
+        reach.widen(chosen.earliest(run) - within, chosen.latest(run) + within);
+      }
     }
   }
 
   /** Returns whether any was in reach of its key's authorizations. */
   private boolean addSignals(
       WindowTotals totals, PageView view, EventPage page, Reach reach, boolean digests) {
-    long[] earliest = page.events.earliest();
-    long[] latest = page.events.latest();
-    int count = chooseSignals(view, page, reach);
-    findRows(totals, view, page, count);
-    count = join.keepInReach(earliest, latest, chosen, rows, count);
-    boolean isHot = isHot(count);
-    for (int n = 0, end; n < count; n = end) {
-      end = isHot ? endOfAlike(earliest, latest, n, count) : n + 1;
-      int i = chosen[n];
-      if (digests) {
-        join.digestSignal(rows[n], earliest[i], latest[i], devices.hash(page, i));
-        digestAlike(page, n, end);
+    choose(view, page, 1, reach::touches);
+    findRows(totals, view, page);
+    join.keepInReach(chosen);
+    if (digests) {
+      devices.hashAll(page, chosen);
+      join.digestSignals(chosen);
+    }
+    devices.findAll(page, chosen);
+    for (int run = 0; run < chosen.runs(); run++) {
+      if (!ofSlice.touches(chosen.earliest(run), chosen.latest(run))) {
+        continue;
       }
-      int group = ofSlice.touches(earliest[i], latest[i]) ? devices.find(rows[n], page, i) : -1;
-      if (group >= 0 && isCertainToAll(earliest[i], latest[i])) {
-        if (certainToAll == null) {
-          certainToAll = new int[devices.groups(totals.keys().size())];
-        }
-        certainToAll[group] += end - n;
-      } else if (group >= 0) {
-        join.pairSignals(group, earliest[i], latest[i], end - n);
+      if (isCertainToAll(chosen.earliest(run), chosen.latest(run))) {
+        countCertainToAll(totals, run);
+      } else {
+        join.pairSignals(chosen, run);
       }
     }
-    return count > 0;
-  }
-
-  /** Whether most of the first chosen ones have their neighbour's key, and pair by key alone. */
-  private boolean isHot(int count) {
-    int balance = 0;
-    for (int n = 1; n < Math.min(count, SAMPLED_EVENTS); n++) {
-      balance += rows[n] == rows[n - 1] ? 1 : -1;
-    }
-    return balance > 0 && !settings.matchDevice();
-  }
-
-  /** Where the chosen ones end that follow this one, and have the same pairs by key and stamp. */
-  private int endOfAlike(long[] earliest, long[] latest, int first, int count) {
-    int end = first + 1;
-    while (end < count
-        && rows[end] == rows[first]
-        && earliest[chosen[end]] == earliest[chosen[first]]
-        && latest[chosen[end]] == latest[chosen[first]]) {
-      end++;
-    }
-    return end;
-  }
-
-  /** For those that follow the first. */
-  private void digestAlike(EventPage page, int first, int end) {
-    if (end > first + 1) {
-      int i = chosen[first];
-      join.digestAlike(
-          rows[first], page.earliest(i), page.latest(i), page.identities(), chosen, first + 1, end);
-    }
+    return chosen.events() > 0;
   }
 
   private boolean isCertainToAll(long earliest, long latest) {
@@ -312,54 +271,58 @@ public final class WindowJoin {
     return latest <= ofSlice.fromMicros + twice && earliest >= ofSlice.toMicros - twice;
   }
 
-  /**
-   * Lists the counted ones whose midpoints are in a closed range. A branch would follow no pattern.
-   */
-  private int chooseAuthorizations(PageView view, EventPage page, long fromMicros, long toMicros) {
-    reserve(view.count());
+  private void countCertainToAll(WindowTotals totals, int run) {
+    if (certainToAll == null) {
+      certainToAll = new int[devices.groups(totals.keys().size())];
+    }
+    for (int n = chosen.start(run); n < chosen.end(run); n++) {
+      if (chosen.groups[n] >= 0) {
+        certainToAll[chosen.groups[n]]++;
+      }
+    }
+  }
+
+  private interface StampFilter {
+    boolean accepts(long earliest, long latest);
+  }
+
+  /** Chooses the counted events of one kind, by their stamps. It reads one row of each run. */
+  private void choose(PageView view, EventPage page, int signal, StampFilter filter) {
+    chosen.reset(view.count());
+    int[] places = chosen.places;
+    CopyFlags marks = view.marks();
     int count = 0;
-    for (int i = 0; i < view.count(); i++) {
-      long midpoint = page.midpointMicros(i);
-      int isOutside = (int) (((midpoint - fromMicros) | (toMicros - midpoint)) >>> 63);
-      chosen[count] = i;
-      count += view.marks().weight(i) & ~(page.signal(i) | isOutside);
-    }
-    return count;
-  }
-
-  private int chooseSignals(PageView view, EventPage page, Reach reach) {
-    reserve(view.count());
-    int count = 0;
-    for (int i = 0; i < view.count(); i++) {
-      int isOutside =
-          (int)
-              (((page.latest(i) - reach.fromMicros) | (reach.toMicros - page.earliest(i))) >>> 63);
-      chosen[count] = i;
-      count += view.marks().weight(i) & page.signal(i) & ~isOutside;
-    }
-    return count;
-  }
-
-  private void reserve(int events) {
-    if (chosen.length < events) {
-      chosen = new int[events];
-      rows = new int[events];
-      keyHashes = new int[events];
+    for (int first = 0, end; first < view.count(); first = end) {
+      end = Math.min(view.count(), page.runEnd(first));
+      if (page.signal(first) == signal
+          && filter.accepts(page.earliest(first), page.latest(first))) {
+        for (int i = first; i < end; i++) {
+          places[count] = i;
+          count += marks.weight(i);
+        }
+        chosen.endRun(count, page.earliest(first), page.latest(first));
+      }
     }
   }
 
-  /** A key that the totals lack gets -1. */
-  private void findRows(WindowTotals totals, PageView view, EventPage page, int count) {
+  /** Drops those whose keys the totals lack. */
+  private void findRows(WindowTotals totals, PageView view, EventPage page) {
+    int[] places = chosen.places;
+    int count = chosen.events();
     int[] known = pagesHaveRows && view.window() == totals.startMicros() ? page.rows() : null;
     if (known != null) {
       for (int n = 0; n < count; n++) {
-        rows[n] = known[chosen[n]];
+        chosen.keys[n] = known[places[n]];
       }
       return;
     }
-    for (int n = 0; n < count; n++) {
-      keyHashes[chosen[n]] = (int) hash.of(page.events.keys(), chosen[n]);
+    if (keyHashes.length < view.count()) {
+      keyHashes = new int[view.count()];
     }
-    totals.keys().find(page.events.keys(), keyHashes, chosen, count, rows);
+    for (int n = 0; n < count; n++) {
+      keyHashes[places[n]] = (int) hash.of(page.events.keys(), places[n]);
+    }
+    totals.keys().find(page.events.keys(), keyHashes, places, count, chosen.keys);
+    chosen.dropUnknownKeys();
   }
 }
