@@ -68,7 +68,7 @@ public final class KeyDictionary {
     }
   }
 
-  /** As that {@code find}, but it gives -1 for some names that it has, and for all long ones. */
+  /** As that {@code find}, but it gives -1 for some names that it has. */
   void guess(ByteColumn names, int[] hashes, int[] chosen, int count, int[] numbers) {
     int mask = slots.length - 1;
     for (int n = 0; n < count; n++) {
@@ -86,11 +86,35 @@ public final class KeyDictionary {
     touched += sum;
     byte[] text = names.bytes();
     int[] starts = names.starts();
+    int longest = 0;
     for (int n = 0; n < count; n++) {
       int start = starts[chosen[n]];
       int length = starts[chosen[n] + 1] - start;
-      long difference = difference(numbers[n], text, start, length) | (HEAD_BYTES - length) >>> 31;
+      long difference = difference(numbers[n], text, start, length);
       numbers[n] |= (int) ((difference | -difference) >> 63);
+      longest = Math.max(longest, length);
+    }
+    if (longest > HEAD_BYTES) {
+      checkWholeNames(names, chosen, count, numbers);
+    }
+  }
+
+  /** Takes back the guesses that are right only in their heads. */
+  private void checkWholeNames(ByteColumn names, int[] chosen, int count, int[] numbers) {
+    long sum = 0;
+    for (int n = 0; n < count; n++) {
+      sum += offsets[Math.max(0, numbers[n])];
+    }
+    for (int n = 0; n < count; n++) {
+      int number = Math.max(0, numbers[n]);
+      sum += bytes[offsets[number]] + bytes[Math.max(0, offsets[number + 1] - 1)];
+    }
+    touched += sum;
+    for (int n = 0; n < count; n++) {
+      int i = chosen[n];
+      if (numbers[n] >= 0 && !isWhole(numbers[n], names.bytes(), names.start(i), names.length(i))) {
+        numbers[n] = -1;
+      }
     }
   }
 
@@ -107,9 +131,12 @@ public final class KeyDictionary {
 
   private boolean is(int number, byte[] name, int offset, int length) {
     return difference(number, name, offset, length) == 0
-        && (length <= HEAD_BYTES
-            || Arrays.equals(
-                bytes, offsets[number], offsets[number + 1], name, offset, offset + length));
+        && (length <= HEAD_BYTES || isWhole(number, name, offset, length));
+  }
+
+  private boolean isWhole(int number, byte[] name, int offset, int length) {
+    return Arrays.equals(
+        bytes, offsets[number], offsets[number + 1], name, offset, offset + length);
   }
 
   private long difference(int number, byte[] name, int offset, int length) {

@@ -2,6 +2,8 @@ package io.tidemark.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.batch.ByteColumn;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,5 +32,21 @@ class KeyDictionaryTest {
       System.arraycopy(name, 0, amongOthers, 3, name.length);
       assertThat(names.find(7, amongOthers, 3, name.length)).isEqualTo(number);
     }
+  }
+
+  @Test
+  void longNamesWithOneHeadAndOneHashAreToldApartWhenTheyComeTogether() {
+    KeyDictionary together = new KeyDictionary();
+    ByteColumn column = new ByteColumn();
+    for (String end : new String[] {"a", "b", "a", "c", "b"}) {
+      column.add(("a name that is longer than a head " + end).getBytes(StandardCharsets.UTF_8));
+    }
+    int[] all = {0, 1, 2, 3, 4};
+    int[] numbers = new int[all.length];
+
+    together.intern(column, new int[all.length], all, 3, numbers);
+    assertThat(numbers).startsWith(0, 1, 0);
+    together.find(column, new int[all.length], all, all.length, numbers);
+    assertThat(numbers).containsExactly(0, 1, 0, -1, 1);
   }
 }
