@@ -18,6 +18,7 @@ class Case(NamedTuple):
     workload: str
     rate: int
     flags: str
+    warm: bool = False  # Measured from second 60 to 90, when ids expire and the compilers are done.
 
 
 CASES = {
@@ -25,6 +26,13 @@ CASES = {
     "regions": Case("everyday", 240_000, "--nodes 48 --per-process 4 --wan"),
     "one-key": Case("one-key", 1_000_000, "--nodes 6"),
     "resends": Case("resend-storm", 1_000_000, "--nodes 6"),
+    "warm": Case("everyday", 2_000_000, "--nodes 6", warm=True),
+    "warm-uuids": Case("uuids", 2_000_000, "--nodes 6", warm=True),
+    "warm-long-keys": Case("long-keys", 2_000_000, "--nodes 6", warm=True),
+    "warm-own-stamps": Case("own-stamps", 200_000, "--nodes 6", warm=True),
+    "warm-resends": Case("resend-storm", 1_000_000, "--nodes 6", warm=True),
+    "warm-devices": Case("everyday", 2_000_000, "--nodes 6 --set match_device=true", warm=True),
+    "warm-tls": Case("everyday", 2_000_000, "--nodes 6 --secure", warm=True),
 }
 
 # In each of these, less is better.
@@ -54,7 +62,12 @@ def build(commit: str, folder: Path) -> Path:
 
 def run(launcher: Path, case: Case, scale: float, seconds: int | None) -> Report:
     """Both commits get the workload as it is in this checkout."""
-    command = [str(launcher), "bench", f"{ROOT}/workloads/{case.workload}.json", *case.flags.split()]
+    workload = json.loads((ROOT / "workloads" / f"{case.workload}.json").read_text())
+    if case.warm:
+        workload.update(warmup_seconds=60, seconds=90)
+    file = launcher.with_name("workload.json")
+    file.write_text(json.dumps(workload))
+    command = [str(launcher), "bench", str(file), *case.flags.split()]
     command += [f"--rate={round(case.rate * scale)}", *([f"--seconds={seconds}"] if seconds else [])]
     done = subprocess.run(command, capture_output=True, text=True)
     if done.returncode:
