@@ -22,6 +22,8 @@ import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.ScratchFile;
 import io.tidemark.query.AlertPosition;
+import io.tidemark.query.FreshKey;
+import io.tidemark.result.ViewKey;
 import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.views.LiveViews;
 import io.tidemark.views.View;
@@ -40,6 +42,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
@@ -49,7 +52,8 @@ import java.util.TreeMap;
  * garbage for an authorization, its slowest round, and a digest of the alerts.
  *
  * <p>Compile it with javac, since it uses the package's own classes. Arguments: a file of SQL, a
- * folder with 3 GB of room, the seconds.
+ * folder with 3 GB of room, the seconds. In the last seconds it also times the stored part of fresh
+ * reads, with and without kept keys.
  */
 public final class ViewSteps {
   private static final long SECOND = 1_000_000;
@@ -57,6 +61,11 @@ public final class ViewSteps {
   private static final int PARTITIONS = 8;
   private static final int PAGES = 61;
   private static final int REPORT_SECONDS = 120;
+  private static final int READ_SECONDS = 12;
+
+  /** Of 20,000 a second, spread over the three owners of each partition. */
+  private static final int READS = 833;
+
   private static final List<String> PHASES = List.of("make", "step", "prepare", "merge");
   private static final com.sun.management.ThreadMXBean THREADS =
       (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -68,6 +77,9 @@ public final class ViewSteps {
   private final long[] nanos = new long[PHASES.size()];
   private final long[] worstNanos = new long[PHASES.size()];
   private final long[] garbageBytes = new long[PHASES.size()];
+  private final KeptKeys keptKeys;
+  private final long[][] readNanos = new long[2][READ_SECONDS * READS];
+  private int reads;
   private int digest;
 
   private ViewSteps(ViewContext context, View view, ViewCatalog catalog) {
@@ -78,6 +90,7 @@ public final class ViewSteps {
     plan = new ViewPlan(saved, new LiveViews().decode(saved), schema, Settings.DEFAULTS);
     long firstEnd = plan.outline.firstEndMicros();
     stepper = new Stepper(context, plan, plan.neededFromMicros(firstEnd), firstEnd);
+    keptKeys = new KeptKeys(stepper.store, context.memory);
   }
 
   public static void main(String[] args) throws IOException {
@@ -97,6 +110,9 @@ public final class ViewSteps {
       windows.headMap(from - SECOND).clear();
       for (ViewSteps view : views) {
         view.round(new PageScope(from - SECOND, from - SECOND, from + SECOND, kept), from);
+        if (second > Integer.parseInt(args[2]) - READ_SECONDS) {
+          view.readFresh(windows.get(from).pages(), from);
+        }
       }
       if (second % REPORT_SECONDS == 0) {
         System.out.printf(
@@ -110,6 +126,7 @@ public final class ViewSteps {
         views.forEach(ViewSteps::report);
       }
     }
+    views.forEach(ViewSteps::reportReads);
     ScratchFile.deleteAll(host.disk());
   }
 
@@ -156,6 +173,47 @@ public final class ViewSteps {
         .alerts
         .page(plan.live, AlertPosition.before(end), AlertPosition.before(end + 1), Long.MAX_VALUE)
         .ifPresent(page -> digest = 31 * digest + page.toString().hashCode());
+  }
+
+  /** Reads the keys of some of that second's payments, with empty tails. */
+  private void readFresh(List<PageView> pages, long from) throws IOException {
+    long end = from + SECOND;
+    var positions = new SourcePositions(new int[1], new long[] {end});
+    stepper.store.publish(positions);
+    EventRow row = new EventRow(plan);
+    for (int until = reads + READS; reads < until; ) {
+      row.turnTo(pages.get(RANDOM.nextInt(PAGES)).page().events);
+      int index = RANDOM.nextInt(EventPage.MAX_EVENTS);
+      if (row.mayTake(index) && row.moveTo(index)) {
+        WireWriter key = new WireWriter();
+        row.writeKey(key);
+        var wanted = new FreshKey(0, new ViewKey(key.array(), 0, key.size()), null);
+        Tails tails = new Tails(plan, positions);
+        Tails.Place place = tails.add(wanted, 0);
+        tails.take(0, new TailMessages.Outcome(0, 0, null, end, List.of(Optional.of(List.of())), List.of()));
+        for (int way = 0; way < 2; way++) {
+          long before = THREADS.getCurrentThreadCpuTime();
+          FreshCount.of(context, stepper.store, tails, way == 0 ? null : keptKeys, end).get().result(wanted, place);
+          readNanos[way][reads] = THREADS.getCurrentThreadCpuTime() - before;
+        }
+        keptKeys.charge(tails.keys);
+        reads++;
+      }
+    }
+  }
+
+  /** Leaves out the first half, in which keys are loaded. */
+  private void reportReads() {
+    System.out.printf("  %-17s", plan.outline.name());
+    for (int way = 0; way < 2; way++) {
+      long[] sorted = Arrays.stream(readNanos[way]).skip(reads / 2).sorted().toArray();
+      System.out.printf(
+          " | %s mean %5d us, p99 %6d us",
+          way == 0 ? "afresh" : "kept",
+          Arrays.stream(sorted).sum() / sorted.length / 1_000,
+          sorted[sorted.length * 99 / 100] / 1_000);
+    }
+    System.out.println();
   }
 
   private <T> T time(String name, Worker.Job<T> job) throws IOException {

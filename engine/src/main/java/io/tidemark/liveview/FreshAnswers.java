@@ -3,6 +3,7 @@ package io.tidemark.liveview;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
@@ -107,7 +108,9 @@ final class FreshAnswers {
 
   private record Placed(Part part, Tails.Place place, int hash) {}
 
-  private record Batch(ViewShard shard, Tails tails, List<Placed> parts) {}
+  private record Batch(ViewShard shard, Tails tails, @Nullable KeptKeys kept, List<Placed> parts) {}
+
+  private record Kept(KeptKeys keys, long readAtMicros) {}
 
   private final ViewContext context;
   private final Host host;
@@ -117,6 +120,8 @@ final class FreshAnswers {
   private final TailFetcher fetcher;
 
   private final Map<Group, List<Part>> gathered = new LinkedHashMap<>();
+
+  private final Map<ViewShard, Kept> kept = new LinkedHashMap<>();
 
   /** By token, those that have their tails. One job takes all that come in a turn. */
   private final Map<String, List<Batch>> fetched = new LinkedHashMap<>();
@@ -151,6 +156,38 @@ final class FreshAnswers {
     fetcher.take(node, outcomes);
   }
 
+  /** Frees the kept keys of the shards that nobody has lately read. */
+  void tidy() {
+    long unreadBefore = host.loop().nowMicros() - Timing.EXPIRY_MICROS;
+    List.copyOf(kept.entrySet()).stream()
+        .filter(one -> one.getKey().isClosed() || one.getValue().readAtMicros() < unreadBefore)
+        .forEach(one -> forgetKept(one.getKey()));
+  }
+
+  private void forgetKept(ViewShard shard) {
+    Kept old = kept.remove(shard);
+    if (old != null) {
+      old.keys().close();
+    }
+  }
+
+  /** Null near a loss, where a step may have half of a straddler, which would never slide out. */
+  private @Nullable KeptKeys keptFor(ViewShard shard) {
+    ViewPlan plan = shard.plan();
+    long oldestMicros =
+        plan.neededFromMicros(
+            shard.lastEndMicros() - KeptKey.MOST_SLIDES * plan.outline.stepMicros());
+    if (context.incompleteTotals(plan.outline, shard.partition).firstFrom(oldestMicros)
+        != Micros.NEVER) {
+      forgetKept(shard);
+      return null;
+    }
+    Kept old = kept.get(shard);
+    KeptKeys keys = old == null ? new KeptKeys(shard.store(), context.memory) : old.keys();
+    kept.put(shard, new Kept(keys, host.loop().nowMicros()));
+    return keys;
+  }
+
   private void gather(Part part) {
     if (gathered.isEmpty()) {
       host.loop().schedule(fetcher.isIdle() ? 0 : GATHER_MICROS, this::fetchGathered);
@@ -183,7 +220,8 @@ final class FreshAnswers {
       parts.forEach(part -> part.fail(why));
       return;
     }
-    Batch batch = new Batch(shard, new Tails(shard.plan(), stored), new ArrayList<>());
+    Batch batch =
+        new Batch(shard, new Tails(shard.plan(), stored), keptFor(shard), new ArrayList<>());
     for (Part part : parts) {
       FreshKey wanted = part.wanted();
       String fault = faultOf(wanted, shard, nowMicros);
@@ -321,7 +359,7 @@ final class FreshAnswers {
 
   private Runnable count(Batch batch, long nowMicros) throws IOException {
     Optional<FreshCount> count =
-        FreshCount.of(context, batch.shard().store(), batch.tails(), nowMicros);
+        FreshCount.of(context, batch.shard().store(), batch.tails(), batch.kept(), nowMicros);
     if (count.isEmpty()) {
       return () -> batch.parts().forEach(one -> fetchAgain(one.part()));
     }
@@ -331,6 +369,9 @@ final class FreshAnswers {
     List<Optional<ViewResult>> results = new ArrayList<>(parts.size());
     for (Placed one : parts) {
       results.add(count.get().result(one.part().wanted(), one.place()));
+    }
+    if (batch.kept() != null) {
+      batch.kept().charge(batch.tails().keys);
     }
     return () -> {
       long frontier = batch.tails().frontier();

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,46 +29,48 @@ final class FreshCount {
   private final ViewContext context;
   private final ViewPlan plan;
   private final Tails tails;
-  private final SourcePositions stored;
+  private final StepStore.Published stored;
   private final KeyReader reader;
   private final long presentMicros;
+  private final @Nullable KeptKeys kept;
+  private final long keptKeyBytes;
   private @Nullable EntryWriter writer;
 
   private FreshCount(
       ViewContext context,
+      StepStore store,
+      StepStore.Published stored,
       Tails tails,
-      SourcePositions stored,
-      KeyReader reader,
-      long presentMicros) {
+      @Nullable KeptKeys kept,
+      long nowMicros) {
     this.context = context;
     this.plan = tails.plan;
     this.tails = tails;
     this.stored = stored;
-    this.reader = reader;
-    this.presentMicros = presentMicros;
+    this.kept = kept;
+    keptKeyBytes = kept == null ? 0 : kept.keyBytes();
+    reader = new KeyReader(stored.runs(), store.scratch());
+    presentMicros = Math.max(nowMicros, stored.positions().latestMicros());
   }
 
   /** Empty if the tails no longer fit the store, so that others must be fetched. */
   static Optional<FreshCount> of(
-      ViewContext context, StepStore store, Tails tails, long clockMicros) {
+      ViewContext context,
+      StepStore store,
+      Tails tails,
+      @Nullable KeptKeys kept,
+      long clockMicros) {
     ViewPlan plan = tails.plan;
     long now = Math.max(Math.max(clockMicros, tails.frontier()), plan.outline.fromMicros());
     return store
         .published(plan.stepOf(now) - plan.stepsInWindow() + 1)
         .filter(found -> tails.goOnFrom(found.positions()))
-        .map(
-            found ->
-                new FreshCount(
-                    context,
-                    tails,
-                    found.positions(),
-                    new KeyReader(found.runs(), store.scratch()),
-                    Math.max(now, found.positions().latestMicros())));
+        .map(found -> new FreshCount(context, store, found, tails, kept, now));
   }
 
   /** Empty if its tail is too large. It is quickest if the keys' hashes rise. */
   Optional<ViewResult> result(FreshKey wanted, Tails.Place place) throws IOException {
-    Optional<List<TailPiece>> tail = tails.beyond(stored, place);
+    Optional<List<TailPiece>> tail = tails.beyond(stored.positions(), place);
     if (tail.isEmpty()) {
       return Optional.empty();
     }
@@ -85,17 +88,23 @@ final class FreshCount {
     }
     tail.get().forEach(piece -> Partial.check(new WireReader(piece.partial()), plan.view));
     ViewKey key = wanted.key();
-    ViewTotals totals =
-        reader.count(
-            plan,
-            context.order.of(key),
-            key,
-            lastStep,
-            inHand,
-            tail.get(),
-            context.memory.keyBytes());
-    return Optional.of(
-        plan.result(key, plan.startOf(lastStep + 1), totals).with(Status.PROVISIONAL));
+    int hash = context.order.of(key);
+    KeptKey known = kept == null ? null : kept.find(key, hash);
+    ViewResult result =
+        known == null
+            ? null
+            : known.result(
+                plan,
+                stored,
+                lastStep,
+                Stream.concat(tail.get().stream(), inHand.stream()).toList(),
+                keptKeyBytes);
+    if (result == null) {
+      ViewTotals totals =
+          reader.count(plan, hash, key, lastStep, inHand, tail.get(), context.memory.keyBytes());
+      result = plan.result(key, plan.startOf(lastStep + 1), totals);
+    }
+    return Optional.of(result.with(Status.PROVISIONAL));
   }
 
   private long lastFiledStep(List<TailPiece> pieces, long leastStep) {

@@ -177,7 +177,7 @@ final class KeyReader {
     return inParts.finish();
   }
 
-  private interface StepPartials {
+  interface StepPartials {
     void add(long step, WireReader partial) throws IOException;
   }
 
@@ -186,7 +186,7 @@ final class KeyReader {
     void passTo(StepPartials partials) throws IOException;
   }
 
-  private void readKey(int hash, ViewKey key, long firstStep, long lastStep, StepPartials partials)
+  void readKey(int hash, ViewKey key, long firstStep, long lastStep, StepPartials partials)
       throws IOException {
     read(
         hash,

@@ -31,6 +31,10 @@ final class SourcePositions {
     return micros[index];
   }
 
+  long earliestMicros() {
+    return LongStream.of(micros).min().orElseThrow();
+  }
+
   long latestMicros() {
     return LongStream.of(micros).max().orElseThrow();
   }

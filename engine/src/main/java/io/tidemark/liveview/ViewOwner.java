@@ -118,6 +118,7 @@ public final class ViewOwner {
     if (running != null) {
       running.context().forgetOwners();
       running.tails().tidy();
+      running.fresh().tidy();
       running.source().forgetBefore(now - Timing.SILENCE_MICROS);
       running.shards().arrange(plans.computed(), owner.partitions(), owner.caughtUpPartitions());
     }

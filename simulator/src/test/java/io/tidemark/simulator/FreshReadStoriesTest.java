@@ -122,6 +122,25 @@ class FreshReadStoriesTest {
   }
 
   @Test
+  void aKeyThatIsReadAllTheTimeSlidesExactlyAlsoWithWideStamps() {
+    ViewOutline bySecond = create("by_second", 1, 6, DEVICE);
+    ViewOutline byThree = create("by_three", 3, 12, KEY);
+    for (int tick = 0; tick < 200; tick++) {
+      long now = world.nowMicros();
+      Event event = payment("busy", "busy");
+      nodes.submit(
+          tick % 6,
+          List.of(event.withStamp(new Stamp(now, now + tick * 37 % 500 * MILLI))),
+          receipts -> {});
+      long earliest = now - tick * 131 % 9_000 * MILLI;
+      Event unsent = payment("busy", "busy").withStamp(new Stamp(earliest, earliest + 400 * MILLI));
+      begin(0, tick % 2 == 0 ? event : unsent, "busy", bySecond, byThree);
+      world.runFor(tick == 120 ? 4 * SECOND : 130 * MILLI);
+    }
+    end(400);
+  }
+
+  @Test
   void anEarlierCopyTakesAPaymentAwayFromABusyKey() {
     ViewOutline view = create("moved", 1, 60, DEVICE);
     story.beginWindow();

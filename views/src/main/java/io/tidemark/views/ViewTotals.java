@@ -90,6 +90,22 @@ public final class ViewTotals implements AlertRule.Totals, Measures {
     Partial.read(step, this::leaveTerm);
   }
 
+  /** Takes an {@link #enter} back. What has left since must have been taken back first. */
+  public void undoEnter(WireReader step) {
+    Partial.read(
+        step,
+        (aggregate, roles, weight, value, offset, length) ->
+            move(-1, Hop.ENDS, Hop.BEGINS, aggregate, roles, weight, value, offset, length));
+  }
+
+  /** Takes a {@link #leave} back. */
+  public void undoLeave(WireReader step) {
+    Partial.read(
+        step,
+        (aggregate, roles, weight, value, offset, length) ->
+            move(1, Hop.BEGINS, Hop.ENDS, aggregate, roles, weight, value, offset, length));
+  }
+
   /**
    * Adds a written partial to new totals, which are given all steps of one window in order.
    *
@@ -268,25 +284,31 @@ public final class ViewTotals implements AlertRule.Totals, Measures {
 
   private void enterTerm(
       int aggregate, int roles, long weight, byte[] value, int offset, int length) {
-    add(
-        aggregate,
-        weight < 0,
-        ifAll(roles, Hop.FILED, weight),
-        ifAll(roles, Hop.ENDS | Hop.FITS, weight),
-        ifAll(roles, Hop.BEGINS, weight),
-        value,
-        offset,
-        length);
+    move(1, Hop.ENDS, Hop.BEGINS, aggregate, roles, weight, value, offset, length);
   }
 
   private void leaveTerm(
       int aggregate, int roles, long weight, byte[] value, int offset, int length) {
+    move(-1, Hop.BEGINS, Hop.ENDS, aggregate, roles, weight, value, offset, length);
+  }
+
+  /** One column of the table in {@link Hop}: the roles that decide "wholly" and "touches". */
+  private void move(
+      int sign,
+      int whollyRole,
+      int touchingRole,
+      int aggregate,
+      int roles,
+      long weight,
+      byte[] value,
+      int offset,
+      int length) {
     add(
         aggregate,
         weight < 0,
-        ifAll(roles, Hop.FILED, -weight),
-        ifAll(roles, Hop.BEGINS | Hop.FITS, -weight),
-        ifAll(roles, Hop.ENDS, -weight),
+        ifAll(roles, Hop.FILED, sign * weight),
+        ifAll(roles, whollyRole | Hop.FITS, sign * weight),
+        ifAll(roles, touchingRole, sign * weight),
         value,
         offset,
         length);

@@ -73,7 +73,7 @@ final class Scorer implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    client.fetchSchema().runAfterBoth(client.warmUp(), () -> {}).join();
+    client.warmUp().join();
     for (Schema.SavedView saved : schema.views()) {
       views.add(
           new Scored(
