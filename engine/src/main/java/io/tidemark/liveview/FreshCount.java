@@ -42,30 +42,33 @@ final class FreshCount {
       StepStore.Published stored,
       Tails tails,
       @Nullable KeptKeys kept,
-      long nowMicros) {
+      long nowMicros)
+      throws IOException {
     this.context = context;
     this.plan = tails.plan;
     this.tails = tails;
     this.stored = stored;
     this.kept = kept;
     keptKeyBytes = kept == null ? 0 : kept.keyBytes();
-    reader = new KeyReader(stored.runs(), store.scratch());
+    reader =
+        new KeyReader(
+            kept == null ? stored.runs() : kept.withIndexes(stored.runs()), store.scratch());
     presentMicros = Math.max(nowMicros, stored.positions().latestMicros());
   }
 
   /** Empty if the tails no longer fit the store, so that others must be fetched. */
   static Optional<FreshCount> of(
-      ViewContext context,
-      StepStore store,
-      Tails tails,
-      @Nullable KeptKeys kept,
-      long clockMicros) {
+      ViewContext context, StepStore store, Tails tails, @Nullable KeptKeys kept, long clockMicros)
+      throws IOException {
     ViewPlan plan = tails.plan;
     long now = Math.max(Math.max(clockMicros, tails.frontier()), plan.outline.fromMicros());
-    return store
-        .published(plan.stepOf(now) - plan.stepsInWindow() + 1)
-        .filter(found -> tails.goOnFrom(found.positions()))
-        .map(found -> new FreshCount(context, store, found, tails, kept, now));
+    Optional<StepStore.Published> stored =
+        store
+            .published(plan.stepOf(now) - plan.stepsInWindow() + 1)
+            .filter(found -> tails.goOnFrom(found.positions()));
+    return stored.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new FreshCount(context, store, stored.get(), tails, kept, now));
   }
 
   /** Empty if its tail is too large. It is quickest if the keys' hashes rise. */

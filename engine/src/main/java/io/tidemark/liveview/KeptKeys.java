@@ -1,5 +1,7 @@
 package io.tidemark.liveview;
 
+import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.Run;
 import io.tidemark.result.ViewKey;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -23,6 +25,7 @@ final class KeptKeys {
     }
   }
 
+  private final KeptIndexes indexes = new KeptIndexes();
   private final StepStore store;
   private final ViewMemory.Holding holding;
 
@@ -43,7 +46,12 @@ final class KeptKeys {
 
   /** What one key may take. */
   long keyBytes() {
-    return holding.limitBytes() / 2;
+    return holding.limitBytes() / 4;
+  }
+
+  /** As {@link KeptIndexes#of}, for the keys that it does not keep. */
+  List<Run> withIndexes(List<Run> runs) throws DamagedException {
+    return indexes.of(runs, holding.limitBytes() / 2);
   }
 
   /** Null if the key has not been read lately. */
@@ -67,13 +75,14 @@ final class KeptKeys {
         slot.chargedBytes = bytes;
       }
     }
-    long limitBytes = holding.limitBytes();
+    long indexBytes = indexes.heapBytes();
+    long limitBytes = holding.limitBytes() - indexBytes;
     for (Iterator<Slot> oldest = slots.values().iterator();
         heapBytes > limitBytes && oldest.hasNext();
         oldest.remove()) {
       heapBytes -= oldest.next().chargedBytes;
     }
-    holding.set(heapBytes);
+    holding.set(heapBytes + indexBytes);
   }
 
   void close() {

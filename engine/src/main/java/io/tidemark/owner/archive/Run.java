@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Entries in a {@link ScratchFile}, sorted by key. Each also has a time, at which it expires, and a
@@ -24,7 +25,24 @@ public final class Run {
   private static final int INDEX_ENTRY_BYTES = Long.BYTES + 2 * Integer.BYTES;
   private static final int OBJECT_BYTES = 80;
 
-  private record Part(long firstKey, ScratchFile.Piece piece, int indexOffset, int indexChecksum) {}
+  /** {@code heldIndex} is null while the index is only on the disk. */
+  @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares it.
+  private record Part(
+      long firstKey,
+      ScratchFile.Piece piece,
+      int indexOffset,
+      int indexChecksum,
+      byte @Nullable [] heldIndex) {
+    int indexBytes() {
+      return piece.lengthBytes() - indexOffset;
+    }
+
+    byte[] index() throws DamagedException {
+      return heldIndex != null
+          ? heldIndex
+          : piece.part(indexOffset, indexBytes()).read(indexChecksum);
+    }
+  }
 
   /** Takes entries. A run that is being read never changes an array that it has passed on. */
   public interface Entries {
@@ -58,6 +76,28 @@ public final class Run {
 
   public List<ScratchFile.Piece> pieces() {
     return parts.stream().map(Part::piece).toList();
+  }
+
+  /** What {@link #withIndexes} takes. */
+  public long indexBytes() {
+    return heapBytes() + parts.stream().mapToLong(Part::indexBytes).sum();
+  }
+
+  /** The same entries, of which one is found with one call to the disk in place of two. */
+  public Run withIndexes() throws DamagedException {
+    Run held = followedBy(new Run());
+    for (int i = 0; i < parts.size(); i++) {
+      Part part = parts.get(i);
+      held.parts.set(
+          i,
+          new Part(
+              part.firstKey(),
+              part.piece(),
+              part.indexOffset(),
+              part.indexChecksum(),
+              part.index()));
+    }
+    return held;
   }
 
   /** One run with the pieces of both. */
@@ -131,7 +171,8 @@ public final class Run {
       piece.raw(index.array(), 0, index.size());
       int checksum = Checksums.of(index.array(), 0, index.size());
       run.parts.add(
-          new Part(pieceKey, file.write(piece.array(), piece.size(), true), blockStart, checksum));
+          new Part(
+              pieceKey, file.write(piece.array(), piece.size(), true), blockStart, checksum, null));
       piece.clear();
       index.clear();
       blockStart = 0;
@@ -259,10 +300,7 @@ public final class Run {
           return false;
         }
         Part part = parts.get(nextPart++);
-        int indexBytes = part.piece().lengthBytes() - part.indexOffset();
-        index =
-            new WireReader(
-                part.piece().part(part.indexOffset(), indexBytes).read(part.indexChecksum()));
+        index = new WireReader(part.index());
         blockOffset = 0;
         fetchedUntil = 0;
       }
