@@ -29,6 +29,28 @@ The index reads only the pages that queries read, so the way of an event through
 
 By the owner's clock alone, a payment that a faster clock has just stamped could lie beyond the window's end, and a limit would miss it at each edge. So an event that is filed in a later step opens that step for its key.
 
+## What a read costs
+
+`bench/probes/ViewSteps.java` has one partition of eight at 500,000 events a second, [run as before](views-with-full-windows.md) for 690 s. It then reads 833 payments' keys a second, which is one owner's part of 20,000.
+These are µs of CPU for the stored part of one key, mean and p99. The machine had a load of 30 to 100 on 32 cores. Both runs timed the first way beside their own, and the column has the first run and then the second.
+
+| View | Read afresh from its runs | Keys that are read again keep sliding totals (`KeptKey`) | And the runs' indexes stay in memory (`KeptIndexes`) |
+|---|---|---|---|
+| `merchant_minute` | 321, 540; 288, 419 | 159, 498 | 102, 325 |
+| `merchant_refunds` | 190, 281; 187, 278 | 107, 239 | 85, 208 |
+| `card_testing` | 433, 2,425; 413, 2,311 | 67, 235 | 57, 213 |
+| `card_spree` | 251, 441; 235, 350 | 183, 389 | 146, 262 |
+| `card_day` | 228, 391; 207, 302 | 178, 371 | 110, 203 |
+| All five, mean | 1,423; 1,330 | 694 | 500 |
+
+The kept way ran second on each key, so it found the blocks in the processor's cache. Cards are seldom read twice, so that is probably most of their gain in the middle column, and the table may overstate each gain by about 50 µs a view.
+The indexes were not timed without the kept keys.
+
+**The roofline is far off.** Five look-ups in memory would take about 5 µs. At 500 to 750 µs, 20,000 reads a second take 10 to 15 cores, before tails and messages. A profile had over four fifths of the samples in `pread`: a key lies in 30 to 120 runs, and each costs a call.
+We had expected the busiest merchant's distinct values to be the trouble. They were only at p99, and the mean is in the many keys that are read once. Fewer runs for a window, a filter for each run, or a mapped file would cut that. None was tried.
+
+`bench/probes/fresh-reads` measures the aims on real processes. It has not been run at full size. At a fiftieth of it, six nodes on three crowded cores gave right finals, and times that say nothing: 139 ms for the median read, and 2,127 of about 8,000 reads failed.
+
 ## How it is checked
 
 The simulator's seeds with views read fresh six times a second under all their faults. `FreshChecker` tries every set of copies that the owners can have had, and requires the result to equal one, bounds and grade included.

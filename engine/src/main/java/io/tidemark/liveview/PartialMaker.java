@@ -8,8 +8,6 @@ import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.result.ViewKey;
-import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -112,17 +110,14 @@ final class PartialMaker {
   private boolean tryToAdd(
       Archive archive, List<PageView> pages, long fromMicros, long toMicros, EntrySorter sorter)
       throws IOException {
-    long step = plan.stepOf(fromMicros);
-    boolean beginsStep = fromMicros == plan.startOf(step);
-    long leastEarliest = beginsStep ? Micros.BEGINNING : fromMicros;
+    RoundPart part = new RoundPart(plan, fromMicros, toMicros);
+    long step = part.step;
     long limitBytes = bytes + (toMicros - fromMicros > 1 ? mostBytes : MOST_UNDIVIDED_BYTES);
     long bytesBefore = bytes;
     int piecesBefore = pieces.size();
     for (PageView page : pages) {
-      if (page.overlaps(fromMicros, toMicros - 1)
-          && page.lastEarliest() >= leastEarliest
-          && bytes <= limitBytes) {
-        addPage(archive.load(page).events, page, leastEarliest, toMicros, step, sorter);
+      if (part.mayHave(page) && bytes <= limitBytes) {
+        addPage(archive.load(page).events, page, part, sorter);
         if (sorter.sizeBytes() > mostBytes) {
           drain(sorter, step);
         }
@@ -137,17 +132,7 @@ final class PartialMaker {
     return true;
   }
 
-  private void addPage(
-      EventColumns page,
-      PageView view,
-      long leastEarliest,
-      long toMicros,
-      long step,
-      EntrySorter sorter) {
-    long stepStart = plan.startOf(step);
-    long stepEnd = plan.endOf(step);
-    long beforeMicros = Math.min(toMicros, stepEnd);
-    long since = plan.outline.sinceMicros();
+  private void addPage(EventColumns page, PageView view, RoundPart part, EntrySorter sorter) {
     long[] earliest = page.earliest();
     long[] latest = page.latest();
     row.turnTo(page);
@@ -158,13 +143,8 @@ final class PartialMaker {
     }
     for (int candidate = 0; candidate < count; candidate++) {
       int i = candidates[candidate];
-      if (earliest[i] >= leastEarliest
-          && earliest[i] < beforeMicros
-          && latest[i] >= stepStart
-          && Stamp.midpoint(earliest[i], latest[i]) >= since
-          && view.marks().counts(i)
-          && row.moveTo(i)) {
-        addRow(plan.view.hop().roles(earliest[i], latest[i], stepStart, stepEnd), sorter);
+      if (part.has(earliest[i], latest[i]) && view.marks().counts(i) && row.moveTo(i)) {
+        addRow(part.roles(earliest[i], latest[i]), sorter);
       }
     }
     events += view.count();
