@@ -51,6 +51,17 @@ We had expected the busiest merchant's distinct values to be the trouble. They w
 
 `bench/probes/fresh-reads` measures the aims on real processes. It has not been run at full size. At a fiftieth of it, six nodes on three crowded cores gave right finals, and times that say nothing: 139 ms for the median read, and 2,127 of about 8,000 reads failed.
 
+At 2,000 events and 78 reads a second, on the same cores under a load of over 100, no read failed. Each row is one run, of which five seconds were measured. Times are ms, median and p99.
+
+| | Totals | A read of five views | From sending until a read has answered with the payment |
+|---|---|---|---|
+| Without views | 67, 97 | | |
+| With views and scorers | 72, 100 | 7, 87 | 31, 160 |
+| The same with `--wan` | 266, 306 | 96, 241 | 248, 421 |
+
+**With `--wan`, six nodes miss the aim of 200 ms, and an idle machine will not change that.** Each region then has one node, which owns half of the partitions, so a read of a card crosses regions for its owner and again for tails.
+Pushed partials would have spared the second crossing. In a cluster with hubs all tails are in the owner's own region, which was not measured.
+
 ## How it is checked
 
 The simulator's seeds with views read fresh six times a second under all their faults. `FreshChecker` tries every set of copies that the owners can have had, and requires the result to equal one, bounds and grade included.
