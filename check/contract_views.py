@@ -49,6 +49,19 @@ SHAPES = view(
     "mean >= 450 OR share > 0.5 OR (spread > 380 AND MAX(amount) > 700)",
     "card LIKE 'c%'",
 ).replace("'4' SECOND", "'4' SECOND, INTERVAL '-1' SECOND")
+NEAR = (
+    "EXISTS (SELECT 1 FROM events s WHERE s.kind = 'signal' AND s.key = a.key AND {} AND s.event_time "
+    "BETWEEN a.event_time - INTERVAL '0.010' SECOND AND a.event_time + INTERVAL '0.010' SECOND)"
+).format
+LONELY = view(
+    "lonely",
+    f"COUNT(*) AS n, SUM(amount) FILTER (WHERE {NEAR('s.score <> a.score AND s.vpn')}) AS odd",
+    1,
+    3,
+    "card",
+    "n >= 3 OR odd > 300",
+    f"a.kind = 'authorization' AND a.card IS NOT NULL AND NOT {NEAR('s.card = a.card AND s.score > 0')}",
+).replace("SECOND)) WHERE", "SECOND)) AS a WHERE")
 
 
 def run_sql(cluster: Cluster, text: str) -> dict[str, int]:
@@ -126,10 +139,21 @@ class Users:
             )
             batch.append(event | ({"id": again["id"], "key": again["key"]} if again else {}))
         self.sent += batch
+        batch.append(self.signal_near(batch[0]))
         reply = self.v.post(batch, pick.choice(self.v.cluster.names), timeout=0.3)
         for event, receipt in zip(batch, reply.body if reply.status in (200, 207) else [], strict=False):
             if receipt["status"] == "saved":
                 self.saved.append(event | {"earliest": receipt["earliest"], "latest": receipt["latest"]})
+
+    def signal_near(self, event: Json) -> Json:
+        """Both get narrow stamps now and then, since only those can pair for certain."""
+        pick = self.pick
+        if "earliest" in event and pick.random() < 0.5:
+            event["latest"] = event["earliest"] + pick.randrange(4 * MS)
+        shift = pick.randrange(-15 * MS, 15 * MS)
+        stamp = {edge: event[edge] + shift for edge in ("earliest", "latest") if edge in event}
+        fields = {"card": event["card"], "score": pick.randrange(3), "vpn": pick.random() < 0.7}
+        return dict(self.v.signal(event["key"], **fields, **stamp))
 
     def flood(self) -> None:
         batch = [self.v.event(f"m{n % 100}") for n in range(500)]
@@ -140,6 +164,7 @@ class Users:
         key = pick.choice(
             [
                 ("spree", "keys", pick.choice(CARDS)),
+                ("lonely", "keys", pick.choice(CARDS)),
                 ("refunds", "keys", f"m{pick.randrange(13)}", "authorization"),
                 ("shapes", "keys", f"c{pick.randrange(10)}"),
             ]
@@ -201,9 +226,10 @@ def through_faults(v: Visitor) -> Evidence:
     cluster, users = v.cluster, Users(v)
     first, second = SPREE("n >= 4 AND shops >= 4"), SPREE("total > 1500 OR COUNT(DISTINCT score) > 3")
     fields = "".join(f"ALTER TABLE events ADD {field}; " for field in ("card STRING", "score INT", "vpn BOOLEAN"))
-    since = run_sql(cluster, f"{fields}{first}; {REFUNDS}; {SHAPES}")
+    since = run_sql(cluster, f"{fields}{first}; {REFUNDS}; {SHAPES}; {LONELY}")
     spree, refunds, shapes, late = (Subscriber(cluster, name) for name in ("spree", "refunds", "shapes", "spree"))
-    with repeating(spree.listen, refunds.listen, shapes.listen, users.ask):
+    lonely = Subscriber(cluster, "lonely")
+    with repeating(spree.listen, refunds.listen, shapes.listen, lonely.listen, users.ask):
         with repeating(users.send, users.flood):
             time.sleep(6)
             asked = now()
@@ -212,7 +238,7 @@ def through_faults(v: Visitor) -> Evidence:
             fail_in_turn(cluster, v.random)
         end = now() + 9 * SECOND
         with repeating(late.listen):
-            subscribers = (spree, refunds, shapes, late)
+            subscribers = (spree, refunds, shapes, lonely, late)
             yield web.eventually(lambda: all(each.has_passed(end) for each in subscribers)), "alerts stall"
     yield same("alerts that are computed again", late.alerts, spree.alerts)
     for each in users.read:
@@ -229,6 +255,7 @@ def through_faults(v: Visitor) -> Evidence:
     )
     yield from judge("refunds", [{since["refunds"]: REFUNDS}], events, refunds.alerts, users.read)
     yield from judge("shapes", [{since["shapes"]: SHAPES}], events, shapes.alerts, users.read)
+    yield from judge("lonely", [{since["lonely"]: LONELY}], events, lonely.alerts, users.read)
 
 
 def one_name(v: Visitor) -> Evidence:

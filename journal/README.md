@@ -149,6 +149,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [live-views.md](live-views.md) | How does a cluster keep exact windows for 20 million cards, through every fault, in a few hundred megabytes? |
 | [views-with-full-windows.md](views-with-full-windows.md) | Why did views delay alerts and totals only in long runs, and where does their CPU go? |
 | [replacing-a-view.md](replacing-a-view.md) | Who grades the events around a replacement? |
+| [pairs-in-sql.md](pairs-in-sql.md) | How does a view use the signals near a payment, with bounds, and without forming a pair? |
 | [view-versions.md](view-versions.md) | How do a view's versions meet, who clears its keys, and how does one subscription follow them? |
 | [fresh-reads.md](fresh-reads.md) | How does a scorer see the payments of the last second, and its own exactly once? |
 | [copied-view-steps.md](copied-view-steps.md) | How does a restarted owner get its views back, without everybody reading history again? |

@@ -1,7 +1,7 @@
 """A view's bounds and grades in one window, as docs/reference/expressions.md defines them.
 
-A choice is the sure events with any of the doubtful ones. Where there are few, `Window.verify` tries every choice
-by SQL's rules alone, and so holds these definitions to what they promise.
+A choice takes each doubtful event as in or out, and each doubtful subquery as true or false. Where there are few,
+`Window.verify` tries every choice by SQL's rules alone, and so holds these definitions to what they promise.
 """
 
 import itertools
@@ -22,7 +22,7 @@ from expressions import (
 )
 
 CONSTANT, LINEAR = ("constant",), ("linear",)
-FEW = 4
+FEW = 16
 UNBOUNDED = [-math.inf, math.inf]
 
 
@@ -119,38 +119,45 @@ def combined(kind: str, spans: list[Span]) -> Span:
 
 @dataclass
 class Window:
-    """Of one key's events: those wholly inside it, those across an edge, and those with their midpoints in it."""
+    """Of one key's events: all that each may be, where None is out of the window, and what those in the value are."""
 
-    sure: list[Event]
-    doubtful: list[Event]
+    options: list[list[Event | None]]
     filed: list[Event]
 
-    def totals(self, tree: Tree) -> set[Any]:
-        """The numerators of all choices in which some event gives one of its aggregates an operand."""
-        empty, own = numerator(tree, []), aggregates(tree)
-        sure, doubtful = (
-            [e for e in events if any(operands(each, [e]) for each in own)] for events in (self.sure, self.doubtful)
-        )
-        least = numerator(tree, sure)
-        found = {least} if sure else set()
-        for e in doubtful:
-            weight = numerator(tree, [e]) - empty
-            found |= {each + weight for each in found | {least}}
-            # Only the extremes matter, and there may be very many totals between.
-            found = {min(found), max(found)}
-        return found
+    def giving(self, aggregate: Tree) -> tuple[list[Event], list[Event]]:
+        """The events that surely give it an operand, and those that only may."""
+        sure: list[Event] = []
+        doubtful: list[Event] = []
+        for each in self.options:
+            given = [e for e in each if e and operands(aggregate, [e])]
+            (sure if len(given) == len(each) else doubtful).extend(given[:1])
+        return sure, doubtful
 
-    def has_needed(self, tree: Tree, events: list[Event]) -> bool:
-        return all(operands(each, events) for each in aggregates(tree, only_needed=True))
+    def totals(self, tree: Tree) -> tuple[set[Any], set[Any]]:
+        """The numerators of the choices in which some event gives one of its aggregates an operand, and of the rest."""
+        empty, own = numerator(tree, []), aggregates(tree)
+        found: set[Any] = set()
+        idle = {empty}
+        for each in self.options:
+            given = [e for e in each if e and any(operands(one, [e]) for one in own)]
+            more = {total + numerator(tree, [e]) - empty for total in found | idle for e in given}
+            found, idle = (more, set()) if len(given) == len(each) else (more | found, idle)
+            # Only the extremes matter, and there may be very many totals between.
+            found = {min(found), max(found)} if found else found
+        return found, idle
+
+    def has_needed(self, tree: Tree) -> tuple[bool, bool]:
+        """Whether each aggregate that it needs surely has an operand, and whether each may."""
+        given = [self.giving(each) for each in aggregates(tree, only_needed=True)]
+        return all(sure for sure, _ in given), all(sure + doubtful for sure, doubtful in given)
 
     def span(self, tree: Tree) -> Span:
         kind, *parts = tree
-        touching = self.sure + self.doubtful
         if kind == "literal":
             return span_of(parts)
         if form(tree) == LINEAR:
-            ends = [numerator(tree, self.sure), *self.totals(tree)]
-            return Span(ends if self.has_needed(tree, touching) else [], not self.has_needed(tree, self.sure))
+            surely_known, maybe_known = self.has_needed(tree)
+            return Span(list(set.union(*self.totals(tree))) if maybe_known else [], not surely_known)
         if kind == "/":
             return quotient(self.span(parts[0]), self.span(parts[1]), not is_decimal(parts[1]))
         if kind != "aggregate":
@@ -158,12 +165,13 @@ class Window:
         if parts[0] == "AVG":
             total = ("COALESCE", (kind, "SUM", *parts[1:]), ("literal", 0))
             return quotient(self.span(total), self.span((kind, "COUNT", *parts[1:])), True)
+        sure, doubtful = self.giving(tree)
         if parts[0] == "STDDEV_SAMP":
-            given = [operands(tree, events) for events in (self.sure, touching)]
+            given = [operands(tree, events) for events in (sure, sure + doubtful)]
             deviations = Span([squared_deviations(each) for each in given])
             variance = quotient(deviations, Span([max(len(each) - 1, 0) for each in given]), True)
             return Span([root(x) for x in variance.ends], variance.may_be_null)
-        choices = [self.sure, touching, *([*self.sure, e] for e in self.doubtful)]
+        choices = [sure, sure + doubtful, *([*sure, e] for e in doubtful)]
         return span_of([of_events(tree, choice) for choice in choices])
 
     def verdicts(self, having: Tree) -> tuple[bool, bool]:
@@ -176,10 +184,10 @@ class Window:
         if form(difference) in (None, CONSTANT):
             outcomes = self.span(having).outcomes()
             return all(outcomes), any(outcomes)
-        holds = [COMPARISONS[kind](total, 0) for total in self.totals(difference)]
-        if not aggregates(difference, only_needed=True):
-            holds.append(COMPARISONS[kind](numerator(difference, self.sure), 0))
-        surely_known, maybe_known = (self.has_needed(difference, self.sure + more) for more in ([], self.doubtful))
+        found, idle = self.totals(difference)
+        totals = found if aggregates(difference, only_needed=True) else found | idle
+        holds = [COMPARISONS[kind](total, 0) for total in totals]
+        surely_known, maybe_known = self.has_needed(difference)
         return surely_known and all(holds), maybe_known and any(holds)
 
     def grade(self, having: Tree) -> str:
@@ -187,10 +195,9 @@ class Window:
         return "certain" if surely else "likely" if of_events(having, self.filed) else "possible" if maybe else "none"
 
     def verify(self, values: list[Tree], having: Tree | None) -> None:
-        if len(self.doubtful) > FEW:
+        if math.prod(map(len, self.options)) > FEW:
             return
-        picks = itertools.product([False, True], repeat=len(self.doubtful))
-        choices = [self.sure + list(itertools.compress(self.doubtful, pick)) for pick in picks]
+        choices = [[e for e in pick if e] for pick in itertools.product(*self.options)]
         for tree in values:
             span, true = self.span(tree), span_of([of_events(tree, choice) for choice in choices])
             assert span.may_be_null or not true.may_be_null, tree
@@ -201,7 +208,7 @@ class Window:
             outcomes = [bool(of_events(comparison, choice)) for choice in choices]
             (surely, maybe), difference = self.verdicts(comparison), ("-", *comparison[1:])
             assert (all(outcomes) or not surely) and (maybe or not any(outcomes)), comparison
-            if form(difference) and (self.has_needed(difference, self.sure) or len(aggregates(difference)) == 1):
+            if form(difference) and (self.has_needed(difference)[0] or len(aggregates(difference)) == 1):
                 assert (surely, maybe) == (all(outcomes), any(outcomes)), comparison
 
 

@@ -35,6 +35,7 @@ class Parser:
     def __init__(self, text: str, names: dict[str, Tree]) -> None:
         self.words = [*re.findall(r"\d+\.\d+|:?\w+|<>|[<>!]=|\S", text), ""]
         self.names = names
+        self.inner = ""
 
     def take(self, *words: str) -> str:
         return self.words.pop(0).upper() if self.words[0].upper() in words else ""
@@ -88,7 +89,17 @@ class Parser:
             return ("literal", {"TRUE": True, "FALSE": False, "NULL": None}[word.upper()])
         if word.upper() == "CASE":
             return self.case()
+        if word.upper() == "INTERVAL":
+            return ("interval", int(Fraction(self.atom()[1]) * SECONDS[self.words.pop(0).upper().rstrip("S")] * 10**6))
+        if self.take("."):
+            return ("outer" if self.inner not in ("", word) else "column", self.words.pop(0))
         return self.call(word.upper()) if self.take("(") else self.names.get(word, ("column", word))
+
+    def subquery(self) -> Tree:
+        while not self.take("WHERE"):
+            self.inner = self.words.pop(0)
+        condition, self.inner = self.listed()[0], ""
+        return ("EXISTS", condition)
 
     def case(self) -> Tree:
         compared, parts = None if self.words[0].upper() == "WHEN" else self.expression(), []
@@ -99,6 +110,8 @@ class Parser:
         return ("CASE", *parts, otherwise)
 
     def call(self, function: str) -> Tree:
+        if function == "EXISTS":
+            return self.subquery()
         if function == "TIMESTAMPDIFF":
             unit, _ = self.take(*SECONDS), self.take(",")
             return (function, ("literal", SECONDS[unit] * 1_000_000), *self.listed())
@@ -175,10 +188,15 @@ def apply(kind: str, values: list[Any]) -> Any:
 
 
 def of_event(tree: Tree, event: Event) -> Any:
+    """Within a subquery, the event has the authorization as "outer". Outside, it has the subqueries' "answers"."""
     kind, *parts = tree
+    if kind == "EXISTS":
+        return event["answers"][tree]
+    if kind == "outer":
+        return of_event(("column", *parts), event["outer"])
     if kind == "column":
         return (event["earliest"] + event["latest"]) // 2 if parts[0] == "event_time" else event.get(parts[0])
-    return parts[0] if kind == "literal" else apply(kind, [of_event(part, event) for part in parts])
+    return parts[0] if kind in ("literal", "interval") else apply(kind, [of_event(part, event) for part in parts])
 
 
 def operands(aggregate: Tree, events: list[Event]) -> list[Any]:

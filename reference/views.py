@@ -2,7 +2,8 @@
 """The rules of views by brute force: saved records in (NDJSON), what `replay` writes out (NDJSON).
 
 Usage: views.py rows|alerts STATEMENTS.sql < records.ndjson
-It trusts the statements to be lawful. expressions.py gives their values, and bounds.py their bounds and grades.
+It trusts the statements to be lawful. expressions.py gives their values, bounds.py their bounds and grades,
+and subqueries.py what EXISTS may be.
 """
 
 import json
@@ -15,6 +16,7 @@ from typing import Any
 from bounds import Window
 from expressions import SECONDS, STRINGS, Event, Tree, is_decimal, of_event, of_events, parse, rounded
 from results import counted, midpoint
+from subqueries import cases
 
 VIEW = r"VIEW (\w+) AS SELECT (.*) FROM TABLE(.*?)(?: WHERE (.*))? GROUP BY (.*?)(?: HAVING (.*))?$"
 
@@ -42,7 +44,9 @@ def bounds(tree: Tree, window: Window) -> dict[str, int | float | None]:
     return {"value": shown(of_events(tree, window.filed), tree), "low": shown(low, tree), "high": shown(high, tree)}
 
 
-def results(statement: str, events: list[Event], only: Event | None = None) -> Iterator[tuple[str, Event]]:
+def results(
+    statement: str, events: list[Event], only: Event | None = None, since: float = -math.inf
+) -> Iterator[tuple[str, Event]]:
     """("all", "rows" or "alerts", a result), for every key and every window near one of its events.
 
     With `only`, for its `key` and `window_end` alone, even if that window is empty.
@@ -51,17 +55,19 @@ def results(statement: str, events: list[Event], only: Event | None = None) -> I
     intervals = re.findall(r"INTERVAL :(\w+) (SECOND|MINUTE|HOUR|DAY)", source, re.I)
     lengths = [round(float(STRINGS[n]) * SECONDS[unit.upper()] * 1_000_000) for n, unit in intervals]
     step, size, offset = [*lengths[: 1 if "TUMBLE" in source.upper() else 0], *lengths, 0][:3]
-    grouping = [parse(item) for item in items(group) if item not in ("window_start", "window_end")]
+    grouping = [parse(item) for item in items(group) if not item.endswith(("window_start", "window_end"))]
     selected: dict[str, Tree] = {}
     for text, alias in (pair for item in items(select) for pair in re.findall(r"(.*) AS (\w+)$", item, re.I)):
         if parse(text) not in grouping:
             selected[alias] = parse(text, selected)
     condition, rule = parse(where or "TRUE"), parse(having, selected) if having else None
     by_key: dict[tuple[Any, ...], list[Event]] = {}
-    for e in events:
+    for e in (e for e in events if midpoint(e) >= since):
         key = tuple(json.dumps(x) if isinstance(x := of_event(part, e), bool) else x for part in grouping)
-        if None not in key and of_event(condition, e):
-            by_key.setdefault(key, []).append(e)
+        trees = [condition, *selected.values(), *([rule] if rule else [])]
+        passing = [case if of_event(condition, case) else None for case in cases(trees, e, events)]
+        if None not in key and any(passing):
+            by_key.setdefault(key, []).append(e | {"cases": passing})
     if only:
         by_key = {tuple(only["key"]): by_key.get(tuple(only["key"]), [])}
     for key, own in by_key.items():
@@ -71,9 +77,9 @@ def results(statement: str, events: list[Event], only: Event | None = None) -> I
         for end in [only["window_end"]] if only else ends:
             start = end - size
             touching = [e for e in own if e["earliest"] < end and e["latest"] >= start]
-            sure = [e for e in touching if start <= e["earliest"] and e["latest"] < end]
-            filed = [e for e in touching if start <= midpoint(e) < end]
-            window = Window(sure, [e for e in touching if e not in sure], filed)
+            options = [e["cases"] + [None] * (e["earliest"] < start or e["latest"] >= end) for e in touching]
+            filed = [e["cases"][0] for e in touching if e["cases"][0] and start <= midpoint(e) < end]
+            window = Window(options, filed)
             window.verify(list(selected.values()), rule)
             values = {alias: bounds(tree, window) for alias, tree in selected.items()}
             now = window.grade(rule) if rule else "none"
@@ -90,11 +96,10 @@ def results(statement: str, events: list[Event], only: Event | None = None) -> I
 def on_a_cluster(texts: dict[int, str], events: list[Event]) -> Iterator[tuple[str, Event]]:
     """("all" or "alerts", a result), in order. Each text grades the ends after its time, and the first is `since`."""
     since = min(texts)
-    own = [e for e in events if midpoint(e) >= since]
     found = [
         result | {"version": version} | ({"partial": True} if result["window_start"] < since else {})
         for version, (time, text) in enumerate(sorted(texts.items()), 1)
-        for kind, result in results(plain(text), own)
+        for kind, result in results(plain(text), events, since=since)
         if kind == "all" and time == max((t for t in texts if t < result["window_end"]), default=None)
     ]
     before: dict[tuple[Any, ...], str] = {}

@@ -102,6 +102,11 @@ public record Ranges(List<Range> list) {
     return with(of(from, until));
   }
 
+  public Ranges widenedBy(long margin) {
+    return new Ranges(
+        list.stream().map(one -> new Range(one.from() - margin, one.until() + margin)).toList());
+  }
+
   public Ranges without(Ranges dropped) {
     if (isEmpty() || dropped.isEmpty()) {
       return this;

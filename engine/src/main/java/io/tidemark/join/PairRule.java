@@ -2,7 +2,7 @@ package io.tidemark.join;
 
 import io.tidemark.result.Grade;
 import io.tidemark.result.PairCounts;
-import io.tidemark.time.Stamp;
+import io.tidemark.views.pairs.Nearness;
 import org.jspecify.annotations.Nullable;
 
 /** The contract's three grades, for one pair at a time. */
@@ -14,13 +14,14 @@ public final class PairRule {
       PairListPosition authorization, long earliest, long latest, long withinMicros) {
     long from = authorization.earliest();
     long to = authorization.latest();
-    if (Math.max(latest - from, to - earliest) <= withinMicros) {
+    var near = new Nearness(-withinMicros, withinMicros);
+    if (near.holds(Grade.CERTAIN, from, to, earliest, latest)) {
       return Grade.CERTAIN;
     }
-    if (Math.abs(Stamp.midpoint(from, to) - Stamp.midpoint(earliest, latest)) <= withinMicros) {
+    if (near.holds(Grade.LIKELY, from, to, earliest, latest)) {
       return Grade.LIKELY;
     }
-    return Math.max(earliest - to, from - latest) <= withinMicros ? Grade.POSSIBLE : null;
+    return near.holds(Grade.POSSIBLE, from, to, earliest, latest) ? Grade.POSSIBLE : null;
   }
 
   /** How surely an authorization with these pairs has no signal, or null if it surely has one. */

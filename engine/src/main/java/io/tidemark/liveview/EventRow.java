@@ -10,6 +10,7 @@ import io.tidemark.event.AddedFields;
 import io.tidemark.result.ViewKey;
 import io.tidemark.time.Stamp;
 import io.tidemark.views.MergedView;
+import io.tidemark.views.PairedView;
 import io.tidemark.views.Partial;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
@@ -92,18 +93,37 @@ final class EventRow implements Partial.Values {
     return takesKind[events.signal(index)] & amount >= amounts.least() & amount <= amounts.most();
   }
 
-  /** Returns whether an event that it {@link #mayTake} is one of the view's. */
-  boolean moveTo(int index) {
+  /** Later calls are about this event, whether or not it is the view's. */
+  void select(int index) {
     row = index;
     fieldsFound = 0;
+  }
+
+  /** Returns a row that has those columns of the event. */
+  @Nullable Object[] decode(int[] columns) {
+    for (int column : columns) {
+      objects[column] = has(column) ? decode(column) : null;
+    }
+    return objects;
+  }
+
+  long earliest() {
+    return events.earliest()[row];
+  }
+
+  long latest() {
+    return events.latest()[row];
+  }
+
+  /** Returns whether an event that it {@link #mayTake} is one of the view's, subqueries aside. */
+  boolean moveTo(int index) {
+    select(index);
     for (int column : keyColumns) {
       if (!has(column)) {
         return false;
       }
     }
-    for (int column : computed) {
-      objects[column] = has(column) ? decode(column) : null;
-    }
+    decode(computed);
     if (events.signal(index) != signalInObjects) {
       signalInObjects = events.signal(index);
       objects[ViewCatalog.KIND] = kindOf(signalInObjects);
@@ -135,9 +155,17 @@ final class EventRow implements Partial.Values {
     Partial.writeEvent(view, objects, this, roles, out);
   }
 
+  boolean isTakenBy(PairedView paired) {
+    return paired.takes(objects);
+  }
+
+  void writePartial(PairedView paired, int roles, WireWriter out) {
+    paired.writeEvent(objects, this, roles, out);
+  }
+
   @Override
   public boolean isNeededBy(int aggregate) {
-    return merged.needs(aggregate, events.earliest()[row], events.latest()[row]);
+    return merged.needs(aggregate, earliest(), latest());
   }
 
   @Override

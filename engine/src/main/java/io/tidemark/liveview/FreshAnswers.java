@@ -280,6 +280,9 @@ final class FreshAnswers {
     if (!view.fits(wanted.key())
         || view.partitionOf(wanted.key(), host.layout().partitions()) != shard.partition) {
       return "That is no key of the view in partition " + shard.partition + ".";
+    } else if (shard.plan().hasSubqueries) {
+      return "The view %s has an EXISTS, whose signals may still come. It can't be read fresh."
+          .formatted(view.name());
     } else if (event == null) {
       return null;
     }
@@ -387,8 +390,7 @@ final class FreshAnswers {
   }
 
   private FreshResult withClaim(ViewResult result, ViewShard shard, long frontier) {
-    long lostFrom =
-        context.lostFromMicros(shard.plan().outline, shard.partition, result.endMicros());
+    long lostFrom = context.lostFromMicros(shard.plan(), shard.partition, result.endMicros());
     return new FreshResult(result, Math.max(0, Math.min(frontier, lostFrom)));
   }
 

@@ -41,6 +41,10 @@ final class PartialMaker {
   private final long mostBytes;
 
   private final EventRow row;
+
+  /** Null unless the view has subqueries. */
+  private final @Nullable PairedSlice slice;
+
   private final int[] candidates = new int[EventPage.MAX_EVENTS];
   private final WireWriter key = new WireWriter();
   private final List<Partials.Piece> pieces = new ArrayList<>();
@@ -64,6 +68,7 @@ final class PartialMaker {
     wantsAll = wanted.cardinality() == shares;
     this.mostBytes = mostBytes;
     row = new EventRow(plan);
+    slice = plan.hasSubqueries ? new PairedSlice(plan, context.host.tableHash()) : null;
   }
 
   /** The stretch is empty only if its first microsecond is over the limit. */
@@ -89,7 +94,7 @@ final class PartialMaker {
         long next = scope.within(listedBefore, untilMicros).firstWithPages(archive);
         listedBefore = plan.roundEnd(next) - plan.roundMicros();
         position = listedBefore;
-      } else if (tryToAdd(archive, pages, start, end, sorter)) {
+      } else if (tryToAdd(archive, scope, pages, start, end, sorter)) {
         position = end;
       } else {
         spanMicros = (end - start) / 2;
@@ -108,19 +113,30 @@ final class PartialMaker {
 
   /** Returns false, having added nothing, if that stretch has too much. */
   private boolean tryToAdd(
-      Archive archive, List<PageView> pages, long fromMicros, long toMicros, EntrySorter sorter)
+      Archive archive,
+      PageScope scope,
+      List<PageView> pages,
+      long fromMicros,
+      long toMicros,
+      EntrySorter sorter)
       throws IOException {
     RoundPart part = new RoundPart(plan, fromMicros, toMicros);
     long step = part.step;
     long limitBytes = bytes + (toMicros - fromMicros > 1 ? mostBytes : MOST_UNDIVIDED_BYTES);
     long bytesBefore = bytes;
     int piecesBefore = pieces.size();
-    for (PageView page : pages) {
-      if (part.mayHave(page) && bytes <= limitBytes) {
-        addPage(archive.load(page).events, page, part, sorter);
-        if (sorter.sizeBytes() > mostBytes) {
-          drain(sorter, step);
-        }
+    List<PageView> own = pages.stream().filter(part::mayHave).toList();
+    for (int next = 0, searched = 0; next < own.size() && bytes <= limitBytes; next++) {
+      if (slice != null && next == searched) {
+        slice.clear();
+        do {
+          addTo(slice, choose(archive, own.get(searched++), part));
+        } while (searched < own.size() && slice.heapBytes() < context.memory.jobBytes());
+        events += slice.search(archive, scope);
+      }
+      addRows(choose(archive, own.get(next), part), part, sorter);
+      if (sorter.sizeBytes() > mostBytes) {
+        drain(sorter, step);
       }
     }
     drain(sorter, step);
@@ -132,7 +148,9 @@ final class PartialMaker {
     return true;
   }
 
-  private void addPage(EventColumns page, PageView view, RoundPart part, EntrySorter sorter) {
+  /** Turns to a page, and lists as {@link #candidates} those of its events that may be wanted. */
+  private int choose(Archive archive, PageView view, RoundPart part) throws IOException {
+    EventColumns page = archive.load(view).events;
     long[] earliest = page.earliest();
     long[] latest = page.latest();
     row.turnTo(page);
@@ -141,13 +159,31 @@ final class PartialMaker {
       candidates[count] = i;
       count += row.mayTake(i) ? 1 : 0;
     }
+    int kept = 0;
     for (int candidate = 0; candidate < count; candidate++) {
       int i = candidates[candidate];
-      if (part.has(earliest[i], latest[i]) && view.marks().counts(i) && row.moveTo(i)) {
-        addRow(part.roles(earliest[i], latest[i]), sorter);
+      if (part.has(earliest[i], latest[i]) && view.marks().counts(i)) {
+        candidates[kept++] = i;
       }
     }
     events += view.count();
+    return kept;
+  }
+
+  private void addTo(PairedSlice paired, int count) {
+    for (int n = 0; n < count; n++) {
+      if (row.moveTo(candidates[n])) {
+        paired.add(row);
+      }
+    }
+  }
+
+  private void addRows(int count, RoundPart part, EntrySorter sorter) {
+    for (int n = 0; n < count; n++) {
+      if (row.moveTo(candidates[n]) && (slice == null || slice.takeNext(row))) {
+        addRow(part.roles(row.earliest(), row.latest()), sorter);
+      }
+    }
   }
 
   private void addRow(int roles, EntrySorter sorter) {
@@ -159,7 +195,12 @@ final class PartialMaker {
             : wantsAll
                 || wanted.get(KeyHash.partition(KeyHash.hash(key.array(), 0, key.size()), shares));
     if (isWanted) {
-      row.writePartial(roles, sorter.out().varint(key.size()).raw(key.array(), 0, key.size()));
+      WireWriter out = sorter.out().varint(key.size()).raw(key.array(), 0, key.size());
+      if (slice == null) {
+        row.writePartial(roles, out);
+      } else {
+        row.writePartial(slice.view, roles, out);
+      }
       sorter.endEntry();
     }
   }

@@ -183,6 +183,7 @@ final class PartialSource {
                 plan.roundEnd(want.fromMicros()) + Math.max(0, rounds - 1) * plan.roundMicros()),
             waitMicros,
             urgency(plan, want, shares),
+            plan.hasSubqueries,
             (archive, scope, until) ->
                 new PartialMaker(context, plan, scan.onlyKey(), wanted, shares, mostBytes)
                     .make(archive, scope, want.fromMicros(), until),

@@ -53,7 +53,7 @@ final class ViewAnswers {
   /** The ends of the windows that a lost event could touch, or a lost HAVING have graded. */
   private Ranges incompleteEnds(ViewPlan plan, int partition) {
     ViewOutline view = plan.outline;
-    Ranges windows = context.incompleteTotals(view, partition);
+    Ranges windows = context.incompleteTotals(plan, partition);
     Ranges graded =
         new Ranges(
             lostStatements.times().within(Micros.BEGINNING, plan.lastEndMicros + 1).list().stream()
@@ -146,7 +146,7 @@ final class ViewAnswers {
       Status status = end > shard.lastEndMicros() ? Status.PROVISIONAL : statusAt(plan, end);
       long storedBefore = shard.storedBeforeMicros();
       long reached = plan.completeBeforeMicros(storedBefore);
-      long claim = Math.min(reached, context.lostFromMicros(plan.outline, query.partition(), end));
+      long claim = Math.min(reached, context.lostFromMicros(plan, query.partition(), end));
       read(
           ViewJobs.Line.READ_KEYS,
           shard,

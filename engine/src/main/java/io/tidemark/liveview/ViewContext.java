@@ -5,6 +5,7 @@ import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -61,16 +62,23 @@ final class ViewContext {
     return keep == 0 ? recent : Math.min(keep, recent);
   }
 
-  /** The times whose events that share of the view may lack. */
-  Ranges incompleteTotals(ViewOutline view, int partition) {
+  /** The times whose events, or their signals, that share of the view may lack. */
+  Ranges incompleteTotals(ViewPlan plan, int partition) {
     IncompleteWindows all = incomplete.get();
-    return (view.followsEvents() ? all.of(partition) : all.anywhere()).totals();
+    var windows = plan.outline.followsEvents() ? all.of(partition) : all.anywhere();
+    return plan.hasSubqueries
+        ? windows
+            .totals()
+            .widenedBy(new InfluenceBounds(plan.settings).marginMicros())
+            .with(windows.pairs())
+        : windows.totals();
   }
 
   /** No lost event of the window with that end has a lower {@code earliest}. */
-  long lostFromMicros(ViewOutline view, int partition, long endMicros) {
+  long lostFromMicros(ViewPlan plan, int partition, long endMicros) {
+    ViewOutline view = plan.outline;
     long startMicros = Math.max(view.sinceMicros(), endMicros - view.sizeMicros());
-    long first = incompleteTotals(view, partition).firstFrom(startMicros);
+    long first = incompleteTotals(plan, partition).firstFrom(startMicros);
     return first < endMicros
         ? first - (host.layout().settings().maxUncertaintyMicros() + 1) / 2
         : Micros.NEVER;

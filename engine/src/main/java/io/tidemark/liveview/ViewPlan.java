@@ -35,6 +35,9 @@ final class ViewPlan {
 
   final LiveView live;
 
+  /** If so, its events depend on the signals around them. */
+  final boolean hasSubqueries;
+
   /** Null for a present view. */
   final Schema.@Nullable EndedView ended;
 
@@ -60,6 +63,7 @@ final class ViewPlan {
     this.live = live;
     merged = new MergedView(live);
     view = merged.view();
+    hasSubqueries = !view.subqueries().isEmpty();
     outline = ViewOutline.of(schema, saved);
     ended = schema.ended(saved.id()).orElse(null);
     lastEndMicros = ended == null ? Micros.NEVER : ended.lastEndMicros();

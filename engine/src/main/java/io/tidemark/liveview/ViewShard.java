@@ -247,7 +247,7 @@ final class ViewShard {
       if (failure != null || isDue) {
         ViewPlan present = plan;
         long taken = takenBeforeMicros;
-        Ranges incomplete = context.incompleteTotals(plan.outline, partition);
+        Ranges incomplete = context.incompleteTotals(plan, partition);
         SourcePositions reached = takenPositions;
         step(() -> stepper.advance(present, taken, incomplete, reached), taken, false);
         upkeep.ringBy(

@@ -62,6 +62,7 @@ public final class AlertReplay {
   private final Predicate<List<Object>> isWantedKey;
   private final ReplayResources resources;
   private final Shuffle steps;
+  private final PairRows pairs;
   private final AtomicInteger inlets = new AtomicInteger();
 
   public AlertReplay(
@@ -82,6 +83,7 @@ public final class AlertReplay {
     }
     catalog = new ViewCatalog(fields, views.stream().map(MergedView::view).toList());
     steps = new Shuffle(resources);
+    pairs = new PairRows(catalog.views(), resources);
   }
 
   /** Each has one thread's share of the memory. */
@@ -91,8 +93,8 @@ public final class AlertReplay {
 
   /** Takes events in any order, from one thread at a time. */
   public final class Inlet {
-    private final StepRows.Maker maker =
-        new StepRows.Maker(catalog.views(), steps.inlet(inlets.getAndIncrement()));
+    private final ViewInlet inlet =
+        new ViewInlet(catalog.views(), inlets.getAndIncrement(), steps, pairs);
     private final @Nullable Object[] row = ViewCatalog.newRow();
 
     private Inlet() {}
@@ -103,12 +105,13 @@ public final class AlertReplay {
       for (int index = 0; index < targets.size(); index++) {
         Target target = targets.get(index);
         View view = views.get(index).view();
+        inlet.offerAsSignal(index, stamp, row);
         if (stamp.midpoint() >= target.view().sinceMicros()
             && stamp.latest() >= target.neededFromMicros()
             && stamp.earliest() < target.lastEndMicros()
-            && view.takes(row)
+            && inlet.mayTake(index, row)
             && isWantedKey.test(view.keyOf(row))) {
-          maker.add(index, stamp, target.lastEndMicros(), row);
+          inlet.add(index, stamp, target.lastEndMicros(), row);
         }
       }
     }
@@ -132,6 +135,7 @@ public final class AlertReplay {
     var handovers = new Handovers(targets, resources, listener);
     ExternalSorter.Source sorted;
     try (Workers workers = new Workers(resources.threads(), progress)) {
+      pairs.finish(workers, steps);
       KeySweep.Wanted wanted =
           new KeySweep.Wanted() {
             @Override

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *       --KeySweep--> results, by window, view and key --ResultLines--> rows and alerts
  * </pre>
  *
- * So a thread has only one key's window in memory at a time. See journal/replay-speed.md.
+ * So a thread has only one key's window in memory at a time. The events of a view with subqueries
+ * go through {@link PairRows} on their way. See journal/replay-speed.md.
  */
 public final class Replay implements AutoCloseable {
   public interface Progress {
@@ -49,7 +50,7 @@ public final class Replay implements AutoCloseable {
   }
 
   public static ViewLimits limits(Settings settings) {
-    return new ViewLimits(settings.windowMicros(), MAX_SIZE_MICROS);
+    return new ViewLimits(settings, MAX_SIZE_MICROS);
   }
 
   /**
@@ -62,13 +63,15 @@ public final class Replay implements AutoCloseable {
     ReplayReport.Input description = input.describe();
     CopyRows copies = new CopyRows(catalog, settings);
     Shuffle steps = new Shuffle(resources);
+    PairRows pairs = new PairRows(catalog.views(), resources);
     input
         .copies()
         .drain(
             workers,
             "Sorting",
             (thread, rows) ->
-                copies.countOnce(rows, new StepRows.Maker(catalog.views(), steps.inlet(thread))));
+                copies.countOnce(rows, new ViewInlet(catalog.views(), thread, steps, pairs)));
+    pairs.finish(workers, steps);
     return new Events(steps, description, copies.repeats());
   }
 

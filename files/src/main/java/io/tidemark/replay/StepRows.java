@@ -10,6 +10,7 @@ import io.tidemark.views.Hop;
 import io.tidemark.views.Partial;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,13 @@ final class StepRows {
   /** In place of a step's end: the key has no more steps. */
   static final long NONE = Long.MAX_VALUE;
 
+  /** Writes the partial of one event. */
+  interface Terms {
+    void write(int roles, WireWriter out);
+  }
+
   /** Makes one thread's rows. */
-  static final class Maker implements CopyRows.Counted {
+  static final class Maker {
     private final List<View> views;
     private final Shuffle.Inlet steps;
     private final SortKey out = new SortKey();
@@ -33,20 +39,11 @@ final class StepRows {
       this.steps = steps;
     }
 
-    @Override
-    public void accept(Stamp stamp, @Nullable Object[] row) throws IOException {
-      for (int index = 0; index < views.size(); index++) {
-        if (views.get(index).takes(row)) {
-          add(index, stamp, NONE, row);
-        }
-      }
-    }
-
     /**
      * Adds an event that this view takes, and that begins before its last end. If that cuts a step
      * short, the rest of the stamp belongs to the next one.
      */
-    void add(int index, Stamp stamp, long lastEndMicros, @Nullable Object[] row)
+    void add(int index, Stamp stamp, long lastEndMicros, @Nullable Object[] row, Terms terms)
         throws IOException {
       Hop hop = views.get(index).hop();
       long[] times = {stamp.earliest(), stamp.midpoint(), stamp.latest()};
@@ -59,21 +56,20 @@ final class StepRows {
         if (time >= end) {
           long start = hop.stepOf(time);
           end = start + hop.stepMicros();
-          addStep(index, end, hop.roles(times[0], times[1], times[2], start, end), row);
+          beginStep(index, end, row);
+          terms.write(hop.roles(times[0], times[1], times[2], start, end), out.tail());
+          steps.add(out);
         }
       }
     }
 
-    private void addStep(int index, long end, int roles, @Nullable Object[] row)
-        throws IOException {
+    private void beginStep(int index, long end, @Nullable Object[] row) {
       View view = views.get(index);
       Shuffle.beginGroup(out).tail().int8(index);
       for (int i = 0; i < view.keys().size(); i++) {
         CopyRows.writeValue(requireNonNull(view.keys().get(i).of(row)), out);
       }
       Shuffle.endGroup(out).number(end);
-      Partial.writeEvent(view, row, roles, out.tail());
-      steps.add(out);
     }
   }
 

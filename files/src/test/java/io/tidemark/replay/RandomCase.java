@@ -45,6 +45,10 @@ final class RandomCase {
     }
   }
 
+  static final String FIELDS =
+      "ALTER TABLE events ADD COLUMN card STRING;\nALTER TABLE events ADD COLUMN items BIGINT;\n"
+          + "ALTER TABLE events ADD COLUMN vpn BOOLEAN;\n";
+
   static final List<String> COLUMNS =
       List.of(
           "id", "key", "kind", "amount", "device", "card", "items", "vpn", "earliest", "latest");
@@ -74,9 +78,7 @@ final class RandomCase {
   }
 
   String sql() {
-    return "ALTER TABLE events ADD COLUMN card STRING;\nALTER TABLE events ADD COLUMN items BIGINT;\n"
-        + "ALTER TABLE events ADD COLUMN vpn BOOLEAN;\n"
-        + views.stream().map(RandomView::sql).collect(joining());
+    return FIELDS + views.stream().map(RandomView::sql).collect(joining());
   }
 
   String csv() {

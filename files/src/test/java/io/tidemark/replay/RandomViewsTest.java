@@ -38,10 +38,10 @@ class RandomViewsTest {
       var roomy = new ReplayResources(folder, 1, 1 << 20, 1 << 20, 1 << 20);
       var tight = new ReplayResources(folder, 3, 20_000, 6_000, 300);
 
-      ReplayRun expected = ReplayRun.of(made.sql(), ndjson(made), InputMapping.NONE, roomy);
+      ReplayRun expected = ReplayRun.of(made.sql(), ndjson(made.events), InputMapping.NONE, roomy);
 
       assertThat(expected.rows()).isNotEmpty();
-      assertThat(ReplayRun.of(made.sql(), ndjson(made), InputMapping.NONE, tight))
+      assertThat(ReplayRun.of(made.sql(), ndjson(made.events), InputMapping.NONE, tight))
           .isEqualTo(expected);
       assertThat(ReplayRun.of(made.sql(), made.csv(), InputMapping.NONE, tight))
           .isEqualTo(expected);
@@ -55,17 +55,35 @@ class RandomViewsTest {
     for (int seed = 0; seed < CASES; seed++) {
       RandomCase made = new RandomCase(seed);
 
-      ReplayRun run = replay(made, seed);
-
-      assertThat(run.rows())
-          .as("seed %s: %s", seed, made.sql())
-          .containsExactlyElementsOf(reference("rows", made));
-      assertThat(run.alerts())
-          .as("seed %s: %s", seed, made.sql())
-          .containsExactlyElementsOf(reference("alerts", made));
-      run.alerts().forEach(alert -> grades.add(alert.get("grade").asText()));
+      compareWithBruteForce(made.sql(), made.events, seed, grades);
     }
     assertThat(grades).containsOnly("certain", "likely", "possible", "none");
+  }
+
+  @Test
+  @Tag("slow")
+  void subqueriesGiveTheBoundsAndGradesOfBruteForce() throws Exception {
+    Set<String> grades = new HashSet<>();
+    for (int seed = 0; seed < CASES / 2; seed++) {
+      var made = new RandomPairs(seed, seed % 8 == 0);
+      compareWithBruteForce(made.sql(), made.events, seed, grades);
+    }
+    assertThat(grades).containsOnly("certain", "likely", "possible", "none");
+  }
+
+  @Test
+  @Tag("slow")
+  void subqueriesOverPointStampsGiveTheValuesOfDuckDb() throws Exception {
+    int compared = 0;
+    try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+        Statement sql = duck.createStatement()) {
+      sql.execute("SET threads = 1; SET ieee_floating_point_ops = false");
+      for (int seed = 0; seed < CASES; seed++) {
+        var made = new RandomPairs(seed, true);
+        compared += compare(sql, made.views, replay(made.sql(), made.events, seed).rows(), seed);
+      }
+    }
+    assertThat(compared).isGreaterThan(20 * CASES);
   }
 
   @Test
@@ -77,36 +95,57 @@ class RandomViewsTest {
       sql.execute("SET threads = 1; SET ieee_floating_point_ops = false");
       for (int seed = 0; seed < 2 * CASES; seed++) {
         RandomCase made = new RandomCase(seed);
-        List<JsonNode> rows = replay(made, seed).rows();
+        compared += compare(sql, made.views, replay(made.sql(), made.events, seed).rows(), seed);
+      }
+    }
+    assertThat(compared).isGreaterThan(50 * CASES);
+  }
 
-        countOnce(sql);
-        for (RandomCase.RandomView view : made.views) {
-          int named = 2 + view.key().size();
-          Map<List<String>, List<String>> ours =
-              byResult(
-                  rows.stream()
-                      .map(RandomViewsTest::cells)
-                      .filter(row -> row.get(0).equals(view.name())),
-                  named);
-          Map<List<String>, List<String>> theirs = byResult(query(sql, view).stream(), named);
+  private void compareWithBruteForce(
+      String sql, List<Map<String, Object>> events, int seed, Set<String> grades) throws Exception {
+    ReplayRun run = replay(sql, events, seed);
 
-          assertThat(ours.keySet()).as("seed %s: %s", seed, view.sql()).isEqualTo(theirs.keySet());
-          for (int i = 0; i < view.aggregates().size(); i++) {
-            String text = view.aggregates().get(i);
-            if (!magnifiesRounding(text)) {
-              for (List<String> result : ours.keySet()) {
-                assertThat(ours.get(result).get(i))
-                    .as("seed %s, %s: %s", seed, result, text)
-                    .usingComparator(RandomViewsTest::compareNumbers)
-                    .isEqualTo(theirs.get(result).get(i));
-                compared++;
-              }
-            }
+    assertThat(run.rows())
+        .as("seed %s: %s", seed, sql)
+        .containsExactlyElementsOf(reference("rows", sql));
+    assertThat(run.alerts())
+        .as("seed %s: %s", seed, sql)
+        .containsExactlyElementsOf(reference("alerts", sql));
+    run.alerts().forEach(alert -> grades.add(alert.get("grade").asText()));
+  }
+
+  /** Returns how many values it has compared. */
+  private int compare(
+      Statement sql, List<RandomCase.RandomView> views, List<JsonNode> rows, int seed)
+      throws Exception {
+    int compared = 0;
+
+    countOnce(sql);
+    for (RandomCase.RandomView view : views) {
+      int named = 2 + view.key().size();
+      Map<List<String>, List<String>> ours =
+          byResult(
+              rows.stream()
+                  .map(RandomViewsTest::cells)
+                  .filter(row -> row.get(0).equals(view.name())),
+              named);
+      Map<List<String>, List<String>> theirs = byResult(query(sql, view).stream(), named);
+
+      assertThat(ours.keySet()).as("seed %s: %s", seed, view.sql()).isEqualTo(theirs.keySet());
+      for (int i = 0; i < view.aggregates().size(); i++) {
+        String text = view.aggregates().get(i);
+        if (!magnifiesRounding(text)) {
+          for (List<String> result : ours.keySet()) {
+            assertThat(ours.get(result).get(i))
+                .as("seed %s, %s: %s", seed, result, text)
+                .usingComparator(RandomViewsTest::compareNumbers)
+                .isEqualTo(theirs.get(result).get(i));
+            compared++;
           }
         }
       }
     }
-    assertThat(compared).isGreaterThan(50 * CASES);
+    return compared;
   }
 
   private static Map<List<String>, List<String>> byResult(Stream<List<String>> rows, int named) {
@@ -133,10 +172,11 @@ class RandomViewsTest {
   }
 
   /** Every third case has so little memory that its windows go to disk. */
-  private ReplayRun replay(RandomCase made, int seed) throws IOException {
+  private ReplayRun replay(String sql, List<Map<String, Object>> events, int seed)
+      throws IOException {
     long windowBytes = seed % 3 == 0 ? 500 + 100 * (seed % 40) : 1 << 20;
     var resources = new ReplayResources(folder, 1 + seed % 2, 1 << 20, windowBytes, 2_000);
-    return ReplayRun.of(made.sql(), ndjson(made), InputMapping.NONE, resources);
+    return ReplayRun.of(sql, ndjson(events), InputMapping.NONE, resources);
   }
 
   private void countOnce(Statement sql) throws Exception {
@@ -160,10 +200,10 @@ class RandomViewsTest {
     List<Integer> keys = IntStream.range(0, view.key().size()).boxed().toList();
     String query =
         """
-        WITH own AS (SELECT *, %9$s FROM events WHERE (%4$s) AND %7$s IS NOT NULL),
+        WITH own AS (SELECT *, %9$s FROM events a WHERE (%4$s) AND %7$s IS NOT NULL),
           ends AS (SELECT DISTINCT %2$s, event_micros - ((event_micros - (%8$s)) %% %5$s + %5$s) %% %5$s + %5$s
                    AS window_end FROM own)
-        SELECT '%1$s', window_end, %2$s, %3$s FROM ends JOIN own USING (%2$s)
+        SELECT '%1$s', window_end, %2$s, %3$s FROM ends JOIN own a USING (%2$s)
         WHERE event_micros >= window_end - %6$s AND event_micros < window_end
         GROUP BY %2$s, window_end
         """
@@ -198,8 +238,8 @@ class RandomViewsTest {
     return cells;
   }
 
-  private List<JsonNode> reference(String wanted, RandomCase made) throws Exception {
-    Path sql = Files.writeString(folder.resolve("views.sql"), made.sql());
+  private List<JsonNode> reference(String wanted, String statements) throws Exception {
+    Path sql = Files.writeString(folder.resolve("views.sql"), statements);
     Process python;
     try {
       python =
@@ -215,8 +255,8 @@ class RandomViewsTest {
     return results;
   }
 
-  private static String ndjson(RandomCase made) {
-    return made.events.stream()
+  private static String ndjson(List<Map<String, Object>> events) {
+    return events.stream()
         .map(event -> ReplayRun.JSON.valueToTree(event) + "\n")
         .collect(joining());
   }

@@ -7,7 +7,9 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Field;
 import io.tidemark.replay.Replay;
 import io.tidemark.result.AlertGrade;
+import io.tidemark.result.Grade;
 import io.tidemark.time.Stamp;
+import io.tidemark.views.PairedView;
 import io.tidemark.views.Partial;
 import io.tidemark.views.SlidingWindow;
 import io.tidemark.views.View;
@@ -15,6 +17,8 @@ import io.tidemark.views.ViewCatalog;
 import io.tidemark.views.ViewCodec;
 import io.tidemark.views.sql.SqlFault;
 import io.tidemark.views.sql.SqlScript;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -99,6 +103,14 @@ final class SqlStatements implements FuzzTarget {
         HAVING a * 2 >= 7 OR COALESCE(c, 0) > t + MAX(amount * amount)
         """
             .getBytes(UTF_8),
+        """
+        CREATE VIEW p AS SELECT a.key, COUNT(*) FILTER (WHERE NOT EXISTS (SELECT 1 FROM events s
+          WHERE s.kind = 'signal' AND s.key = a.key AND s.device <> a.id AND a.amount > 0
+          AND s.event_time BETWEEN a.event_time - INTERVAL '0.01' SECOND AND a.event_time)) AS n
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' DAY)) AS a
+        WHERE a.kind = 'authorization' GROUP BY a.key, window_start, window_end HAVING n * 2 > COUNT(*)
+        """
+            .getBytes(UTF_8),
         "CREATE VIEW c AS SELECT #ab('1', 2) #cd #ef '3' FROM #gh".getBytes(UTF_8));
   }
 
@@ -109,11 +121,20 @@ final class SqlStatements implements FuzzTarget {
   private static void run(View view, Object[] row) {
     long step = view.hop().stepMicros();
     Partial partial = new Partial();
-    if (view.takes(row)) {
-      partial.add(
-          view,
-          row,
-          view.hop().roles(new Stamp(0, 0), view.hop().stepOf(0), view.hop().stepOf(0) + step));
+    int roles =
+        view.hop().roles(new Stamp(0, 0), view.hop().stepOf(0), view.hop().stepOf(0) + step);
+    if (view.subqueries().isEmpty()) {
+      if (view.takes(row)) {
+        partial.add(view, row, roles);
+      }
+    } else {
+      PairedView paired = new PairedView(view);
+      paired.found(0, Grade.POSSIBLE);
+      if (view.withoutSubqueriesInWhere().takes(row) && paired.takes(row)) {
+        WireWriter out = new WireWriter();
+        paired.writeEvent(row, Partial.valuesOf(row), roles, out);
+        partial.merge(new WireReader(out.toBytes()));
+      }
     }
     SlidingWindow window = new SlidingWindow(view);
     window.moveTo(step, partial);

@@ -36,7 +36,11 @@ final class LossStory {
 
   /** Returns once every node is whole. */
   LossStory(int size, String horizon) {
-    world = new World(1, Cluster.standard(size, Settings.of(Map.of("horizon", horizon))));
+    this(size, Map.of("horizon", horizon));
+  }
+
+  LossStory(int size, Map<String, String> settings) {
+    world = new World(1, Cluster.standard(size, Settings.of(settings)));
     world.machines().forEach(machine -> machine.setClock(0, MILLI, 0));
     nodes = new SimulatedCluster(world);
     nodes.boot(Scenario.AMPLE);

@@ -25,12 +25,14 @@ import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
+import io.tidemark.time.Stamp;
 import io.tidemark.views.AlertScreen;
 import io.tidemark.views.sql.SqlChange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -74,6 +76,70 @@ class ViewStoriesTest {
       assertThat(statusAt(owner, byDevice, D1, old)).isEqualTo(Status.FINAL);
     }
     end(subscribers, 500);
+  }
+
+  @Test
+  void subqueriesGiveEveryAlertOnceThroughAStandInARestartOfAllAndWithNextToNoMemory() {
+    story = new LossStory(6, Map.of("horizon", "2s", "grace", "500ms"));
+    world = story.world;
+    nodes = story.nodes;
+    world.machine(1).setMemoryBudget(16 << 10);
+    restart(1);
+    story.awaitWhole();
+    ViewOutline unpaired = create(model("unpaired", 3, DEVICE, ID, 1).with(exists(true, "=")));
+    ViewOutline strangers = create(model("strangers", 1, ID, KEY, 0).with(exists(false, "<>")));
+    List<AlertSubscriber> subscribers =
+        new ArrayList<>(List.of(follow(unpaired, 0), follow(strangers, 1)));
+    sendPairs(5, 10, 20);
+    world.machine(2).crash();
+    sendPairs(15, 10, 20);
+    world.machine(2).start();
+    // One merchant's pairs fill several pages of each window.
+    sendPairs(2, 150, 1);
+    IntStream.range(0, nodes.size()).forEach(this::restart);
+    story.awaitWhole();
+    sendPairs(5, 10, 20);
+    subscribers.addAll(List.of(follow(unpaired, 1), follow(strangers, 2)));
+
+    end(subscribers, 5_000);
+  }
+
+  private static ModelView.Exists exists(boolean isNegated, String comparison) {
+    return new ModelView.Exists(
+        isNegated,
+        -10 * MILLI,
+        10 * MILLI,
+        "s.device " + comparison + " a.device",
+        (a, s) -> Objects.equals(a.device(), s.device()) == comparison.equals("="));
+  }
+
+  /**
+   * Ten times a second. The two of a pair go to different nodes, and often to different windows.
+   */
+  private void sendPairs(int seconds, int pairs, int merchants) {
+    for (int tenth = 0; tenth < 10 * seconds; tenth++) {
+      List<List<Event>> batches = List.of(new ArrayList<>(), new ArrayList<>());
+      for (int pair = 0; pair < pairs; pair++) {
+        String key = "m" + random.nextInt(merchants);
+        String device = "d" + random.nextInt(200);
+        long start = world.nowMicros() - random.nextLong(25 * MILLI, 125 * MILLI);
+        for (Event event :
+            List.of(Event.authorization("a" + sent++, key, 5), Event.signal("s" + sent++, key))) {
+          long earliest = start + random.nextLong(25 * MILLI);
+          long width =
+              random.nextInt(4) == 0 ? random.nextLong(400 * MILLI) : random.nextLong(5 * MILLI);
+          batches
+              .get(sent % 2)
+              .add(
+                  event
+                      .withDevice(random.nextInt(4) == 0 ? "d1" : device)
+                      .withStamp(new Stamp(earliest, earliest + width)));
+        }
+      }
+      nodes.submit(0, batches.get(0), receipts -> {});
+      nodes.submit(3 + tenth % 3, batches.get(1), receipts -> {});
+      world.runFor(100 * MILLI);
+    }
   }
 
   @Test
@@ -501,10 +567,13 @@ class ViewStoriesTest {
 
   private ViewOutline create(
       String name, int seconds, ModelView.Column group, ModelView.Column counted, long limit) {
-    ModelView view = model(name, seconds, group, counted, limit);
+    return create(model(name, seconds, group, counted, limit));
+  }
+
+  private ViewOutline create(ModelView view) {
     nodes.views().proposed(view);
     run(view.sql());
-    ViewOutline outline = ViewOutline.find(world.layout().schema(), name).orElseThrow();
+    ViewOutline outline = ViewOutline.find(world.layout().schema(), view.name()).orElseThrow();
     nodes.views().opened(outline, view.sql());
     return outline;
   }

@@ -25,11 +25,7 @@ public record Aggregate(Function function, Expression operand, Expression filter
 
   /** The column whose values it keeps just as events have them, or -1. */
   int plainColumn() {
-    return function != Function.SUM
-            && operand instanceof Expression.Column column
-            && column.index() != ViewCatalog.EVENT_TIME
-        ? column.index()
-        : -1;
+    return function == Function.SUM ? -1 : Partial.plainColumn(operand);
   }
 
   public boolean isExtreme() {

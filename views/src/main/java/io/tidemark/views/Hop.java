@@ -21,7 +21,7 @@ public record Hop(long stepMicros, long sizeMicros, long offsetMicros) {
   static final int FILED = 2;
   static final int ENDS = 4;
 
-  /** Some window holds the whole stamp. */
+  /** Some window holds the whole stamp, and the event surely counts there. */
   static final int FITS = 8;
 
   static final int ROLE_BITS = 4;
@@ -65,6 +65,11 @@ public record Hop(long stepMicros, long sizeMicros, long offsetMicros) {
             | (isIn(latest, fromMicros, toMicros) ? ENDS : 0);
     boolean fits = roles == (BEGINS | FILED | ENDS) || latest - stepOf(earliest) < sizeMicros;
     return fits ? roles | FITS : roles;
+  }
+
+  /** The roles of an event that may not count at all. No window holds it wholly. */
+  static int doubtful(int roles, boolean isInValue) {
+    return roles & ~(isInValue ? FITS : FITS | FILED);
   }
 
   private static boolean isIn(long timeMicros, long fromMicros, long toMicros) {

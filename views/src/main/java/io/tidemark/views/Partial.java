@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.result.ViewKey;
+import io.tidemark.views.expr.Expression;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -81,19 +82,22 @@ public final class Partial {
 
   /** Writes the partial of one event, without making it. */
   public static void writeEvent(View view, @Nullable Object[] row, int roles, WireWriter out) {
-    Values values =
-        new Values() {
-          @Override
-          public boolean has(int column) {
-            return row[column] != null;
-          }
+    writeEvent(view, row, valuesOf(row), roles, out);
+  }
 
-          @Override
-          public void write(int column, WireWriter to) {
-            ViewKey.writeValue(requireNonNull(row[column]), to);
-          }
-        };
-    writeEvent(view, row, values, roles, out);
+  /** Those of a row that has all of its columns. */
+  public static Values valuesOf(@Nullable Object[] row) {
+    return new Values() {
+      @Override
+      public boolean has(int column) {
+        return row[column] != null;
+      }
+
+      @Override
+      public void write(int column, WireWriter to) {
+        ViewKey.writeValue(requireNonNull(row[column]), to);
+      }
+    };
   }
 
   /** The same for a row that has only the {@link View#computedColumns}. */
@@ -104,20 +108,58 @@ public final class Partial {
       if (!values.isNeededBy(i) || !aggregate.filter().accepts(row)) {
         continue;
       }
-      int kind = i << Hop.ROLE_BITS | roles;
-      int column = aggregate.plainColumn();
-      Object operand = column < 0 ? aggregate.operand().of(row) : null;
-      if (aggregate.function() == Aggregate.Function.SUM) {
-        if (operand instanceof Long addend) {
-          writeHead(kind, SUM_FORM, addend, out);
-        }
-      } else if (operand != null) {
-        TermValues.write(operand, writeHead(kind, DISTINCT_FORM, 1, out));
-      } else if (column >= 0 && values.has(column)) {
-        values.write(column, writeHead(kind, DISTINCT_FORM, 1, out));
+      if (aggregate.function() != Aggregate.Function.SUM) {
+        writeOperand(i, aggregate, row, values, roles, out);
+      } else if (aggregate.operand().of(row) instanceof Long addend) {
+        writeAddend(i, roles, addend, out);
       }
     }
     writeEnd((roles & Hop.FILED) != 0, out);
+  }
+
+  static void writeAddend(int aggregate, int roles, long addend, WireWriter out) {
+    writeHead(aggregate << Hop.ROLE_BITS | roles, SUM_FORM, addend, out);
+  }
+
+  /** Writes the term of an aggregate that is no sum, unless its operand is null. */
+  static void writeOperand(
+      int number,
+      Aggregate aggregate,
+      @Nullable Object[] row,
+      Values values,
+      int roles,
+      WireWriter out) {
+    int kind = number << Hop.ROLE_BITS | roles;
+    int column = aggregate.plainColumn();
+    Object operand = column < 0 ? aggregate.operand().of(row) : null;
+    if (operand != null) {
+      TermValues.write(operand, writeHead(kind, DISTINCT_FORM, 1, out));
+    } else if (column >= 0 && values.has(column)) {
+      values.write(column, writeHead(kind, DISTINCT_FORM, 1, out));
+    }
+  }
+
+  /** The column of {@link Values} that an expression is, or -1. */
+  public static int plainColumn(Expression expression) {
+    return expression instanceof Expression.Column column
+            && column.index() != ViewCatalog.EVENT_TIME
+        ? column.index()
+        : -1;
+  }
+
+  /** Spells an expression's value as a term does. Returns false if it is null. */
+  public static boolean writeValue(
+      Expression expression, @Nullable Object[] row, Values values, WireWriter out) {
+    int column = plainColumn(expression);
+    Object value = column < 0 ? expression.of(row) : null;
+    if (value != null) {
+      TermValues.write(value, out);
+    } else if (column >= 0 && values.has(column)) {
+      values.write(column, out);
+    } else {
+      return false;
+    }
+    return true;
   }
 
   /** Whether one of its events is filed in the step, even if no aggregate's filter takes it. */
@@ -243,7 +285,7 @@ public final class Partial {
     return out.varint(kind << FORM_BITS | form).zigzag(weight);
   }
 
-  private static void writeEnd(boolean hasFiled, WireWriter out) {
+  static void writeEnd(boolean hasFiled, WireWriter out) {
     out.int8(((hasFiled ? 1 : 0) << FORM_BITS) | END_FORM);
   }
 

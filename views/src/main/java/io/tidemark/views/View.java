@@ -6,8 +6,10 @@ import io.tidemark.cluster.ViewShape;
 import io.tidemark.result.Bounds;
 import io.tidemark.views.expr.Expression;
 import io.tidemark.views.expr.Operator;
+import io.tidemark.views.expr.Subquery;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -79,6 +81,38 @@ public record View(
             .equals(other.with(aggregates, firsts, having).selected);
   }
 
+  /** The different ones in WHERE and in its aggregates. */
+  public List<Subquery> subqueries() {
+    Set<Subquery> all = where.subqueries(new LinkedHashSet<>());
+    for (Aggregate one : aggregates) {
+      one.operand().subqueries(one.filter().subqueries(all));
+    }
+    return List.copyOf(all);
+  }
+
+  /** The view as far as one event decides it. {@link PairedView} judges the rest of WHERE. */
+  public View withoutSubqueriesInWhere() {
+    List<Expression> parts = where.conjuncts().stream().filter(part -> !hasSubquery(part)).toList();
+    return !hasSubquery(where)
+        ? this
+        : new View(
+            name,
+            sql,
+            hop,
+            new Expression.Call(Operator.AND, parts),
+            keyColumns,
+            keys,
+            aggregates,
+            selected,
+            having,
+            usedColumns,
+            emptySumIsZero);
+  }
+
+  static boolean hasSubquery(Expression expression) {
+    return expression.columns(new BitSet()).get(ViewCatalog.SUBQUERIES);
+  }
+
   /** Whether the row is one of this view's events: it passes WHERE, and has a whole key. */
   public boolean takes(@Nullable Object[] row) {
     for (int i = 0; i < keys.size(); i++) {
@@ -103,9 +137,9 @@ public record View(
     return where.conjuncts().stream().filter(View::isAboutKind).allMatch(part -> part.accepts(row));
   }
 
-  /** The other parts of WHERE. */
+  /** The other parts of WHERE, but for those with a subquery. */
   public Stream<Expression> conditionsBeyondKind() {
-    return where.conjuncts().stream().filter(part -> !isAboutKind(part));
+    return where.conjuncts().stream().filter(part -> !isAboutKind(part) && !hasSubquery(part));
   }
 
   /** A closed range. */
@@ -146,6 +180,7 @@ public record View(
         one.operand().columns(computed);
       }
     }
+    computed.clear(ViewCatalog.SUBQUERIES);
     return computed.stream().toArray();
   }
 }

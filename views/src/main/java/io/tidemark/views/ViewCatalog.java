@@ -27,7 +27,8 @@ public record ViewCatalog(List<Field> fields, List<View> views) {
   /** The stamp's midpoint. It is in a row, but not among the {@link #columns}. */
   public static final int EVENT_TIME = FIRST_FIELD + AddedFields.MAX_FIELDS;
 
-  static final int ROW_LENGTH = EVENT_TIME + 1;
+  /** Where a row has the answers to a view's subqueries, once {@link PairedView} has taken it. */
+  public static final int SUBQUERIES = EVENT_TIME + 1;
 
   public ViewCatalog {
     fields = List.copyOf(fields);
@@ -36,7 +37,7 @@ public record ViewCatalog(List<Field> fields, List<View> views) {
 
   /** It has a place for every column that there can be. */
   public static @Nullable Object[] newRow() {
-    return new Object[ROW_LENGTH];
+    return new Object[SUBQUERIES + 1];
   }
 
   /** The first columns of a row. */

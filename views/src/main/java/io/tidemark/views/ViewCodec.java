@@ -49,7 +49,7 @@ public final class ViewCodec {
     Expression where = readOfRow(in);
     List<Expression> keys = new ArrayList<>();
     while (keys.size() < shape.keyColumns().size()) {
-      keys.add(readOfRow(in));
+      keys.add(ExpressionCodec.read(in, ViewCatalog.SUBQUERIES));
     }
     List<Aggregate> aggregates = in.list(ViewCodec::readAggregate);
     List<Selected> selected = new ArrayList<>();
@@ -58,22 +58,27 @@ public final class ViewCodec {
           new Selected(
               name, shape.valueTypes().get(selected.size()), readFormula(in, aggregates.size())));
     }
-    return new View(
-        saved.name(),
-        saved.sql(),
-        new Hop(shape.stepMicros(), shape.sizeMicros(), shape.offsetMicros()),
-        where,
-        shape.keyColumns(),
-        List.copyOf(keys),
-        aggregates,
-        List.copyOf(selected),
-        readRule(in, aggregates.size(), 0),
-        Set.copyOf(in.list(WireReader::natural)),
-        in.bool());
+    View view =
+        new View(
+            saved.name(),
+            saved.sql(),
+            new Hop(shape.stepMicros(), shape.sizeMicros(), shape.offsetMicros()),
+            where,
+            shape.keyColumns(),
+            List.copyOf(keys),
+            aggregates,
+            List.copyOf(selected),
+            readRule(in, aggregates.size(), 0),
+            Set.copyOf(in.list(WireReader::natural)),
+            in.bool());
+    if (view.subqueries().size() > PairedView.MAX_SUBQUERIES) {
+      throw new MalformedException("A saved view has too many subqueries.");
+    }
+    return view;
   }
 
   private static Expression readOfRow(WireReader in) {
-    return ExpressionCodec.read(in, ViewCatalog.ROW_LENGTH);
+    return ExpressionCodec.readWithSubqueries(in, ViewCatalog.SUBQUERIES);
   }
 
   private static void writeAggregate(WireWriter out, Aggregate aggregate) {

@@ -128,7 +128,7 @@ public final class ViewTotals implements AlertRule.Totals, Measures {
    * step counts as wholly inside.
    */
   public void includeAmongFew(WireReader step, boolean isFirst) {
-    include(step, isFirst, roles -> ifAll(roles, Hop.BEGINS | Hop.ENDS, 1));
+    include(step, isFirst, roles -> ifAll(roles, Hop.BEGINS | Hop.ENDS | Hop.FITS, 1));
   }
 
   private void include(WireReader step, boolean isFirst, IntToLongFunction wholly) {

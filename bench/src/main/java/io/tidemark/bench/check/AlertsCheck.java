@@ -10,12 +10,14 @@ import io.tidemark.query.AlertPosition;
 import io.tidemark.result.ViewResult;
 import io.tidemark.time.Micros;
 import io.tidemark.views.View;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,18 +63,27 @@ final class AlertsCheck {
         .flatMap(window -> window.alerts().stream());
   }
 
-  /** Takes those of the events that are filed in the window. Any thread may call it. */
+  /** Takes those of one merchant's events that are filed in the window. Any thread may call it. */
   void add(long window, List<CountedEvent> events) {
     if (samples.isEmpty()) {
       return;
     }
     GeneratedEvent draw = new GeneratedEvent(seen.traffic());
-    for (CountedEvent event : events) {
-      if (plan.settings().windowOf(event.midpointMicros()) == window) {
-        @Nullable Object[] columns =
+    Function<CountedEvent, @Nullable Object[]> rows =
+        event ->
             EventRows.of(
                 draw.at(event.serial()).toEvent(), event.midpointMicros(), plan.settings());
-        samples.forEach(sample -> sample.offer(event, columns));
+    List<List<NearSignals>> signals = new ArrayList<>();
+    for (ViewSample sample : samples) {
+      signals.add(
+          sample.subqueries().stream().map(one -> new NearSignals(one, events, rows)).toList());
+    }
+    for (CountedEvent event : events) {
+      if (plan.settings().windowOf(event.midpointMicros()) == window) {
+        @Nullable Object[] columns = rows.apply(event);
+        for (int view = 0; view < samples.size(); view++) {
+          samples.get(view).offer(event, columns, signals.get(view));
+        }
       }
     }
   }

@@ -33,9 +33,10 @@ final class KeyAlerts implements Measures {
   /**
    * One of the key's events.
    *
-   * @param operands what it gives to each aggregate, or null for nothing
+   * @param cases for each choice of its subqueries' answers, what it gives to each aggregate, or
+   *     null for nothing. That of the midpoints comes first
    */
-  record Row(long earliest, long latest, List<@Nullable Object> operands) {
+  record Row(long earliest, long latest, List<List<@Nullable Object>> cases) {
     long midpoint() {
       return Math.floorDiv(earliest + latest, 2);
     }
@@ -112,13 +113,27 @@ final class KeyAlerts implements Measures {
     boolean touches = row.latest >= start && row.earliest < end;
     boolean isFiled = row.midpoint() >= start && row.midpoint() < end;
     boolean isInside = row.earliest >= start && row.latest < end;
-    for (int aggregate = 0; touches && aggregate < row.operands.size(); aggregate++) {
-      Object operand = row.operands.get(aggregate);
-      if (operand != null) {
-        boolean lowers = isSum(aggregate) && (Long) operand < 0;
-        add(Measure.VALUE, aggregate, operand, isFiled ? sign : 0);
-        add(Measure.LOW, aggregate, operand, isInside || lowers ? sign : 0);
-        add(Measure.HIGH, aggregate, operand, isInside || !lowers ? sign : 0);
+    for (int aggregate = 0; touches && aggregate < view.aggregates().size(); aggregate++) {
+      long least = isInside ? Long.MAX_VALUE : 0;
+      long most = isInside ? Long.MIN_VALUE : 0;
+      Object given = null;
+      for (List<@Nullable Object> operands : row.cases) {
+        Object operand = operands.get(aggregate);
+        long weight = operand == null ? 0 : isSum(aggregate) ? (Long) operand : 1;
+        least = Math.min(least, weight);
+        most = Math.max(most, weight);
+        given = operand == null ? given : operand;
+      }
+      Object filed = row.cases.get(0).get(aggregate);
+      if (filed != null && isFiled) {
+        add(Measure.VALUE, aggregate, filed, sign);
+      }
+      if (isSum(aggregate)) {
+        add(Measure.LOW, aggregate, least, sign);
+        add(Measure.HIGH, aggregate, most, sign);
+      } else if (given != null) {
+        add(Measure.LOW, aggregate, given, least > 0 ? sign : 0);
+        add(Measure.HIGH, aggregate, given, sign);
       }
     }
   }

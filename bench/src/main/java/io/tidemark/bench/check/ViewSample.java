@@ -7,6 +7,7 @@ import io.tidemark.result.ViewResult;
 import io.tidemark.views.Aggregate;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
+import io.tidemark.views.expr.Subquery;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,6 +29,8 @@ final class ViewSample {
   private static final int ALERTED_KEYS = 200;
 
   private final View view;
+  private final View beforeSubqueries;
+  private final List<Subquery> subqueries;
   private final int version;
   private final long sinceMicros;
   private final long mostRows;
@@ -46,6 +49,8 @@ final class ViewSample {
       double events,
       long mostRows) {
     this.view = view;
+    beforeSubqueries = view.withoutSubqueriesInWhere();
+    subqueries = view.subqueries();
     this.version = version;
     this.sinceMicros = sinceMicros;
     this.mostRows = mostRows;
@@ -64,19 +69,50 @@ final class ViewSample {
     return Integer.toUnsignedLong(HashCommon.murmurHash3(key.hashCode())) / 0x1p32;
   }
 
-  /** {@code columns} are in the order of {@link ViewCatalog#columns}. */
-  void offer(CountedEvent event, @Nullable Object[] columns) {
-    if (event.midpointMicros() < sinceMicros || !view.takes(columns)) {
+  /**
+   * @param columns in the order of {@link ViewCatalog#columns}
+   * @param signals one for each of the view's subqueries
+   */
+  void offer(CountedEvent event, @Nullable Object[] columns, List<NearSignals> signals) {
+    if (event.midpointMicros() < sinceMicros || !beforeSubqueries.takes(columns)) {
       return;
     }
     List<Object> key = view.keyOf(columns);
     if (has(key)) {
-      List<@Nullable Object> operands = new ArrayList<>(view.aggregates().size());
-      for (Aggregate one : view.aggregates()) {
-        operands.add(one.filter().accepts(columns) ? one.operand().of(columns) : null);
+      List<List<@Nullable Object>> cases = new ArrayList<>(1);
+      if (addCases(event, columns, signals, new HashMap<>(), cases)) {
+        add(key, new KeyAlerts.Row(event.earliest(), event.latest(), cases));
       }
-      add(key, new KeyAlerts.Row(event.earliest(), event.latest(), operands));
     }
+  }
+
+  /** Tries each answer to the subqueries that are left. Returns whether any case passes WHERE. */
+  private boolean addCases(
+      CountedEvent event,
+      @Nullable Object[] columns,
+      List<NearSignals> left,
+      Map<Subquery, Boolean> chosen,
+      List<List<@Nullable Object>> cases) {
+    boolean passes = false;
+    if (!left.isEmpty()) {
+      for (boolean answer : left.get(0).answers(event, columns)) {
+        chosen.put(left.get(0).subquery(), answer);
+        passes |= addCases(event, columns, left.subList(1, left.size()), chosen, cases);
+      }
+      return passes;
+    }
+    columns[ViewCatalog.SUBQUERIES] = (Subquery.Answers) one -> requireNonNull(chosen.get(one));
+    passes = view.where().accepts(columns);
+    List<@Nullable Object> operands = new ArrayList<>(view.aggregates().size());
+    for (Aggregate one : view.aggregates()) {
+      operands.add(passes && one.filter().accepts(columns) ? one.operand().of(columns) : null);
+    }
+    cases.add(operands);
+    return passes;
+  }
+
+  List<Subquery> subqueries() {
+    return subqueries;
   }
 
   boolean has(List<Object> key) {

@@ -81,6 +81,8 @@ final class Scorer implements AutoCloseable {
     }
     // Events of a view that crosses partitions have the longer way, so probes prefer those.
     views.sort(Comparator.comparing(one -> one.reader().outline().followsEvents()));
+    // Those can't be read fresh.
+    views.removeIf(one -> !one.view().subqueries().isEmpty());
   }
 
   /** The payments of a batch that are to be scored. For the producer's thread, ahead of time. */

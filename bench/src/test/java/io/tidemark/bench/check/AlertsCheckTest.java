@@ -19,6 +19,7 @@ import io.tidemark.views.sql.SqlScript;
 import io.tidemark.views.sql.ViewLimits;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -94,8 +95,9 @@ class AlertsCheckTest {
   void aFullSampleGivesUpItsBusiestKeyAsAWhole() {
     ViewSample sample = new ViewSample(VIEW, 1, 0, Stream.empty(), 1, 4);
     for (String key : "busy busy quiet busy busy busy".split(" ", -1)) {
-      sample.offer(
-          new CountedEvent(0, false, 0, 0, 1, 2, 1), new Object[] {"a", key, "", 2 * LIMIT, null});
+      Object[] row =
+          Arrays.copyOf(new Object[] {"a", key, "", 2 * LIMIT}, ViewCatalog.SUBQUERIES + 1);
+      sample.offer(new CountedEvent(0, false, 0, 0, 1, 2, 1), row, List.of());
     }
 
     assertThat(sample.has(List.of("busy"))).isFalse();

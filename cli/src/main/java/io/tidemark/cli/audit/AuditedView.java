@@ -81,6 +81,10 @@ record AuditedView(
         : live.originAt(outline.endFrom(endMicros));
   }
 
+  boolean hasSubqueries() {
+    return live.revisions().stream().anyMatch(one -> !one.view().subqueries().isEmpty());
+  }
+
   boolean isNamed(String name) {
     return outline.name().equalsIgnoreCase(name);
   }

@@ -55,6 +55,9 @@ final class ViewAudit {
   /** How far from one of a view's windows the window can start in which an event of it is filed. */
   private final long marginMicros;
 
+  /** How much further off it can start for a signal that a subquery needs. */
+  private final long pairsMicros;
+
   /** The windows whose events the logs have all of. */
   private Ranges whole = Ranges.NONE;
 
@@ -78,6 +81,10 @@ final class ViewAudit {
     marginMicros = layout.settings().maxUncertaintyMicros() + layout.settings().windowMicros();
     List<AuditedView> all = AuditedView.allOf(layout);
     views = chosenFrom(all);
+    pairsMicros =
+        views.stream().anyMatch(AuditedView::hasSubqueries)
+            ? new InfluenceBounds(layout.settings()).marginMicros()
+            : 0;
     for (Path file : request.received()) {
       var sorter =
           new ExternalSorter(scratch, ParallelJobs.BUDGET_BYTES / request.received().size());
@@ -162,15 +169,19 @@ final class ViewAudit {
     var windows =
         new WindowSpan(
             targets.stream().mapToLong(AlertReplay.Target::neededFromMicros).min().orElseThrow()
-                - 2 * marginMicros,
+                - 2 * marginMicros
+                - pairsMicros,
             Math.min(
                 Micros.NEVER,
                 targets.stream().mapToLong(AlertReplay.Target::untilMicros).max().orElseThrow()
-                    + marginMicros));
+                    + marginMicros
+                    + pairsMicros));
     HistoryReplay logs =
         tuning.apply(new HistoryReplay(source, windows, scratch)).progress(progress);
     String signal = layout.settings().signalKind();
-    logs.takingSignals(views.stream().anyMatch(view -> view.live().newest().mayTake(signal)));
+    logs.takingSignals(
+        views.stream()
+            .anyMatch(view -> view.hasSubqueries() || view.live().newest().mayTake(signal)));
     logs.run(new Feeding(replay));
     logs.damage().forEach(findings::damage);
     source.readChanges();
@@ -189,12 +200,12 @@ final class ViewAudit {
                 scripts.size() > known ? scripts.get(known).timeMicros() : Micros.NEVER);
     Ranges wanted = scope.endsOf(view);
     Ranges unsure = Ranges.of(Micros.BEGINNING, Micros.NEVER).without(sure);
-    Ranges open = wanted.within(view.endsNeeding(unsure, marginMicros));
+    Ranges open = wanted.within(endsNeeding(view, unsure));
     for (AuditedView earlier : views) {
       Heir heir = wantedHeirOf(earlier);
       if (heir != null
           && heir.view() == view.outline().id()
-          && earlier.endsNeeding(unsure, marginMicros).contains(earlier.lastEndMicros())) {
+          && endsNeeding(earlier, unsure).contains(earlier.lastEndMicros())) {
         open = open.with(heir.endMicros(), heir.endMicros() + 1);
       }
     }
@@ -207,6 +218,11 @@ final class ViewAudit {
                   ends.until() == Micros.NEVER ? "on" : "to " + ends.until()));
     }
     return wanted.without(open);
+  }
+
+  private Ranges endsNeeding(AuditedView view, Ranges times) {
+    return view.endsNeeding(
+        view.hasSubqueries() ? times.widenedBy(pairsMicros) : times, marginMicros);
   }
 
   private void showShare(long done, long total, Consumer<String> progress) {

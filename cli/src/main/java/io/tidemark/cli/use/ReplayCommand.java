@@ -81,7 +81,7 @@ public final class ReplayCommand implements Callable<Integer> {
       names = "--set",
       paramLabel = "NAME=VALUE",
       description =
-          "A cluster's setting. Only window, horizon and the names of the kinds matter here.")
+          "A cluster's setting. Only window, horizon, within and the names of the kinds matter here.")
   private Map<String, String> settings = Map.of();
 
   @Option(names = "--json", description = "Prints the summary as one line of JSON.")

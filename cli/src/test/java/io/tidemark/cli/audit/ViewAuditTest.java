@@ -56,6 +56,7 @@ class ViewAuditTest {
   private Map<Long, List<ViewResult>> received = new TreeMap<>();
 
   private BusyCluster cluster;
+  private boolean hasSignals;
 
   /** One view gets another HAVING, and the other starts afresh under its name. */
   @BeforeEach
@@ -101,6 +102,38 @@ class ViewAuditTest {
             .containsExactlyInAnyOrderElementsOf(
                 got.stream().filter(line -> MIDDLE.contains(endOf(line))).toList());
       }
+    }
+  }
+
+  @Test
+  void subqueriesGetTheirSignalsFromBeforeTheViewAndFromBeyondTheAuditsTime() throws IOException {
+    String lonely =
+        """
+        CREATE OR REPLACE VIEW lonely AS SELECT COUNT(*) AS n
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)) AS a
+        WHERE kind = 'authorization' AND NOT EXISTS (SELECT 1 FROM events s
+          WHERE s.kind = 'signal' AND s.key = a.key AND s.card = a.card AND s.event_time
+          BETWEEN a.event_time - INTERVAL '0.01' SECOND AND a.event_time + INTERVAL '0.01' SECOND)
+        GROUP BY card, window_start, window_end HAVING %s;
+        """;
+    hasSignals = true;
+    pay(1);
+    long start = cluster.world.nowMicros() / SECOND * SECOND;
+    cluster.run(lonely.formatted("SUM(till) > 0"));
+    follow("lonely");
+    pay(6);
+    cluster.run(lonely.formatted("n > 1"));
+    pay(6);
+    cluster.world.runFor(20 * SECOND);
+    List<String> got = receivedLines();
+    assertThat(got.stream().filter(line -> line.contains("lonely"))).hasSizeGreaterThan(100);
+
+    AuditSource source = folders();
+    for (WindowSpan span :
+        List.of(WindowSpan.ALL, new WindowSpan(start + 5 * SECOND, start + 11 * SECOND))) {
+      assertThat(exported(source, span, 2))
+          .containsExactlyInAnyOrderElementsOf(
+              got.stream().filter(line -> span.contains(endOf(line))).toList());
     }
   }
 
@@ -301,6 +334,13 @@ class ViewAuditTest {
                         "c" + random.nextInt(40),
                         random.nextBoolean() ? null : random.nextLong(-1, 2)))
                 .withStamp(new Stamp(now - random.nextInt(400) * MILLI, now))
+                .withSent(now));
+      }
+      for (int i = 0; hasSignals && i < 6; i++) {
+        batch.add(
+            Event.signal("s" + now + "-" + i, "m" + random.nextInt(4))
+                .withFields(List.of("c" + random.nextInt(40)))
+                .withStamp(new Stamp(now - random.nextInt(500) * MILLI, now))
                 .withSent(now));
       }
       cluster.save(batch);

@@ -1,10 +1,12 @@
 package io.tidemark.owner.answers;
 
+import io.tidemark.cluster.Settings;
 import io.tidemark.host.ThresholdWaiters;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.PageScope;
+import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.state.PartitionView;
 import io.tidemark.owner.state.ShardContext;
 import io.tidemark.owner.state.ShardJobs;
@@ -39,6 +41,7 @@ public final class FinalEvents {
    * @param wantedBeforeMicros it reads those before this too, as far as they are final and here
    * @param waitMicros 0 for old windows, whose jobs hold up none that were waited for
    * @param urgency a small number. Of those that wait for the same windows, the highest goes first
+   * @param needsSignals whether the scope must also have all signals that can pair with its events
    */
   public record Request<T>(
       long fromMicros,
@@ -46,6 +49,7 @@ public final class FinalEvents {
       long wantedBeforeMicros,
       long waitMicros,
       int urgency,
+      boolean needsSignals,
       Reading<T> reading,
       Consumer<T> done,
       Consumer<Answer> declined) {}
@@ -55,6 +59,10 @@ public final class FinalEvents {
   private final ShardJobs jobs;
   private final Consumer<DamagedException> onDamage;
   private final ThresholdWaiters finalBefore;
+
+  /** Every copy with a lower {@code earliest} is here, or in a gap, and known to count or not. */
+  private final ThresholdWaiters settledBefore;
+
   private final Map<Request<?>, Cancellable> open = new LinkedHashMap<>();
 
   public FinalEvents(
@@ -67,20 +75,32 @@ public final class FinalEvents {
     this.jobs = jobs;
     this.onDamage = onDamage;
     finalBefore = new ThresholdWaiters(state::finalBeforeMicros);
+    settledBefore =
+        new ThresholdWaiters(() -> Math.max(state.finalBeforeMicros(), state.frontier()));
   }
 
   public void take(Request<?> request, boolean ownerIsCurrent) {
     open.put(request, Cancellable.NOTHING);
-    if (finalBefore.value() >= request.neededBeforeMicros()) {
+    if (finalBefore.value() >= request.neededBeforeMicros()
+        && settledBefore.value() >= neededSettledMicros(request)) {
       read(request);
     } else if (!ownerIsCurrent || request.waitMicros() == 0) {
       decline(request, PendingQueries.CATCHING_UP);
     } else {
       long threshold = request.neededBeforeMicros() - request.urgency();
-      Cancellable sleep = finalBefore.await(threshold, () -> read(request));
+      Cancellable[] sleep = {Cancellable.NOTHING};
+      Runnable awaitSignals =
+          () -> sleep[0] = settledBefore.await(neededSettledMicros(request), () -> read(request));
+      if (finalBefore.value() >= request.neededBeforeMicros()) {
+        awaitSignals.run();
+      } else {
+        sleep[0] =
+            finalBefore.await(
+                threshold, request.needsSignals() ? awaitSignals : () -> read(request));
+      }
       Runnable giveUp =
           () -> {
-            sleep.cancel();
+            sleep[0].cancel();
             decline(request, NOT_YET);
           };
       open.put(request, context.loop.schedule(request.waitMicros(), giveUp));
@@ -89,6 +109,28 @@ public final class FinalEvents {
 
   public void wake() {
     finalBefore.release();
+    settledBefore.release();
+  }
+
+  /**
+   * How far events must be settled, once the needed windows are final. The pages in memory tell how
+   * far their stamps reach, which is mostly much less than the widest stamp could.
+   */
+  private long neededSettledMicros(Request<?> request) {
+    long end = request.neededBeforeMicros();
+    if (!request.needsSignals()) {
+      return end;
+    }
+    PageScope across = state.scope(end, end - 1);
+    boolean isKnown =
+        across.isAllKnown()
+            && across.fromMicros() >= state.exactFromMicros()
+            && state.frontier() >= end;
+    long latest =
+        isKnown
+            ? across.known().stream().mapToLong(PageView::latest).max().orElse(end)
+            : end + state.settings().maxUncertaintyMicros();
+    return latest + state.settings().withinMicros() + 1;
   }
 
   public void close() {
@@ -97,21 +139,32 @@ public final class FinalEvents {
 
   private <T> void read(Request<T> request) {
     open.getOrDefault(request, Cancellable.NOTHING).cancel();
-    long first =
-        state.settings().windowOf(request.fromMicros() - state.settings().maxUncertaintyMicros());
+    Settings settings = state.settings();
+    long reach =
+        request.needsSignals() ? settings.maxUncertaintyMicros() + settings.withinMicros() : 0;
+    long first = settings.windowOf(request.fromMicros() - reach - settings.maxUncertaintyMicros());
     long gap = state.gaps().firstFrom(first);
-    long until = Math.min(Math.min(finalBefore.value(), request.wantedBeforeMicros()), gap);
+    long settled = Math.min(settledBefore.value(), gap);
+    long until =
+        Math.min(
+            Math.min(finalBefore.value(), request.wantedBeforeMicros()),
+            Math.max(request.neededBeforeMicros(), settings.windowOf(settled - reach)));
+    long scopeUntil = Math.min(settled, until + reach);
     if (request.fromMicros() < state.oldestMicros()) {
       decline(request, new Answer.Removed(state.oldestMicros()));
       return;
-    } else if (until < request.neededBeforeMicros()) {
-      decline(request, AbsentWindows.missing(state.gaps(), gap));
+    } else if (until < request.neededBeforeMicros() || settled < neededSettledMicros(request)) {
+      decline(
+          request,
+          gap > settled && request.needsSignals()
+              ? NOT_YET
+              : AbsentWindows.missing(state.gaps(), gap));
       return;
     }
-    PageScope all = state.scope(request.fromMicros(), until - 1);
-    long keptFrom = Math.min(until, Math.max(all.keptFromMicros(), state.exactFromMicros()));
-    PageScope scope = new PageScope(first, keptFrom, until, all.kept());
-    boolean isCold = !context.catalog.coverage().cold().within(first, until).isEmpty();
+    PageScope all = state.scope(request.fromMicros() - reach, scopeUntil - 1);
+    long keptFrom = Math.min(scopeUntil, Math.max(all.keptFromMicros(), state.exactFromMicros()));
+    PageScope scope = new PageScope(first, keptFrom, scopeUntil, all.kept());
+    boolean isCold = !context.catalog.coverage().cold().within(first, scopeUntil).isEmpty();
     // With too many views, the queue holds many seconds of work that was urgent when it came.
     long urgentUntilMicros =
         context.loop.nowMicros() + Math.min(request.waitMicros(), Timing.REFRESH_MICROS);

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +31,23 @@ final class ModelAggregate {
   private final List<Object> doubtful = new ArrayList<>();
 
   /** The events all touch the window. */
-  ModelAggregate(ModelView.Sum of, List<Event> events, long start, long end) {
+  ModelAggregate(
+      ModelView.Sum of,
+      List<Event> events,
+      Function<Event, AlertGrade> passes,
+      long start,
+      long end) {
     this.of = of;
     for (Event event : events) {
       Object value = of.column() == null ? Long.valueOf(1) : of.column().value().apply(event);
       if (value != null && (of.filter() == null || of.filter().holds().test(event))) {
         Stamp stamp = event.savedStamp();
-        (stamp.earliest() >= start && stamp.latest() < end ? sure : doubtful).add(value);
-        if (stamp.midpoint() >= start && stamp.midpoint() < end) {
+        AlertGrade grade = passes.apply(event);
+        (grade == AlertGrade.CERTAIN && stamp.earliest() >= start && stamp.latest() < end
+                ? sure
+                : doubtful)
+            .add(value);
+        if (grade != AlertGrade.POSSIBLE && stamp.midpoint() >= start && stamp.midpoint() < end) {
           filed.add(value);
         }
       }

@@ -1,15 +1,17 @@
 package io.tidemark.simulator.check;
 
 import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
 import io.tidemark.result.AlertGrade;
 import io.tidemark.result.Bounds;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewResult;
-import io.tidemark.time.Micros;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param aggregates those that it selects
  * @param having any of these lists, with all of its comparisons. Empty for none
+ * @param exists a further part of WHERE
  */
 public record ModelView(
     String name,
@@ -32,11 +35,63 @@ public record ModelView(
     Filter where,
     List<Column> groups,
     List<Sum> aggregates,
-    List<List<Limit>> having) {
+    List<List<Limit>> having,
+    @Nullable Exists exists) {
+  public ModelView(
+      String name,
+      long stepMicros,
+      long sizeMicros,
+      long offsetMicros,
+      Filter where,
+      List<Column> groups,
+      List<Sum> aggregates,
+      List<List<Limit>> having) {
+    this(name, stepMicros, sizeMicros, offsetMicros, where, groups, aggregates, having, null);
+  }
 
   public record Column(String sql, Function<Event, @Nullable Object> value) {}
 
   public record Filter(String sql, Predicate<Event> holds) {}
+
+  /**
+   * EXISTS, or NOT EXISTS, over the signals of an authorization's key.
+   *
+   * @param sql further conditions on {@code a} and {@code s}, which {@code matches} judges
+   */
+  public record Exists(
+      boolean isNegated,
+      long fromMicros,
+      long toMicros,
+      String sql,
+      BiPredicate<Event, Event> matches) {
+    String condition() {
+      return (" AND a.kind = 'authorization' AND %sEXISTS (SELECT 1 FROM events s WHERE s.kind = 'signal' AND s.key = a.key AND %s"
+              + " AND s.event_time BETWEEN a.event_time + %s AND a.event_time + %s)")
+          .formatted(isNegated ? "NOT " : "", sql, interval(fromMicros), interval(toMicros));
+    }
+
+    /** How surely an event passes, given all that count. */
+    AlertGrade grade(Event a, List<Event> ofKey) {
+      if (a.kind() == Kind.SIGNAL) {
+        return AlertGrade.NONE;
+      }
+      int best = 0;
+      for (Event s : ofKey) {
+        long least = s.savedStamp().earliest() - a.savedStamp().latest();
+        long most = s.savedStamp().latest() - a.savedStamp().earliest();
+        long middle = s.savedStamp().midpoint() - a.savedStamp().midpoint();
+        if (s.kind() == Kind.SIGNAL
+            && least <= toMicros
+            && most >= fromMicros
+            && matches.test(a, s)) {
+          boolean isCertain = least >= fromMicros && most <= toMicros;
+          best = Math.max(best, isCertain ? 3 : middle >= fromMicros && middle <= toMicros ? 2 : 1);
+        }
+      }
+      return List.of(AlertGrade.NONE, AlertGrade.POSSIBLE, AlertGrade.LIKELY, AlertGrade.CERTAIN)
+          .get(isNegated ? 3 - best : best);
+    }
+  }
 
   public enum Total {
     SUM,
@@ -75,7 +130,7 @@ public record ModelView(
   public String sql() {
     String keys = groups.stream().map(Column::sql).collect(Collectors.joining(", "));
     return ("CREATE OR REPLACE VIEW %s AS SELECT %s, %s FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), %s, %s, %s))"
-            + " WHERE %s GROUP BY %s, window_start, window_end%s")
+            + "%s WHERE %s GROUP BY %s, window_start, window_end%s")
         .formatted(
             name,
             keys,
@@ -85,7 +140,8 @@ public record ModelView(
             interval(stepMicros),
             interval(sizeMicros),
             interval(offsetMicros),
-            where.sql(),
+            exists == null ? "" : " AS a",
+            where.sql() + (exists == null ? "" : exists.condition()),
             keys,
             having.isEmpty()
                 ? ""
@@ -95,13 +151,17 @@ public record ModelView(
   }
 
   private static String interval(long micros) {
-    return "INTERVAL '%d.%03d' SECOND"
-        .formatted(micros / Micros.SECOND, micros % Micros.SECOND / Micros.MILLI);
+    return "INTERVAL '%s' SECOND".formatted(BigDecimal.valueOf(micros, 6).toPlainString());
   }
 
   public ModelView with(List<List<Limit>> otherHaving) {
     return new ModelView(
-        name, stepMicros, sizeMicros, offsetMicros, where, groups, aggregates, otherHaving);
+        name, stepMicros, sizeMicros, offsetMicros, where, groups, aggregates, otherHaving, exists);
+  }
+
+  public ModelView with(Exists subquery) {
+    return new ModelView(
+        name, stepMicros, sizeMicros, offsetMicros, where, groups, aggregates, having, subquery);
   }
 
   /** Empty if the event is not one of the view's. */
@@ -123,8 +183,14 @@ public record ModelView(
     return time + Math.floorMod(offsetMicros - time, stepMicros);
   }
 
-  /** The final, from all of the key's events. */
+  /** The final of a view without a subquery. */
   ViewResult result(List<Object> key, List<Event> events, long end) {
+    return result(key, events, any -> AlertGrade.CERTAIN, end);
+  }
+
+  /** The final, from all of the key's events, and how surely each passes the subquery. */
+  ViewResult result(
+      List<Object> key, List<Event> events, Function<Event, AlertGrade> passes, long end) {
     long start = startOf(end);
     List<Event> touching =
         events.stream()
@@ -132,7 +198,8 @@ public record ModelView(
                 event ->
                     event.savedStamp().earliest() < end && event.savedStamp().latest() >= start)
             .toList();
-    Function<Sum, ModelAggregate> inWindow = one -> new ModelAggregate(one, touching, start, end);
+    Function<Sum, ModelAggregate> inWindow =
+        one -> new ModelAggregate(one, touching, passes, start, end);
     AlertGrade grade =
         having.stream()
             .map(

@@ -7,6 +7,7 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Schema;
 import io.tidemark.event.Event;
 import io.tidemark.history.Ranges;
+import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
@@ -183,16 +184,21 @@ public final class ViewChecker {
       return;
     }
     List<Event> all = truth.eventsOf(key);
-    boolean isNearLoss = losses.mayTouch(end - view.sizeMicros(), end);
+    boolean isNearLoss = mayTouch(view, end - view.sizeMicros(), end);
+    // A lost signal may take an event out of the view, though that event has survived.
     List<Event> owed =
-        got.status() == Status.INCOMPLETE
-            ? losses.keptAt(heardAtMicros, all.stream().filter(countedAmongAll::contains).toList())
-            : all.stream()
-                .filter(
-                    event -> !isNearLoss && event.savedStamp().earliest() < completeBeforeMicros)
-                .toList();
-    List<Bounds> least = view.result(key, owed, end).values();
-    List<Bounds> most = view.result(key, all, end).values();
+        view.exists() != null && isNearLoss
+            ? List.of()
+            : got.status() == Status.INCOMPLETE
+                ? losses.keptAt(
+                    heardAtMicros, all.stream().filter(countedAmongAll::contains).toList())
+                : all.stream()
+                    .filter(
+                        event ->
+                            !isNearLoss && event.savedStamp().earliest() < completeBeforeMicros)
+                    .toList();
+    List<Bounds> least = view.result(key, owed, truth::passes, end).values();
+    List<Bounds> most = view.result(key, all, truth::passes, end).values();
     for (int i = 0; i < least.size(); i++) {
       Bounds one = got.values().get(i);
       boolean isCount = view.aggregates().get(i).isCount();
@@ -211,6 +217,13 @@ public final class ViewChecker {
           least,
           most);
     }
+  }
+
+  /** A subquery also depends on the signals around those times. */
+  private boolean mayTouch(ModelView view, long fromMicros, long untilMicros) {
+    long margin =
+        view.exists() == null ? 0 : new InfluenceBounds(world.layout().settings()).marginMicros();
+    return losses.mayTouch(fromMicros - margin, untilMicros + margin);
   }
 
   static boolean areInOrder(@Nullable BigDecimal lower, @Nullable BigDecimal higher) {
@@ -412,7 +425,10 @@ public final class ViewChecker {
   /** Whether owners may differ in the grades of that window. */
   private boolean isUnsure(@Nullable LastWindow last) {
     return last != null
-        && (losses.mayTouch(last.view().first().startOf(last.endMicros()), last.endMicros())
+        && (mayTouch(
+                last.view().first(),
+                last.view().first().startOf(last.endMicros()),
+                last.endMicros())
             || losses.mayLackStatementAt(last.endMicros()));
   }
 
@@ -521,7 +537,7 @@ public final class ViewChecker {
       boolean isAfterUnsure =
           cleared != null
               ? isUnsure(cleared)
-              : losses.mayTouch(start - view.stepMicros(), start)
+              : mayTouch(view, start - view.stepMicros(), start)
                   || (end == truth.firstEnd() && isUnsure(truth.inherited));
       Stream<ViewResult> expected =
           isAfterUnsure

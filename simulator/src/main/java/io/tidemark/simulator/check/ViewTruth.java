@@ -7,6 +7,7 @@ import io.tidemark.event.Names;
 import io.tidemark.result.AlertGrade;
 import io.tidemark.result.ViewResult;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,9 @@ final class ViewTruth {
   /** By key, in the contract's order. */
   private final Map<List<Object>, List<Event>> events = new TreeMap<>(ViewTruth::compareKeys);
 
+  /** How surely each event passes the subquery, if there is one. */
+  private final IdentityHashMap<Event, AlertGrade> passing = new IdentityHashMap<>();
+
   /** As if the view never ended. */
   final NavigableMap<Long, List<ViewResult>> alerts = new TreeMap<>();
 
@@ -50,8 +55,14 @@ final class ViewTruth {
   ViewTruth(NavigableMap<Long, Version> versions, long sinceMicros, List<Event> counted) {
     this.versions = versions;
     this.sinceMicros = sinceMicros;
+    ModelView.Exists exists = first().exists();
+    Map<String, List<Event>> byKey =
+        exists == null ? Map.of() : counted.stream().collect(Collectors.groupingBy(Event::key));
     for (Event event : counted) {
-      if (event.savedStamp().midpoint() >= sinceMicros) {
+      if (exists != null) {
+        passing.put(event, exists.grade(event, requireNonNull(byKey.get(event.key()))));
+      }
+      if (event.savedStamp().midpoint() >= sinceMicros && passes(event) != AlertGrade.NONE) {
         first()
             .keyOf(event)
             .ifPresent(key -> events.computeIfAbsent(key, unused -> new ArrayList<>()).add(event));
@@ -64,6 +75,10 @@ final class ViewTruth {
     return versions.firstEntry().getValue().model();
   }
 
+  AlertGrade passes(Event event) {
+    return passing.getOrDefault(event, AlertGrade.CERTAIN);
+  }
+
   long firstEnd() {
     return first().endFrom(versions.firstKey() + 1);
   }
@@ -74,7 +89,10 @@ final class ViewTruth {
 
   ViewResult result(List<Object> key, long end) {
     Version version = requireNonNull(versions.lowerEntry(first().endFrom(end))).getValue();
-    return version.model().result(key, eventsOf(key), end).with(origin(version.number(), false));
+    return version
+        .model()
+        .result(key, eventsOf(key), this::passes, end)
+        .with(origin(version.number(), false));
   }
 
   void clearAt(long end, LastWindow last, int version) {
@@ -106,7 +124,7 @@ final class ViewTruth {
 
   ViewResult closingAlert(List<Object> key, long end) {
     return first()
-        .result(key, List.of(), end)
+        .result(key, List.of(), this::passes, end)
         .with(origin(requireNonNull(closingVersions.get(end)), true));
   }
 

@@ -13,6 +13,7 @@ import io.tidemark.time.Micros;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,7 +89,30 @@ public final class ViewGenerator {
             groups,
             aggregates,
             List.of());
-    return withOtherHaving(view);
+    return withOtherHaving(perhapsWithSubquery(view));
+  }
+
+  /** It draws from the view's text, so that all other draws of a seed stay as they are. */
+  private ModelView perhapsWithSubquery(ModelView view) {
+    var own = new RandomDraws(new SplittableRandom(view.sql().hashCode()));
+    if (!own.oneIn(3)) {
+      return view;
+    }
+    long within = world.layout().settings().withinMicros();
+    ModelView.Column column = own.pick(own.oneIn(2) ? List.of(KEY, DEVICE) : columns());
+    String onBoth = column.sql().replaceFirst("\\bdevice|^\\w+$", "%s.$0");
+    boolean isEqual = own.oneIn(2);
+    return view.with(
+        new ModelView.Exists(
+            own.oneIn(2),
+            own.pick(List.of(-within, -within, 0L)),
+            own.pick(List.of(within, within, within / 2)),
+            onBoth.formatted("s") + (isEqual ? " = " : " <> ") + onBoth.formatted("a"),
+            (a, s) -> {
+              Object one = column.value().apply(a);
+              Object other = column.value().apply(s);
+              return one != null && other != null && one.equals(other) == isEqual;
+            }));
   }
 
   public ModelView withOtherHaving(ModelView view) {

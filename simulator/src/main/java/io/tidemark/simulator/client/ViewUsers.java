@@ -229,6 +229,7 @@ public final class ViewUsers {
     for (Open one : open.values()) {
       one.model()
           .keyOf(stamped)
+          .filter(any -> one.model().exists() == null)
           .ifPresent(key -> keys.add(new FreshRead.Wanted(one.view(), ViewKey.of(key))));
     }
     long widest = world.layout().settings().maxUncertaintyMicros();

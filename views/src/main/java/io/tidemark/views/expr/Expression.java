@@ -3,13 +3,15 @@ package io.tidemark.views.expr;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A value that is computed from a row, with SQL's rules for NULL. Its types were checked when it
  * was compiled. It may be a thousand levels deep, so what walks it uses loops, and no streams.
  */
-public sealed interface Expression {
+public sealed interface Expression
+    permits Expression.Column, Expression.Literal, Expression.Call, Subquery {
   @Nullable Object of(@Nullable Object[] row);
 
   /** Whether a condition is true, and neither false nor null. */
@@ -24,6 +26,18 @@ public sealed interface Expression {
     } else if (this instanceof Call call) {
       for (Expression operand : call.operands()) {
         operand.columns(found);
+      }
+    }
+    return found;
+  }
+
+  /** Adds its subqueries, and returns the set. */
+  default Set<Subquery> subqueries(Set<Subquery> found) {
+    if (this instanceof Subquery subquery) {
+      found.add(subquery);
+    } else if (this instanceof Call call) {
+      for (Expression operand : call.operands()) {
+        operand.subqueries(found);
       }
     }
     return found;

@@ -19,6 +19,7 @@ public final class ExpressionCodec {
   private static final int COLUMN = 0;
   private static final int LITERAL = 1;
   private static final int CALL = 2;
+  private static final int SUBQUERY = 3;
 
   private static final int NULL = 0;
   private static final int INTEGER = 1;
@@ -38,6 +39,13 @@ public final class ExpressionCodec {
       for (Expression operand : call.operands()) {
         write(out, operand);
       }
+    } else if (expression instanceof Subquery subquery) {
+      write(
+          out.varint(SUBQUERY).zigzag(subquery.fromMicros()).zigzag(subquery.toMicros()),
+          subquery.filter());
+      out.varint(subquery.equalities())
+          .list(subquery.ofAuthorization(), ExpressionCodec::write)
+          .list(subquery.ofSignal(), ExpressionCodec::write);
     } else {
       writeValue(out.varint(LITERAL), ((Expression.Literal) expression).value());
     }
@@ -45,19 +53,33 @@ public final class ExpressionCodec {
 
   /** Of a row with so many columns. */
   public static Expression read(WireReader in, int columns) {
-    return read(in, columns, 0);
+    return read(in, columns, CALL, 0);
   }
 
-  private static Expression read(WireReader in, int columns, int depth) {
+  /** The same where it may have subqueries, whose answers follow those columns. */
+  public static Expression readWithSubqueries(WireReader in, int columns) {
+    return read(in, columns, SUBQUERY, 0);
+  }
+
+  private static Expression read(WireReader in, int columns, int lastTag, int depth) {
     int below = deeper(depth);
-    return switch (in.below(CALL + 1)) {
+    return switch (in.below(lastTag + 1)) {
       case COLUMN -> new Expression.Column(in.below(columns));
       case LITERAL -> new Expression.Literal(readValue(in, PATTERN));
+      case SUBQUERY ->
+          new Subquery(
+              columns,
+              in.zigzag(),
+              in.zigzag(),
+              read(in, columns, CALL, below),
+              in.natural(),
+              in.list(from -> read(from, columns, CALL, below)),
+              in.list(from -> read(from, columns, CALL, below)));
       default -> {
         Operator operator = in.oneOf(Operator.values());
         Expression[] operands = new Expression[in.count()];
         for (int i = 0; i < operands.length; i++) {
-          operands[i] = read(in, columns, below);
+          operands[i] = read(in, columns, lastTag, below);
         }
         yield new Expression.Call(operator, List.of(operands));
       }

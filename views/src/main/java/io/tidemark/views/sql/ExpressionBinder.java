@@ -71,6 +71,15 @@ final class ExpressionBinder {
     return require(node, bind(node), SqlType.BOOLEAN);
   }
 
+  /** A key or an aggregate's operand, which one event must decide. */
+  Typed value(SqlNode node) {
+    Typed value = bind(node);
+    if (!value.expression().subqueries(new HashSet<>()).isEmpty()) {
+      throw new SqlFault(node, SqlForms.EXISTS);
+    }
+    return value;
+  }
+
   /** It recurses once for each level, so the rest is in other methods. */
   Typed bind(SqlNode node) {
     if (node instanceof SqlIdentifier name) {

@@ -12,6 +12,7 @@ import io.tidemark.views.Aggregate;
 import io.tidemark.views.AlertRule;
 import io.tidemark.views.Formula;
 import io.tidemark.views.Hop;
+import io.tidemark.views.PairedView;
 import io.tidemark.views.Selected;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewTotals;
@@ -54,7 +55,7 @@ final class QueryBinder {
   QueryBinder(List<Field> fields, ViewLimits limits, boolean emptySumIsZero) {
     this.limits = limits;
     this.emptySumIsZero = emptySumIsZero;
-    columns = new RowScope(fields);
+    columns = new RowScope(fields, limits);
     rows = new ExpressionBinder(columns);
     aggregates = new WindowScope(rows);
     windows = new ExpressionBinder(aggregates);
@@ -80,6 +81,16 @@ final class QueryBinder {
       throw new SqlFault(
           having,
           "HAVING must be false for an empty window, or every idle key would alert. Add AND COUNT(*) > 0.");
+    } else if (view.subqueries().size() > PairedView.MAX_SUBQUERIES) {
+      throw new SqlFault(
+          query,
+          "A view may have %d different subqueries. Divide it."
+              .formatted(PairedView.MAX_SUBQUERIES));
+    } else if (!view.subqueries().isEmpty() && view.mayTake(limits.signalKind())) {
+      throw new SqlFault(
+          query,
+          "A view with EXISTS is about authorizations. Begin its WHERE with %s.kind = '%s' AND."
+              .formatted(columns.alias(), limits.authorizationKind()));
     }
     return view;
   }
@@ -88,13 +99,17 @@ final class QueryBinder {
     if (!(query instanceof SqlSelect select)) {
       throw new SqlFault(query, SqlForms.QUERY);
     }
-    refuseOtherClauses(select);
     SqlNode from = select.getFrom();
     SqlNodeList group = select.getGroup();
+    refuseOtherClauses(
+        select,
+        Arrays.asList(select.getSelectList(), from, select.getWhere(), group, select.getHaving()),
+        SqlForms.QUERY);
     if (from == null) {
       throw new SqlFault(select, SqlForms.FROM);
     }
-    Hop hop = WindowBinder.bind(from, limits);
+    columns.setAlias(SqlNodes.aliasOf(from, ""));
+    Hop hop = WindowBinder.bind(SqlNodes.withoutAlias(from), limits);
     if (group == null) {
       throw new SqlFault(select, "This view has no GROUP BY. " + SqlForms.GROUP_BY);
     }
@@ -121,25 +136,18 @@ final class QueryBinder {
   }
 
   /** It goes by what is known, so that a clause which the parser learns later is refused too. */
-  private static void refuseOtherClauses(SqlSelect select) {
-    List<SqlNode> known =
-        Arrays.asList(
-            select.getSelectList(),
-            select.getFrom(),
-            select.getWhere(),
-            select.getGroup(),
-            select.getHaving());
+  static void refuseOtherClauses(SqlSelect select, List<SqlNode> known, String allowed) {
     for (SqlNode clause : select.getOperandList()) {
       boolean absent = clause == null || (clause instanceof SqlNodeList list && list.isEmpty());
       if (!absent && !known.contains(clause)) {
-        throw new SqlFault(
-            clause instanceof SqlNodeList list ? list.get(0) : clause, SqlForms.QUERY);
+        throw new SqlFault(clause instanceof SqlNodeList list ? list.get(0) : clause, allowed);
       }
     }
   }
 
   private void bindKey(SqlNodeList group) {
-    for (SqlNode item : group) {
+    for (SqlNode given : group) {
+      SqlNode item = columns.unqualified(given);
       if (!isWindowColumn(item)) {
         addKey(item);
       }
@@ -149,14 +157,16 @@ final class QueryBinder {
     }
     if (keys.isEmpty()
         || !WINDOW_COLUMNS.stream()
-            .allMatch(name -> group.stream().anyMatch(item -> isNamed(item, name)))) {
+            .allMatch(
+                name ->
+                    group.stream().anyMatch(item -> isNamed(columns.unqualified(item), name)))) {
       throw new SqlFault(group, SqlForms.GROUP_BY);
     }
   }
 
   private void addKey(SqlNode item) {
     int column = item instanceof SqlIdentifier name ? columns.indexOf(name, SqlForms.GROUP_BY) : -1;
-    Typed bound = rows.bind(item);
+    Typed bound = rows.value(item);
     Expression key =
         bound.type() == SqlType.BOOLEAN ? asText(bound.expression()) : bound.expression();
     boolean isInteger = bound.type() == SqlType.BIGINT && bound.most().compareTo(KEY_LIMIT) < 0;
@@ -187,7 +197,7 @@ final class QueryBinder {
 
   private void bindSelected(SqlNode item, SqlNodeList group) {
     boolean hasName = item.getKind() == SqlKind.AS;
-    SqlNode node = hasName ? ((SqlCall) item).operand(0) : item;
+    SqlNode node = columns.unqualified(hasName ? ((SqlCall) item).operand(0) : item);
     if (node instanceof SqlIdentifier name) {
       if (!isWindowColumn(name) && !keyColumns.contains(columns.indexOf(name, SqlForms.SELECT))) {
         throw new SqlFault(name, "This column is not in GROUP BY. " + SqlForms.SELECT);

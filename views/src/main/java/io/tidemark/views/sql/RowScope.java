@@ -14,14 +14,34 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
 
 /** In an expression about one event, a name is a column. */
 final class RowScope implements ExpressionBinder.Scope {
   private final List<Field> columns;
   private final Set<Integer> used = new HashSet<>();
 
-  RowScope(List<Field> columns) {
+  private final ViewLimits limits;
+  private String alias = "";
+
+  RowScope(List<Field> columns, ViewLimits limits) {
     this.columns = columns;
+    this.limits = limits;
+  }
+
+  /** What FROM calls the events. It is empty if FROM gives no name. */
+  String alias() {
+    return alias;
+  }
+
+  void setAlias(String alias) {
+    this.alias = alias;
+  }
+
+  /** A column's name without the alias. Any other node stays as it is. */
+  SqlNode unqualified(SqlNode node) {
+    return node instanceof SqlIdentifier name ? SqlNodes.unqualified(name, alias) : node;
   }
 
   Set<Integer> usedColumns() {
@@ -29,7 +49,8 @@ final class RowScope implements ExpressionBinder.Scope {
   }
 
   @Override
-  public Typed name(SqlIdentifier name) {
+  public Typed name(SqlIdentifier given) {
+    SqlIdentifier name = SqlNodes.unqualified(given, alias);
     if (isNamed(name, "event_time") && name.getCollation() == null) {
       Expression time = new Expression.Column(ViewCatalog.EVENT_TIME);
       return Typed.leaf(time, SqlType.TIMESTAMP, BigInteger.ONE.shiftLeft(Long.SIZE - 1));
@@ -50,7 +71,12 @@ final class RowScope implements ExpressionBinder.Scope {
   }
 
   int indexOf(SqlIdentifier name, String allowed) {
-    if (!name.isSimple() || name.getCollation() != null) {
+    if (name.names.size() == 2 && !name.isStar()) {
+      throw new SqlFault(
+          name,
+          "No events are called '%s' here. To name them, write FROM TABLE(...) AS %<s."
+              .formatted(name.names.get(0)));
+    } else if (!name.isSimple() || name.getCollation() != null) {
       throw new SqlFault(name, allowed);
     }
     for (int i = 0; i < columns.size(); i++) {
@@ -69,6 +95,9 @@ final class RowScope implements ExpressionBinder.Scope {
 
   @Override
   public Typed other(SqlCall call) {
+    if (call.getKind() == SqlKind.EXISTS) {
+      return new SubqueryBinder(this, limits).bind(call);
+    }
     throw new SqlFault(call, SqlForms.EXPRESSION);
   }
 

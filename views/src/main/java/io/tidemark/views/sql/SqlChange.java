@@ -39,7 +39,7 @@ public final class SqlChange {
         SqlScript.apply(
             text,
             new ViewCatalog(schema.fields(), old),
-            new ViewLimits(settings.windowMicros(), MAX_SIZE_MICROS),
+            new ViewLimits(settings, MAX_SIZE_MICROS),
             everDropped::add);
     List<Field> added = after.fields().subList(schema.fields().size(), after.fields().size());
     List<String> dropped = new ArrayList<>();

@@ -33,6 +33,16 @@ final class SqlForms {
   static final String EXPRESSION =
       "An expression has =, <>, <, <=, >, >=, BETWEEN, IN, LIKE, IS NULL, AND, OR, NOT, +, -, *, /,"
           + " CASE, COALESCE, SUBSTRING and TIMESTAMPDIFF, on columns, 'strings', numbers, TRUE and FALSE.";
+  static final String EXISTS = "EXISTS belongs in WHERE, or in an aggregate's FILTER (WHERE ...).";
+  static final String NEAR =
+      "Write once: s.event_time BETWEEN a.event_time - INTERVAL '0.010' SECOND AND a.event_time + INTERVAL '0.010' SECOND.";
+  static final String SUBQUERY =
+      "A subquery is EXISTS (SELECT 1 FROM events s WHERE s.kind = 'signal' AND s.key = a.key AND"
+          + " s.event_time BETWEEN a.event_time - INTERVAL '0.010' SECOND AND a.event_time + INTERVAL"
+          + " '0.010' SECOND), with any further conditions after AND.";
+  static final String CORRELATION =
+      "A condition on both events is = or <>, with the signal on one side and the authorization on"
+          + " the other, or a BETWEEN of their event_time. Only AND joins it to others.";
   static final String TIME =
       "A time is event_time or TO_TIMESTAMP_LTZ(seconds, 0). Subtract with TIMESTAMPDIFF(SECOND, from, to).";
   static final String LONG_STRING =

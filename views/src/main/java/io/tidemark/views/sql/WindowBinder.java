@@ -85,7 +85,7 @@ final class WindowBinder {
   }
 
   /** One that is too long for a long gives the longest of its sign. */
-  private static long micros(SqlNode node, String allowed) {
+  static long micros(SqlNode node, String allowed) {
     if (!(node instanceof SqlIntervalLiteral literal)) {
       throw new SqlFault(node, allowed);
     }

@@ -67,6 +67,8 @@ final class WindowScope implements ExpressionBinder.Scope {
     SqlNode inner = filtered ? node.operand(0) : node;
     if (!(inner instanceof SqlCall call)) {
       throw new SqlFault(inner, SqlForms.AGGREGATE);
+    } else if (call.getKind() == SqlKind.EXISTS) {
+      throw new SqlFault(call, SqlForms.EXISTS);
     }
     AggregateCall.Function function = functionOf(call);
     Typed filter =
@@ -109,7 +111,7 @@ final class WindowScope implements ExpressionBinder.Scope {
         && all.names.size() == 1) {
       return Typed.literal(1L, SqlType.BIGINT);
     }
-    Typed operand = rows.bind(node);
+    Typed operand = rows.value(node);
     boolean isOrdered =
         function == AggregateCall.Function.MIN || function == AggregateCall.Function.MAX;
     if (function == AggregateCall.Function.COUNT_DISTINCT && !operand.fitsAField()) {
