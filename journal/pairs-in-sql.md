@@ -35,3 +35,11 @@ So the bounds hold, but may be wider than any assignment of true times gives. Th
 | The simulator's model, in a third of all random views, under every fault | `simulate`, and a story in `ViewStoriesTest` |
 | The alerts that subscribers got | `ViewAuditTest` |
 | Pairs that are tried one by one | `bench`, for a sample of keys |
+
+## Not done
+
+**Fresh reads** of such a view are refused. A payment whose signal is still on its way would read as `certain` to have none.
+
+**The comparison with Flink SQL has no result.** We wrote `workloads/pair-rule.sql` for Flink as an outer interval join under a window, and sent it 20,000 events a second on three busy cores.
+Flink fell about 30 s behind, and only 1,084 of `replay`'s 2,654 rows were among its own. In a shorter run, the counts that we looked at were lower than ours.
+We suspect that its padded rows come behind the watermark while it catches up, and did not confirm that. The form to try next is `OVER` a range of 20 ms, with the authorization's time moved on by 10.
