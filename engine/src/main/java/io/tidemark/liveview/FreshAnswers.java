@@ -177,8 +177,7 @@ final class FreshAnswers {
     long oldestMicros =
         plan.neededFromMicros(
             shard.lastEndMicros() - KeptKey.MOST_SLIDES * plan.outline.stepMicros());
-    if (context.incompleteTotals(plan.outline, shard.partition).firstFrom(oldestMicros)
-        != Micros.NEVER) {
+    if (context.incompleteTotals(plan, shard.partition).firstFrom(oldestMicros) != Micros.NEVER) {
       forgetKept(shard);
       return null;
     }
