@@ -80,7 +80,7 @@ class ReadmeTest {
 
     List<String> shown =
         blocks(COOKBOOK, "text").stream().map(ReadmeTest::withoutWhatVaries).toList();
-    assertThat(shown).hasSize(8);
+    assertThat(shown).hasSize(9);
     assertThat(withoutWhatVaries(screen)).as(screen).containsSubsequence(shown);
   }
 
