@@ -77,9 +77,28 @@ What is left in calm comes at the window's end itself, where the wait can't be l
 
 The price of the rule is that one authorization's own final can wait 65 ms longer for a late gateway. A window's does not.
 
+## Where a window's time goes
+
+For 400 gateways and 18 nodes, on seed 1. Each row adds to the one above. The first was computed, and for the next two the simulated clocks were made exact.
+
+| | Totals, ms | Pairs, ms |
+|---|---|---|
+| Distance: Singapore, us-west, and a subscriber in Tokyo. Pairs add `within` | 134 | 144 |
+| A sync, and the hops within regions: follower, relay, owner, mirror, subscriber. Pairs wait for the step at 25 ms | 142 | 168 |
+| The gateways' round trip to their node, which is 2 ms here | 145 | 171 |
+| `everyday` clocks, narrowed by the gateways | 152 | 178 |
+| Work and queues at 200,000 events a second, by the model's prices | 177 | 199 |
+| The same 18 nodes without gateways, with `everyday` clocks and work free of charge | 257 | 338 |
+
+So the gateways cost 3 ms, and win 105 as witnesses. A hop within a region costs about 1.3 ms. Removing relays and mirrors could thus gain under 3 ms while nothing queues, and they stay.
+Relays do pass each event through a hub's network cards once more, and those queues are the largest part that is left. We did not try feeding a small hub's owners directly.
+
+A first step at 20 ms, and not 25, took pairs from 178 to 173 ms with free work. Under load it took them from 199 to 212: stamps are 18 ms wide then, so some authorization always needs the next step, at 40. The step stays.
+
 ## Pitfalls
 
 - The wait runs from when the node first looks, and not from the slot. Silence is counted in ticks on both sides. So neither side blames the other for its own pause.
 - The tolerated number of wrong witnesses follows the number of gateways. So a gateway counts in that number a second before its readings do, and a minute after it has gone. Otherwise the first two to connect could be a region's only two liars.
 - A gateway that has been idle for 5 s is not awaited, so that an idle cluster stays idle. Its first batch is stamped again if a slot passes while that is on its way, which moves it by a one-way delay.
+- Pings share a connection with batches, so a full link looks like a silent node. A gateway whose only node answers late now holds an eighth of its usual bytes, and does not hang up while receipts come.
 - At first a gateway without a healthy node dialled two nodes in every region at once. When a whole cluster starts, that is 4,000 needless handshakes. It now dials one more region every 500 ms.

@@ -53,6 +53,9 @@ public final class Gateway {
   /** So much is sent without waiting for a slot. */
   private static final int FULL_MESSAGE_BYTES = 128 << 10;
 
+  /** While its node answers late, a gateway holds only one in so many of its bytes. */
+  private static final int SLOW_NODE_SHARE = 8;
+
   /** How long batches that no slot is awaited for wait for others. */
   private static final long LINGER_MICROS = 2 * Micros.MILLI;
 
@@ -144,7 +147,7 @@ public final class Gateway {
     var batch = new HeldBatch(credential, events, reply, stamp, now == null ? null : now.own());
     boolean alone = unconfirmedBytes == 0;
     Receipt.Refused refused = blocker();
-    if (refused == null && !alone && unconfirmedBytes + batch.sizeBytes() > maxUnconfirmedBytes) {
+    if (refused == null && !alone && unconfirmedBytes + batch.sizeBytes() > roomBytes()) {
       refused = FULL;
     }
     if (refused != null) {
@@ -204,6 +207,13 @@ public final class Gateway {
   /** Whether another node may take what one has refused. All nodes feel an overload. */
   static boolean blamesNode(Receipt.Refused refused) {
     return refused.refusal().tryAnotherNode() && refused.refusal() != Refusal.OVERLOADED;
+  }
+
+  /** Pings wait behind batches, so late answers with no better node may mean a full link. */
+  private long roomBytes() {
+    return inUse != null && inUse.isHealthy()
+        ? maxUnconfirmedBytes
+        : maxUnconfirmedBytes / SLOW_NODE_SHARE;
   }
 
   private void add(HeldBatch batch, boolean urgent) {

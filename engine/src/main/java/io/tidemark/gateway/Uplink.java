@@ -71,6 +71,7 @@ final class Uplink implements GatewayLink.Listener {
   private long lastNumber;
   private long ticks;
   private long pingedAtTick;
+  private long receiptAtTick;
   private long healthyTicks;
 
   /** The shortest so far, or {@link Micros#NEVER} until the node has answered. */
@@ -93,7 +94,9 @@ final class Uplink implements GatewayLink.Listener {
   void tick(boolean inUse) {
     ticks++;
     healthyTicks = isHealthy() ? healthyTicks + 1 : 0;
-    if (silentTicks() > paced(hasAnswered() ? GIVE_UP_TICKS : CONNECT_TICKS)) {
+    // A node that gives receipts is alive, however many batches are ahead of the pings.
+    long deadTicks = Math.min(silentTicks(), ticks - receiptAtTick);
+    if (deadTicks > paced(hasAnswered() ? GIVE_UP_TICKS : CONNECT_TICKS)) {
       close("It does not answer.");
     } else if (hasAnswered()
         && (inUse || blocker != null || ticks - pingedAtTick >= STANDBY_PING_TICKS)) {
@@ -189,6 +192,7 @@ final class Uplink implements GatewayLink.Listener {
           link.send(out.toBytes());
         }
         case RECEIPTS -> {
+          receiptAtTick = ticks;
           while (in.remaining() > 0 && !closed) {
             takeAnswer(in);
           }

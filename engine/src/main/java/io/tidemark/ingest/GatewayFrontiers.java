@@ -42,9 +42,12 @@ public final class GatewayFrontiers {
     public void advance(long micros, LongSupplier passedMicros) {
       if (awaited) {
         boolean lacked = frontier < slot;
-        frontier = Math.max(frontier, micros);
+        // Not the highest so far: one from a clock that leapt would never be waited for again.
+        frontier = micros;
         if (lacked && frontier >= slot) {
           arrived();
+        } else if (!lacked && frontier < slot) {
+          lacking++;
         }
       } else if (isWorthAwaiting(micros, passedMicros.getAsLong())) {
         frontier = micros;

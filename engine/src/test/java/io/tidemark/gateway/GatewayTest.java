@@ -21,6 +21,7 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.SimulatedClock;
 import io.tidemark.node.Node;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
@@ -38,6 +39,10 @@ class GatewayTest {
   private Node node;
   private ProducerGuard guard = ProducerGuard.OPEN;
   private long delayMicros = MILLI / 2;
+
+  /** Towards the node. */
+  private long microsPerByte;
+
   private int lastId;
 
   @BeforeEach
@@ -164,6 +169,27 @@ class GatewayTest {
   }
 
   @Test
+  void aLinkThatIsTooNarrowGivesRefusalsAndNoUnknownReceipts() {
+    Gateway gateway = new Gateway(new Machine("a", 0, MILLI), 200_000);
+    world.runFor(SECOND);
+
+    microsPerByte = 200;
+    List<Answer> answers = new ArrayList<>();
+    Cancellable load =
+        world.loop().every(MILLI, () -> answers.add(submit(gateway, TOKEN, event())));
+    world.runFor(10 * SECOND);
+    load.cancel();
+    world.runFor(10 * SECOND);
+
+    assertThat(answers)
+        .allMatch(
+            one ->
+                one.receipts.usual() instanceof Receipt.Saved
+                    || one.refusal() == Refusal.OVERLOADED);
+    assertThat(count(Counter.EVENTS_SAVED)).isBetween(1_000L, 2_000L);
+  }
+
+  @Test
   void aCleanStopAnswersWhatWasTakenAndRefusesTheRest() {
     Gateway gateway = start("a", 0, MILLI);
     world.runFor(SECOND);
@@ -264,6 +290,7 @@ class GatewayTest {
     }
 
     Refusal refusal() {
+      assertThat(receipts.usual()).isInstanceOf(Receipt.Refused.class);
       return ((Receipt.Refused) receipts.usual()).refusal();
     }
   }
@@ -288,6 +315,9 @@ class GatewayTest {
 
     @Override
     public void send(byte[] message) {
+      lastArrivalMicros =
+          Math.max(lastArrivalMicros, world.nowMicros())
+              + (receiver == world.loop() ? 0 : microsPerByte * message.length);
       deliver(() -> listener.receive(message, 0, message.length));
     }
 

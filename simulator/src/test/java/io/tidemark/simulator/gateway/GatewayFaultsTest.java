@@ -166,6 +166,27 @@ class GatewayFaultsTest {
   }
 
   @Test
+  void aGatewayWhoseClocksHaveBothLeaptIsSoonWaitedForAgain() {
+    boot();
+    // Alone, since the wait for any other gateway would cover for it.
+    gateways.stream().skip(1).forEach(other -> other.machine().kill());
+    SimulatedGateway gateway = gateways.get(0);
+    world.runFor(SECOND);
+
+    gateway.noteLie();
+    gateway.machine().clock().jump(SECOND / 2);
+    gateway.machine().monotonic().leap(SECOND / 2);
+    world.runFor(150 * MILLI);
+    gateway.repairClock();
+    world.runFor(SECOND);
+    long before = restamped();
+    world.runFor(3 * SECOND);
+
+    assertThat(restamped() - before).isZero();
+    nodes.checkResults();
+  }
+
+  @Test
   void aNodeThatWasPausedKeepsTheStampsThatItsGatewaysMadeMeanwhile() {
     boot();
     long before = restamped();
