@@ -28,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Gateways before a single node, whose clock declares 100 ms either way. */
@@ -45,8 +44,7 @@ class GatewayTest {
 
   private int lastId;
 
-  @BeforeEach
-  void boot() {
+  GatewayTest() {
     world.machine(0).setClock(0, 100 * MILLI, 0);
     world.boot(
         host -> {

@@ -174,11 +174,9 @@ class GatewayFaultsTest {
     world.runFor(SECOND);
 
     gateway.noteLie();
-    gateway.machine().clock().jump(SECOND / 2);
-    gateway.machine().monotonic().leap(SECOND / 2);
-    world.runFor(150 * MILLI);
-    gateway.repairClock();
-    world.runFor(SECOND);
+    gateway.machine().clock().jump(850 * MILLI);
+    gateway.machine().monotonic().leap(850 * MILLI);
+    world.runFor(300 * MILLI);
     long before = restamped();
     world.runFor(3 * SECOND);
 
