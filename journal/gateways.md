@@ -57,6 +57,8 @@ Asking gateways every 600 ms won 1.3 ms back. It costs a node with 66 gateways 2
 
 Of 4,000 gateways, a third killed, started or paused at once gave at most 156 ms. Nothing was refused as overloaded.
 
+**Without gateways nothing changes.** Eighteen seeds gave the same trace of every message and write before and after the first commit of gateways.
+
 ## How long a node waits
 
 The first rule was 10 ms at every slot, after which a gateway was passed over until it was on time. With work free of charge that stamps nothing again.
