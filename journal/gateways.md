@@ -45,15 +45,15 @@ The two shapes draw different clocks, so half a millisecond between their means 
 **The first stamps were 16.0 ms wide** on seed 1. A gateway's stamp is wider than its node's by a round trip, which is 2 ms here. Nodes ask each witness about every 5 s, and a sample widens by 1 ms in each second.
 Asking gateways every 600 ms won 1.3 ms back. It costs a node with 66 gateways 220 small messages a second.
 
-**Faults of a third of 400 gateways at once,** seed 1, three windows each, where calm took 153 ms. This is the rule of 10 ms at every slot, described below.
+**Faults of a third of 400 gateways at once,** seed 1, three windows each, where calm took 152 ms. They are `--fault GATEWAYS_KILLED` and the like.
 
 | Fault | Slowest totals, ms | When it ends | Stamped again, % |
 |---|---|---|---|
-| Killed; power cut; stopped cleanly | 155; 154; 155 | 155; 155; 156 | 0.03 when they start |
-| Paused; cut off | 154; 154 | 154; 154 | What they held, when they return |
-| Stopped for up to 80 ms in every 100 | 162 | 154 | 6 |
-| Up to 500 ms further away | 160 | 159 | 23 |
-| A twelfth have clocks that jump, freeze, drift or are tight and wrong | 154 | 154 | 2 |
+| Killed; power cut; stopped cleanly | 153; 155; 153 | 154; 153; 153 | 0.03 when they start |
+| Paused; cut off | 152; 153 | 153; 153 | What they held, when they return |
+| Stopped for up to 80 ms, and then running for 20, in turn | 160 | 153 | 0.7 |
+| Up to 500 ms further away | 160 | 158 | 14 |
+| A twelfth have clocks that jump, freeze, drift or are tight and wrong | 153 | 152 | 3.7 |
 
 Of 4,000 gateways, a third killed, started or paused at once gave at most 156 ms. Nothing was refused as overloaded.
 
