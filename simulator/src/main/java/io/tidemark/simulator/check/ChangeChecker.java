@@ -11,8 +11,11 @@ import io.tidemark.testkit.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -33,7 +36,8 @@ public final class ChangeChecker {
   }
 
   private final World world;
-  private final Set<Long> records = new HashSet<>();
+  private final Map<Long, LossRecord> records = new LinkedHashMap<>();
+  private final Map<Integer, Set<Long>> recordsByNode = new HashMap<>();
   private final List<Lost> lost = new ArrayList<>();
 
   /** A list whose last change, the end of a move, a record lacks. Its lane may still have that. */
@@ -77,7 +81,7 @@ public final class ChangeChecker {
   }
 
   private boolean adopted(int node, Layout layout) {
-    if (isGivenUp(layout)) {
+    if (isGivenUp(layout) || isBeyondARecord(node, layout)) {
       return false;
     }
     if (perhapsLost.isPresent() && layout.version() > perhapsLost.get().kept()) {
@@ -93,10 +97,24 @@ public final class ChangeChecker {
     return true;
   }
 
+  /** Nodes that were given up in a cut may accept a statement after the others' record. */
+  private boolean isBeyondARecord(int node, Layout layout) {
+    for (LossRecord record : records.values()) {
+      int kept = keptOf(layout, record);
+      if (kept < layout.version()
+          && !recordsByNode.getOrDefault(node, Set.of()).contains(record.id())) {
+        lost.add(new Lost(layout, kept, record));
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** A node has started under these records, with that layout. */
   void started(int node, LossRecords inForce, Layout layout) {
     for (LossRecord record : inForce.agreed()) {
-      if (records.add(record.id())) {
+      recordsByNode.computeIfAbsent(node, first -> new HashSet<>()).add(record.id());
+      if (records.putIfAbsent(record.id(), record) == null) {
         giveUpBy(record, layout);
       }
     }
