@@ -17,7 +17,6 @@ final class IdBuckets {
   static final int WORDS = SLOTS + 1;
 
   private static final long EACH_CHECK = 0x01010101010101L;
-  static final long CHECKS = 0xFF * EACH_CHECK;
   private static final long LOW_BITS = 0x7F * EACH_CHECK;
 
   private IdBuckets() {}
@@ -32,8 +31,8 @@ final class IdBuckets {
   }
 
   /** The first bucket of an identity or a slot. */
-  static int home(long identity, int tableWords) {
-    return (int) ((fingerprint(identity) * tableWords) >>> Integer.SIZE) & -WORDS;
+  static int home(long identity, long[] table) {
+    return (int) ((fingerprint(identity) * table.length) >>> Integer.SIZE) & -WORDS;
   }
 
   static int after(int bucket, long[] table) {
@@ -62,23 +61,6 @@ final class IdBuckets {
   /** 0 if no copy with that check has this bucket for its home. */
   static long mayHave(long head, byte check) {
     return slotsWith(head, check) | (head & overflowBit(check));
-  }
-
-  /** Puts a copy first in a bucket. The others move back, and the last is overwritten. */
-  static void push(long slot, byte check, long[] table, int bucket) {
-    long head = head(table, bucket);
-    table[bucket + 6] = table[bucket + 5];
-    table[bucket + 5] = table[bucket + 4];
-    table[bucket + 4] = table[bucket + 3];
-    table[bucket + 3] = table[bucket + 2];
-    table[bucket + 2] = table[bucket + 1];
-    table[bucket + 1] = table[bucket];
-    table[bucket] = slot;
-    table[bucket + SLOTS] = (head & ~CHECKS) | (head << Byte.SIZE & CHECKS) | (check & 0xFF);
-  }
-
-  static byte checkAt(long head, int slot) {
-    return (byte) (head >>> (Byte.SIZE * slot));
   }
 
   /** False if the bucket is full. */
