@@ -57,14 +57,8 @@ public final class Join {
   }
 
   public void digestAuthorizations(StampRuns events) {
-    int[] keys = events.keys;
-    long[] hashes = events.hashes;
-    for (int run = 0; run < events.runs(); run++) {
-      long earliest = events.earliest(run);
-      long latest = events.latest(run);
-      for (int n = events.start(run), end = events.end(run); n < end; n++) {
-        digestAuthorization(keys[n], earliest, latest, hashes[n]);
-      }
+    for (int n = 0; n < events.count; n++) {
+      digestAuthorization(events.keys[n], events.earliest(n), events.latest(n), events.hashes[n]);
     }
   }
 
@@ -79,14 +73,12 @@ public final class Join {
   }
 
   public void pairAuthorizations(StampRuns events) {
-    reserveAuthorizations(events.events());
+    reserveAuthorizations(events.count);
     JoinSide side = counter.authorizations;
-    for (int run = 0; run < events.runs(); run++) {
-      int entry = side.size;
-      side.add(events, run);
-      for (int n = events.start(run); entry < side.size; n += side.weights[entry++]) {
-        keyOfAuthorization[entry] = events.keys[n];
-      }
+    int entry = side.size;
+    side.add(events);
+    for (int n = 0; entry < side.size; n += side.weights[entry++]) {
+      keyOfAuthorization[entry] = events.keys[n];
     }
   }
 
@@ -118,20 +110,13 @@ public final class Join {
 
   /** Keeps only each signal that {@link #reaches} its key, before groups and hashes are set. */
   public void keepInReach(StampRuns signals) {
-    int[] places = signals.places;
-    int[] keys = signals.keys;
     int kept = 0;
-    for (int run = 0, n = 0; run < signals.runs(); run++) {
-      long earliest = signals.earliest(run);
-      long latest = signals.latest(run);
-      for (int end = signals.end(run); n < end; n++) {
-        int key = keys[n];
-        places[kept] = places[n];
-        keys[kept] = key;
-        kept += oneIfReaches(key, earliest, latest);
-      }
-      signals.starts[run + 1] = kept;
+    for (int n = 0; n < signals.count; n++) {
+      int one = oneIfReaches(signals.keys[n], signals.earliest(n), signals.latest(n));
+      signals.move(n, kept);
+      kept += one;
     }
+    signals.count = kept;
   }
 
   public void digestSignal(int key, long earliest, long latest, long hash) {
@@ -139,14 +124,8 @@ public final class Join {
   }
 
   public void digestSignals(StampRuns signals) {
-    int[] keys = signals.keys;
-    long[] hashes = signals.hashes;
-    for (int run = 0; run < signals.runs(); run++) {
-      long earliest = signals.earliest(run);
-      long latest = signals.latest(run);
-      for (int n = signals.start(run), end = signals.end(run); n < end; n++) {
-        digestSignal(keys[n], earliest, latest, hashes[n]);
-      }
+    for (int n = 0; n < signals.count; n++) {
+      digestSignal(signals.keys[n], signals.earliest(n), signals.latest(n), signals.hashes[n]);
     }
   }
 
@@ -154,9 +133,9 @@ public final class Join {
     counter.signals.add(group, earliest, latest);
   }
 
-  /** Adds one run, but for those whose group is -1. */
-  public void pairSignals(StampRuns signals, int run) {
-    counter.signals.add(signals, run);
+  /** Leaves out those whose group is -1. */
+  public void pairSignals(StampRuns signals) {
+    counter.signals.add(signals);
   }
 
   /**

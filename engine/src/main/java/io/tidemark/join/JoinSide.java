@@ -27,28 +27,29 @@ final class JoinSide {
   private long narrowestMicros = Micros.NEVER;
 
   void add(int group, long fromMicros, long toMicros) {
-    open(fromMicros, toMicros, 1);
+    reserve(1);
+    open(fromMicros, toMicros);
     weights[size] = 1;
     groups[size++] = group;
   }
 
   /**
-   * Adds one run, but for those whose group is -1. Neighbours of one group become one entry.
-   * Neither follows a pattern, so each event is written, and perhaps overwritten.
+   * Leaves out those whose group is -1. Neighbours of one run and group become one entry. Neither
+   * follows a pattern, so each event is written, and perhaps overwritten.
    */
-  void add(StampRuns events, int run) {
-    int from = events.start(run);
-    int to = events.end(run);
-    if (from == to) {
-      return;
-    }
-    open(events.earliest(run), events.latest(run), to - from);
-    int[] source = events.groups;
+  void add(StampRuns events) {
+    reserve(events.count);
     int next = size;
-    for (int n = from, last = -1, weight = 0; n < to; n++) {
-      int group = source[n];
+    for (int n = 0, run = -1, last = -1, weight = 0; n < events.count; n++) {
+      if (events.runs[n] != run) {
+        run = events.runs[n];
+        last = -1;
+        size = next;
+        open(events.earliest(n), events.latest(n));
+      }
+      int group = events.groups[n];
       int exists = ~group >>> 31;
-      int joins = ((group ^ last) - 1) >>> 31 & (~last >>> 31) & exists;
+      int joins = (((group ^ last) - 1) & ~(group | last)) >>> 31;
       weight = (weight & -joins) + 1;
       next -= joins;
       groups[next] = group;
@@ -59,13 +60,18 @@ final class JoinSide {
     size = next;
   }
 
-  private void open(long fromMicros, long toMicros, int more) {
-    if (runs == 0 || earliest[runs - 1] != fromMicros || latest[runs - 1] != toMicros) {
-      startRun(fromMicros, toMicros);
-    }
+  private void reserve(int more) {
     if (size + more > groups.length) {
       groups = Arrays.copyOf(groups, Math.max(size + more, 2 * size));
       weights = Arrays.copyOf(weights, groups.length);
+    }
+  }
+
+  /** A run that has stayed empty gives up its place. */
+  private void open(long fromMicros, long toMicros) {
+    runs -= runs > 0 && starts[runs - 1] == size ? 1 : 0;
+    if (runs == 0 || earliest[runs - 1] != fromMicros || latest[runs - 1] != toMicros) {
+      startRun(fromMicros, toMicros);
     }
   }
 

@@ -2,80 +2,72 @@ package io.tidemark.join;
 
 /**
  * Events of one kind on their way into a {@link Join}, in runs that share a stamp. A node stamps a
- * whole batch at once, so whatever depends only on time is decided once for each run. The caller
- * fills the arrays, and uses them again for its next events.
+ * whole batch at once, so a stamp is read and kept once for each run. Runs may be of any length, so
+ * each event names its run, and loops need not branch on their ends. The caller fills the arrays,
+ * and uses them again for its next events.
  */
 public final class StampRuns {
-  /** By event: where its caller has it, and its key, group and hash as {@link Join} means them. */
+  /** By event: where its caller has it, and its run. */
   public int[] places = {};
 
+  public int[] runs = {};
+
+  /** By event, as {@link Join} means them. */
   public int[] keys = {};
+
   public int[] groups = {};
   public long[] hashes = {};
 
-  /** By run: its first event, and then the number of all. A run may be empty. */
-  int[] starts = {0};
+  /** How many events there are. */
+  public int count;
 
-  long[] earliest = {};
-  long[] latest = {};
-  private int runs;
+  private long[] earliest = {};
+  private long[] latest = {};
+  private int runCount;
 
   /** Empties it, and makes room for so many events. */
   public void reset(int events) {
     if (places.length < events) {
       places = new int[events];
+      runs = new int[events];
       keys = new int[events];
       groups = new int[events];
       hashes = new long[events];
-      starts = new int[events + 1];
       earliest = new long[events];
       latest = new long[events];
     }
-    runs = 0;
+    count = 0;
+    runCount = 0;
   }
 
-  /** Gives a stamp to the events from the last run's end up to {@code end}. */
-  public void endRun(int end, long earliestMicros, long latestMicros) {
-    earliest[runs] = earliestMicros;
-    latest[runs] = latestMicros;
-    starts[++runs] = end;
+  /** Returns its number. */
+  public int addRun(long earliestMicros, long latestMicros) {
+    earliest[runCount] = earliestMicros;
+    latest[runCount] = latestMicros;
+    return runCount++;
   }
 
-  public int runs() {
-    return runs;
+  public long earliest(int event) {
+    return earliest[runs[event]];
   }
 
-  public int events() {
-    return starts[runs];
-  }
-
-  public int start(int run) {
-    return starts[run];
-  }
-
-  public int end(int run) {
-    return starts[run + 1];
-  }
-
-  public long earliest(int run) {
-    return earliest[run];
-  }
-
-  public long latest(int run) {
-    return latest[run];
+  public long latest(int event) {
+    return latest[runs[event]];
   }
 
   /** Drops the events whose key is -1. Their groups and hashes must not have been set yet. */
   public void dropUnknownKeys() {
     int kept = 0;
-    for (int run = 0, n = 0; run < runs; run++) {
-      for (int end = end(run); n < end; n++) {
-        int key = keys[n];
-        places[kept] = places[n];
-        keys[kept] = key;
-        kept += ~key >>> 31;
-      }
-      starts[run + 1] = kept;
+    for (int n = 0; n < count; n++) {
+      move(n, kept);
+      kept += ~keys[n] >>> 31;
     }
+    count = kept;
+  }
+
+  void move(int event, int to) {
+    places[to] = places[event];
+    runs[to] = runs[event];
+    keys[to] = keys[event];
   }
 }

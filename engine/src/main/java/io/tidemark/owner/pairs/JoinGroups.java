@@ -33,8 +33,8 @@ final class JoinGroups {
 
   /** Sets the {@link #hash} of each. */
   void hashAll(EventPage page, StampRuns events) {
-    long[] identities = events.events() == 0 ? events.hashes : page.identities();
-    for (int n = 0, count = events.events(); n < count; n++) {
+    long[] identities = events.count == 0 ? events.hashes : page.identities();
+    for (int n = 0, count = events.count; n < count; n++) {
       events.hashes[n] = identities[events.places[n]] + deviceHash(page, events.places[n]);
     }
   }
@@ -48,9 +48,9 @@ final class JoinGroups {
   void groupAll(EventPage page, StampRuns events) {
     if (matched) {
       nameAll(page, events);
-      groups.intern(names, nameHashes, inOrder, events.events(), events.groups);
+      groups.intern(names, nameHashes, inOrder, events.count, events.groups);
     } else {
-      System.arraycopy(events.keys, 0, events.groups, 0, events.events());
+      System.arraycopy(events.keys, 0, events.groups, 0, events.count);
     }
   }
 
@@ -58,15 +58,15 @@ final class JoinGroups {
   void findAll(EventPage page, StampRuns events) {
     if (matched) {
       nameAll(page, events);
-      groups.find(names, nameHashes, inOrder, events.events(), events.groups);
+      groups.find(names, nameHashes, inOrder, events.count, events.groups);
     } else {
-      System.arraycopy(events.keys, 0, events.groups, 0, events.events());
+      System.arraycopy(events.keys, 0, events.groups, 0, events.count);
     }
   }
 
   /** Nearly every group is new to the cache. Looked for together, their waits overlap. */
   private void nameAll(EventPage page, StampRuns events) {
-    int count = events.events();
+    int count = events.count;
     if (inOrder.length < count) {
       inOrder = IntStream.range(0, events.places.length).toArray();
       nameHashes = new int[inOrder.length];

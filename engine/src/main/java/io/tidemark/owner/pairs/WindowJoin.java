@@ -215,11 +215,7 @@ public final class WindowJoin {
   private void addAuthorizations(
       WindowTotals totals, PageView view, EventPage page, boolean digests, boolean pairs) {
     long start = totals.startMicros();
-    choose(
-        view,
-        page,
-        0,
-        (earliest, latest) -> settings.windowOf(Stamp.midpoint(earliest, latest)) == start);
+    choose(view, page, 0, start, start + settings.windowMicros() - 1);
     findRows(totals, view, page);
     if (digests) {
       devices.hashAll(page, chosen);
@@ -235,17 +231,15 @@ public final class WindowJoin {
 
   private void widen(Reach reach) {
     long within = settings.withinMicros();
-    for (int run = 0; run < chosen.runs(); run++) {
-      if (chosen.start(run) < chosen.end(run)) {
-        reach.widen(chosen.earliest(run) - within, chosen.latest(run) + within);
-      }
+    for (int n = 0; n < chosen.count; n++) {
+      reach.widen(chosen.earliest(n) - within, chosen.latest(n) + within);
     }
   }
 
   /** Returns whether any was in reach of its key's authorizations. */
   private boolean addSignals(
       WindowTotals totals, PageView view, EventPage page, Reach reach, boolean digests) {
-    choose(view, page, 1, reach::touches);
+    choose(view, page, 1, reach.fromMicros, reach.toMicros);
     findRows(totals, view, page);
     join.keepInReach(chosen);
     if (digests) {
@@ -253,17 +247,16 @@ public final class WindowJoin {
       join.digestSignals(chosen);
     }
     devices.findAll(page, chosen);
-    for (int run = 0; run < chosen.runs(); run++) {
-      if (!ofSlice.touches(chosen.earliest(run), chosen.latest(run))) {
-        continue;
-      }
-      if (isCertainToAll(chosen.earliest(run), chosen.latest(run))) {
-        countCertainToAll(totals, run);
-      } else {
-        join.pairSignals(chosen, run);
+    for (int n = 0; n < chosen.count; n++) {
+      if (!ofSlice.touches(chosen.earliest(n), chosen.latest(n))) {
+        chosen.groups[n] = -1;
+      } else if (isCertainToAll(chosen.earliest(n), chosen.latest(n)) && chosen.groups[n] >= 0) {
+        countCertainToAll(totals, chosen.groups[n]);
+        chosen.groups[n] = -1;
       }
     }
-    return chosen.events() > 0;
+    join.pairSignals(chosen);
+    return chosen.count > 0;
   }
 
   private boolean isCertainToAll(long earliest, long latest) {
@@ -271,44 +264,49 @@ public final class WindowJoin {
     return latest <= ofSlice.fromMicros + twice && earliest >= ofSlice.toMicros - twice;
   }
 
-  private void countCertainToAll(WindowTotals totals, int run) {
+  private void countCertainToAll(WindowTotals totals, int group) {
     if (certainToAll == null) {
       certainToAll = new int[devices.groups(totals.keys().size())];
     }
-    for (int n = chosen.start(run); n < chosen.end(run); n++) {
-      if (chosen.groups[n] >= 0) {
-        certainToAll[chosen.groups[n]]++;
-      }
-    }
+    certainToAll[group]++;
   }
 
-  private interface StampFilter {
-    boolean accepts(long earliest, long latest);
-  }
-
-  /** Chooses the counted events of one kind, by their stamps. It reads one row of each run. */
-  private void choose(PageView view, EventPage page, int signal, StampFilter filter) {
+  /**
+   * Chooses the counted events of one kind for a closed range: authorizations whose midpoints are
+   * in it, or signals that touch it. It reads one row of each run.
+   */
+  private void choose(PageView view, EventPage page, int signal, long fromMicros, long toMicros) {
     chosen.reset(view.count());
     int[] places = chosen.places;
+    int[] runs = chosen.runs;
     CopyFlags marks = view.marks();
     int count = 0;
     for (int first = 0, end; first < view.count(); first = end) {
       end = Math.min(view.count(), page.runEnd(first));
-      if (page.signal(first) == signal
-          && filter.accepts(page.earliest(first), page.latest(first))) {
-        for (int i = first; i < end; i++) {
+      if (page.signal(first) != signal) {
+        continue;
+      }
+      long earliest = page.earliest(first);
+      long latest = page.latest(first);
+      long low = signal == 1 ? earliest : Stamp.midpoint(earliest, latest);
+      long high = signal == 1 ? latest : low;
+      if (high >= fromMicros && low <= toMicros) {
+        int run = chosen.addRun(earliest, latest);
+        int i = first;
+        do {
           places[count] = i;
+          runs[count] = run;
           count += marks.weight(i);
-        }
-        chosen.endRun(count, page.earliest(first), page.latest(first));
+        } while (++i != end);
       }
     }
+    chosen.count = count;
   }
 
   /** Drops those whose keys the totals lack. */
   private void findRows(WindowTotals totals, PageView view, EventPage page) {
     int[] places = chosen.places;
-    int count = chosen.events();
+    int count = chosen.count;
     int[] known = pagesHaveRows && view.window() == totals.startMicros() ? page.rows() : null;
     if (known != null) {
       for (int n = 0; n < count; n++) {
