@@ -48,18 +48,7 @@ public final class HashRanges {
   }
 
   boolean contains(long hash) {
-    return oneIfContains(hash) == 1;
-  }
-
-  /**
-   * It is asked for every key of a window, and their hashes follow no pattern. So it has no branch.
-   */
-  int oneIfContains(long hash) {
-    int passed = 0;
-    for (int left = bounds.length; left > 0; left /= 2) {
-      passed += (left + 1) / 2 & (int) ((bounds[passed + left / 2] - lowerHalf(hash) - 1) >> 63);
-    }
-    return passed & 1;
+    return covers(lowerHalf(hash), lowerHalf(hash) + 1);
   }
 
   boolean covers(HashRanges other) {
