@@ -106,7 +106,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old")
     parser.add_argument("new")
-    parser.add_argument("--case", action="append", choices=CASES, help="by default, all")
+    parser.add_argument("--case", action="append", choices=CASES, help="by default, all but the warm ones")
     parser.add_argument("--runs", type=int, default=3, help="of each commit; by default 3")
     parser.add_argument("--scale", type=float, default=1, help="multiplies every rate")
     parser.add_argument("--seconds", type=int, help="of each run; by default the workload's")
@@ -117,7 +117,7 @@ def main() -> int:
     holds = True
     with tempfile.TemporaryDirectory(prefix="tidemark-compare-") as folder:
         launchers = [build(asked.old, Path(folder, "old")), build(asked.new, Path(folder, "new"))]
-        for name in asked.case or CASES:
+        for name in asked.case or [name for name, case in CASES.items() if not case.warm]:
             print(f"{name:<27}{asked.old[:30]:<32}{asked.new}", flush=True)
             reports = [run(launcher, CASES[name], asked.scale, asked.seconds) for launcher in launchers * asked.runs]
             holds &= compare(reports[0::2], reports[1::2])
