@@ -51,6 +51,7 @@ public final class SlowStart {
   private final Host host;
   private final FailureDetector failureDetector;
   private final BooleanSupplier caughtUp;
+  private final BooleanSupplier isCopying;
   private final long stepMicros;
 
   /** The nodes that have been seen in their slow start during this one, this node among them. */
@@ -66,12 +67,18 @@ public final class SlowStart {
 
   /**
    * The steps after the first also wait for {@code caughtUp}: that the node leads its own lane, and
-   * gives the finals of its partitions.
+   * gives the finals of its partitions. While it {@code isCopying} what those have missed, which
+   * ends by itself, that wait has no limit.
    */
-  public SlowStart(Host host, FailureDetector failureDetector, BooleanSupplier caughtUp) {
+  public SlowStart(
+      Host host,
+      FailureDetector failureDetector,
+      BooleanSupplier caughtUp,
+      BooleanSupplier isCopying) {
     this.host = host;
     this.failureDetector = failureDetector;
     this.caughtUp = caughtUp;
+    this.isCopying = isCopying;
     stepMicros =
         host.layout().settings().paced(host.layout().settings().returnMicros()) / STEPS_IN_RETURN;
     probedAtMicros = host.loop().nowMicros();
@@ -124,7 +131,9 @@ public final class SlowStart {
           .forEach(cohort::set);
     }
     boolean unfit = late || (stepsTaken > 0 && !caughtUp.getAsBoolean());
-    if (unfit && delayMicros < MAX_DELAY_STEPS * stepMicros) {
+    if (stepsTaken > 0 && isCopying.getAsBoolean()) {
+      onTimeSinceMicros = now;
+    } else if (unfit && delayMicros < MAX_DELAY_STEPS * stepMicros) {
       delayMicros += Math.max(0, now - Math.max(onTimeSinceMicros, turnAtMicros() - stepMicros));
       onTimeSinceMicros = now;
     } else if (now - onTimeSinceMicros >= stepMicros && now >= nextTurnAtMicros()) {

@@ -12,7 +12,10 @@ enum ArchiveMessage {
   SNAPSHOT_FETCH,
   SNAPSHOT_CHUNK,
   SNAPSHOT_CHECK,
-  SNAPSHOT_DIGEST;
+  SNAPSHOT_DIGEST,
+  SNAPSHOT_CREDIT,
+  SNAPSHOT_ASK_SEAM,
+  SNAPSHOT_SEAM;
 
   WireWriter about(int partition) {
     return MessageTopic.ARCHIVE.message().varint(ordinal()).varint(partition);

@@ -3,10 +3,11 @@ package io.tidemark.owner;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
+import io.tidemark.owner.SnapshotFetch.State;
+import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -14,66 +15,65 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings a new shard group's shards up to the point at which their feeds are opened. For each shard
- * it
+ * Brings a new group's shards to the present. It
  *
  * <ol>
- *   <li>asks the partition's other owners how they stand, which tells it how far back to start;
- *   <li>has the shard read its own archive;
- *   <li>fetches the rest from one of them ({@link SnapshotFetch}).
+ *   <li>asks the partitions' other owners how they stand, which tells it how far back to start;
+ *   <li>has each shard read its own archive;
+ *   <li>opens the feeds where another owner's stand;
+ *   <li>copies the gap between the two from that owner ({@link SnapshotFetch}).
  * </ol>
  *
- * If no node can give a snapshot, the feeds start where the archive ends, and replay the lanes.
- * Used on the node's loop.
+ * If no node can give a gap, the feeds go back to its start, and replay the lanes. A stand-in may
+ * leave the gap out ({@link Listening}). Used on the node's loop.
  */
-final class CatchUp implements ShardGroup.State {
+final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
 
-  /**
-   * A fetch gets at most one chunk in this time, which is 40 MB/s with chunks of the usual size.
-   */
-  private static final long STEP_MICROS = Timing.TICK_MICROS / 2;
+  static final long STEP_MICROS = Timing.TICK_MICROS / 2;
+
+  /** In calm, no event is this far beyond its owner's frontier. */
+  private static final long HELD_BACK_MICROS = 2 * Timing.REFRESH_MICROS;
 
   /** How it ended, from best to worst. A shard group's outcome is the worst of its shards'. */
   enum Outcome {
-    /** The shard is level with another node's. */
-    INSTALLED,
+    /** The shard has all that its feeds have passed, as far as it needs that. */
+    LEVEL,
     /** No other node gives the partition's finals. */
     ALONE,
     /** Other nodes give them, but none gave a snapshot. */
     REFUSED,
-    /** A snapshot came too slowly for the rate of the partition. */
-    OUTRUN,
+    /** The shard has only listened, and must be made again to catch up sooner. */
+    NEEDED_SOONER,
     /** The shard may have been given wrong events, and must be made again. */
     MISMATCH
   }
 
   private final Host host;
   private final OtherOwners others;
-  private final ChunkShares shares;
   private final PartitionGroup group;
-  private final Consumer<ShardHandle> openShard;
+  private final InfluenceBounds influence;
   private final long startedAtMicros;
-  private final Set<Integer> opened = new HashSet<>();
   private final Map<Integer, SnapshotFetch> fetches = new TreeMap<>();
-  private final Cancellable timer;
 
-  /** The group is told in a later turn where its feeds must start, unless this is closed first. */
-  CatchUp(
-      OtherOwners others,
-      ChunkShares shares,
-      PartitionGroup group,
-      Consumer<ShardHandle> openShard) {
+  /** The partitions whose gaps the feeds replay. */
+  private final Set<Integer> replayed = new HashSet<>();
+
+  private final Cancellable timer;
+  private boolean hasOpenedShards;
+  private @Nullable Listening listening;
+
+  /** The group's shards must be new. It is called back in later turns, unless this is closed. */
+  CatchUp(OtherOwners others, PartitionGroup group) {
     this.host = group.host;
     this.others = others;
-    this.shares = shares;
     this.group = group;
-    this.openShard = openShard;
+    this.influence = new InfluenceBounds(group.settings);
     this.startedAtMicros = host.loop().nowMicros();
     this.timer = host.loop().every(STEP_MICROS, this::step);
     for (ShardHandle shard : group.shards()) {
@@ -85,79 +85,135 @@ final class CatchUp implements ShardGroup.State {
     return Optional.ofNullable(fetches.get(partition));
   }
 
-  /** The lowest frontier among the shards that are open, or {@code NEVER}. */
-  long frontierMicros() {
-    return group.shards().stream()
-        .flatMap(shard -> fetch(shard.partition()).stream())
-        .mapToLong(fetch -> fetch.position().frontier().micros())
-        .min()
-        .orElse(Micros.NEVER);
+  boolean onlyListens() {
+    return listening != null;
+  }
+
+  /**
+   * Whether all that is left to copy lies beyond the frontier, where a hold or a stall has piled it
+   * up. The shards can then give every final that any owner can.
+   */
+  boolean lacksOnlyBacklog() {
+    return group.feeds().isPresent()
+        && listening == null
+        && replayed.isEmpty()
+        && group.shards().stream().allMatch(this::hasAllFinals)
+        && fetches.values().stream()
+            .anyMatch(fetch -> fetch.isSeamHeldBackBy(group.settings.paced(HELD_BACK_MICROS)));
+  }
+
+  private boolean hasAllFinals(ShardHandle shard) {
+    return shard.heldAtMicros()
+        >= Math.max(group.frontier().micros(), others.frontier(shard.partition()));
   }
 
   private void step() {
-    long finished = fetches.values().stream().filter(fetch -> !fetch.needsChunks()).count();
-    shares.set(
-        this,
-        group.shards().size() - (int) finished,
-        fetches.values().stream().anyMatch(SnapshotFetch::isGaining));
-    List<SnapshotFetch> running = new ArrayList<>();
-    for (ShardHandle shard : group.shards()) {
-      step(shard).ifPresent(running::add);
-    }
-    boolean mismatch =
-        running.stream().anyMatch(one -> one.state() == SnapshotFetch.State.MISMATCH);
-    if (mismatch) {
-      group.catchUpEnded(Outcome.MISMATCH, FeedPosition.at(Micros.BEGINNING));
-    } else if (running.size() == group.shards().size()
-        && running.stream().noneMatch(one -> one.state() == SnapshotFetch.State.COPYING)) {
-      List<Outcome> outcomes = group.shards().stream().map(this::conclude).toList();
-      group.catchUpEnded(
-          Collections.max(outcomes),
-          running.stream()
-              .map(SnapshotFetch::position)
-              .reduce(FeedPosition::earlier)
-              .orElseThrow());
+    if (!hasOpenedShards) {
+      openShards();
+    } else if (group.shards().stream().allMatch(shard -> shard.openedFrom().isPresent())) {
+      // A seam that waited for another shard's archive might be older than the relays' backlogs.
+      if (listening != null) {
+        listen(listening);
+      } else {
+        copy();
+      }
     }
   }
 
-  /** Returns the shard's fetch, once it has one. */
-  private Optional<SnapshotFetch> step(ShardHandle shard) {
-    int partition = shard.partition();
-    if (!opened.contains(partition) && hasHeardEnough(partition)) {
-      opened.add(partition);
-      openShard.accept(shard);
+  private void openShards() {
+    if (!group.partitions().stream().allMatch(this::hasHeardEnough)) {
+      return;
     }
-    if (shard.openedFrom().isPresent()) {
-      fetches
-          .computeIfAbsent(
-              partition,
-              unused ->
-                  new SnapshotFetch(host, others, shares, shard, shard.openedFrom().getAsLong()))
-          .step();
+    hasOpenedShards = true;
+    if (group.shards().stream().allMatch(shard -> Listening.suits(group, others, shard))) {
+      listening = new Listening(group, others, group.presentMicros());
+    } else {
+      group.shards().forEach(group::openFromArchive);
     }
-    return fetch(partition);
   }
 
   /** It takes a source and a checker, or the knowledge that there are fewer. */
   private boolean hasHeardEnough(int partition) {
     return others.snapshotSources(partition).size() >= 2
         || others.haveAllAnswered(partition)
-        || host.loop().nowMicros() - startedAtMicros
-            > host.layout().settings().paced(Timing.REFRESH_MICROS);
+        || host.loop().nowMicros() - startedAtMicros > group.settings.paced(Timing.REFRESH_MICROS);
   }
 
-  private Outcome conclude(ShardHandle shard) {
-    int partition = shard.partition();
-    if (fetch(partition).orElseThrow().state() == SnapshotFetch.State.LEVEL) {
+  private void listen(Listening begun) {
+    if (group.feeds().isEmpty()) {
+      group.feedFrom(begun.position(), false);
+    }
+    switch (begun.review()) {
+      case GO_ON -> {}
+      case DONE -> group.catchUpEnded(Outcome.LEVEL);
+      case TOO_SLOW -> group.catchUpEnded(Outcome.NEEDED_SOONER);
+    }
+  }
+
+  private void copy() {
+    fetches.keySet().retainAll(group.partitions());
+    for (ShardHandle shard : group.shards()) {
+      SnapshotFetch fetch =
+          fetches.computeIfAbsent(
+              shard.partition(), unused -> new SnapshotFetch(others, group, shard));
+      fetch.needOnlyFor(group.neededFrom(shard), influence);
+      fetch.step();
+    }
+    if (anyIs(State.MISMATCH)) {
+      group.catchUpEnded(Outcome.MISMATCH);
+    } else if (!anyIs(State.SEEKING)) {
+      feed();
+      if (!anyIs(State.COPYING)) {
+        group.catchUpEnded(
+            Collections.max(group.partitions().stream().map(this::conclude).toList()));
+      }
+    }
+  }
+
+  private boolean anyIs(State state) {
+    return fetches.values().stream().anyMatch(fetch -> fetch.state() == state);
+  }
+
+  /** Opens the feeds, or takes them back to a gap that has lost its last source. */
+  private void feed() {
+    List<ShardHandle> stranded =
+        group.shards().stream()
+            .filter(shard -> fetch(shard.partition()).orElseThrow().state() == State.NO_SOURCE)
+            .filter(shard -> !replayed.contains(shard.partition()))
+            .toList();
+    if (group.feeds().isEmpty()) {
+      group.feedFrom(
+          fetches.values().stream()
+              .map(SnapshotFetch::position)
+              .reduce(FeedPosition::earlier)
+              .orElseThrow(),
+          stranded.isEmpty());
+    } else if (!stranded.isEmpty()) {
+      group.feedFrom(
+          stranded.stream()
+              .map(shard -> fetch(shard.partition()).orElseThrow().position())
+              .reduce(group.position(), FeedPosition::earlier),
+          false);
+    }
+    for (ShardHandle shard : stranded) {
+      replayed.add(shard.partition());
+      shard.holdFrontierAt(Micros.NEVER);
+    }
+  }
+
+  private Outcome conclude(int partition) {
+    State state = fetch(partition).orElseThrow().state();
+    long tookMillis = (host.loop().nowMicros() - startedAtMicros) / Micros.MILLI;
+    if (state == State.COPIED) {
       host.counters().add(Counter.SNAPSHOTS_INSTALLED, 1);
+      LOG.info("Partition {} has started from a snapshot, in {} ms.", partition, tookMillis);
+      return Outcome.LEVEL;
+    } else if (state == State.DROPPED) {
       LOG.info(
-          "Partition {} has started from a snapshot, in {} ms.",
+          "Partition {} has listened for {} ms, and no longer needs its snapshot. Older windows will be copied.",
           partition,
-          (host.loop().nowMicros() - startedAtMicros) / Micros.MILLI);
-      return Outcome.INSTALLED;
-    } else if (fetch(partition).orElseThrow().isOutrun()) {
-      LOG.info("Partition {} grows too fast for its snapshot, so it replays the lanes.", partition);
-      return Outcome.OUTRUN;
+          tookMillis);
+      return Outcome.LEVEL;
     } else if (others.anyCaughtUp(partition)) {
       LOG.warn("No node gave a snapshot of partition {}, so it replays the lanes.", partition);
       return Outcome.REFUSED;
@@ -165,9 +221,7 @@ final class CatchUp implements ShardGroup.State {
     return Outcome.ALONE;
   }
 
-  @Override
-  public void close() {
+  void close() {
     timer.cancel();
-    shares.remove(this);
   }
 }

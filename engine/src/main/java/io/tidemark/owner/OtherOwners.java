@@ -56,6 +56,7 @@ final class OtherOwners {
   private final Host host;
   private final FailureDetector failureDetector;
   private final Map<Integer, Map<Integer, Heard>> heard = new TreeMap<>();
+  private final Map<Integer, Long> chunkAtMicros = new TreeMap<>();
   private final BitSet announcedBehind = new BitSet();
 
   OtherOwners(Host host, FailureDetector failureDetector) {
@@ -103,6 +104,15 @@ final class OtherOwners {
     heard
         .computeIfAbsent(partition, unused -> new TreeMap<>())
         .put(node, new Heard(standing, host.loop().nowMicros()));
+  }
+
+  void hearChunk(int node) {
+    chunkAtMicros.put(node, host.loop().nowMicros());
+  }
+
+  /** When a chunk of any partition last came from a node. */
+  long lastChunkAtMicros(int node) {
+    return chunkAtMicros.getOrDefault(node, Micros.BEGINNING);
   }
 
   void forgetOldNews() {
@@ -168,6 +178,21 @@ final class OtherOwners {
   /** Whether all other nodes that should compute the partition have said that they are behind. */
   boolean areAllCatchingUp(int partition) {
     return haveAllAnswered(partition) && !anyCaughtUp(partition);
+  }
+
+  /**
+   * Whether this node only stands in for an owner that may return, and two sound ones give finals.
+   */
+  boolean canDoWithoutThisNode(int partition) {
+    return IntStream.of(host.layout().owners(partition))
+            .noneMatch(node -> node == host.self() || failureDetector.isGone(node))
+        && that(partition, OwnerStatus::caughtUp)
+                .filter(
+                    node ->
+                        failureDetector.isAvailable(node)
+                            && !failureDetector.impairment(node).movesPartitions())
+                .count()
+            >= 2;
   }
 
   boolean anyCaughtUp(int partition) {

@@ -11,10 +11,13 @@ import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.membership.IncompleteWindows;
+import io.tidemark.owner.SnapshotMessages.ChunkCredit;
 import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
 import io.tidemark.owner.SnapshotMessages.DigestRequest;
+import io.tidemark.owner.SnapshotMessages.SeamReply;
+import io.tidemark.owner.SnapshotMessages.SeamRequest;
 import io.tidemark.owner.answers.FinalEvents;
 import io.tidemark.owner.answers.OpenEvents;
 import io.tidemark.owner.answers.PendingQueries;
@@ -99,16 +102,14 @@ public final class Owner {
     this.failureDetector = failureDetector;
     this.others = new OtherOwners(host, failureDetector);
     this.archives = new Archives(host, opener, failureDetector, history, losses, this::computing);
-    this.snapshotSource = new SnapshotSource(host, failureDetector, this::groupOf);
+    this.snapshotSource = new SnapshotSource(host, this::groupOf);
     this.salvage = new Salvage(host, archives, this::groupOf);
     this.frontierFeed = new FrontierFeed(opener);
     this.ownerships =
         IntStream.range(0, host.layout().partitions())
             .mapToObj(partition -> new Ownership(host, others, partition))
             .toList();
-    this.context =
-        new PartitionGroup.Context(
-            host, clock, opener, progress, others, new ChunkShares(host.memory()), losses);
+    this.context = new PartitionGroup.Context(host, clock, opener, progress, others, losses);
     startPlacedPartitions(true);
     followFrontier();
     host.loop().every(settings.paced(Timing.REFRESH_MICROS / 4), this::tick);
@@ -139,6 +140,7 @@ public final class Owner {
   /** Reads final events for a view. It calls back in a later turn. */
   public void read(int partition, FinalEvents.Request<?> request) {
     groupOf(partition)
+        .filter(group -> !group.onlyListens())
         .ifPresentOrElse(
             group -> group.shard(partition).read(request),
             () -> host.loop().execute(() -> request.declined().accept(PendingQueries.CATCHING_UP)));
@@ -175,7 +177,8 @@ public final class Owner {
           missing.fromMicros(),
           missing.untilMicros(),
           computing(query.partition()));
-    } else if (answer == PendingQueries.CATCHING_UP && !group.isNeededForReady()) {
+    } else if (answer == PendingQueries.CATCHING_UP
+        && (!group.isNeededForReady() || (group.hasGap() && !group.isAwaited()))) {
       return new Answer.Missing(
           PendingQueries.CATCHING_UP.detail(),
           Micros.BEGINNING,
@@ -224,7 +227,14 @@ public final class Owner {
     switch (type) {
       case SNAPSHOT_FETCH -> snapshotSource.answer(from, partition, ChunkRequest.read(in));
       case SNAPSHOT_CHECK -> snapshotSource.answer(from, partition, DigestRequest.read(in));
-      case SNAPSHOT_CHUNK -> snapshotFetch(partition).ifPresent(to -> to.take(ChunkReply.read(in)));
+      case SNAPSHOT_CREDIT -> snapshotSource.take(from, partition, ChunkCredit.read(in));
+      case SNAPSHOT_ASK_SEAM -> snapshotSource.answer(from, partition, SeamRequest.read(in));
+      case SNAPSHOT_SEAM ->
+          snapshotFetch(partition).ifPresent(to -> to.take(from, SeamReply.read(in)));
+      case SNAPSHOT_CHUNK -> {
+        others.hearChunk(from);
+        snapshotFetch(partition).ifPresent(to -> to.take(ChunkReply.read(in)));
+      }
       case SNAPSHOT_DIGEST ->
           snapshotFetch(partition).ifPresent(to -> to.take(DigestReply.read(in)));
       case ANNOUNCE, STANDING -> {
@@ -238,17 +248,21 @@ public final class Owner {
   }
 
   /**
-   * The open feeds that are furthest on. They are replaced now and then, so ask again each time.
+   * The open feeds that are furthest on, but for those of a gap that keeps the node from being
+   * ready. They are replaced now and then, so ask again each time.
    */
   public Optional<Feeds> feeds() {
     return Stream.concat(
-            frontierFeed.feeds().stream(), groups.stream().flatMap(group -> group.feeds().stream()))
+            frontierFeed.feeds().stream(),
+            groups.stream()
+                .filter(group -> !(group.hasGap() && group.isAwaited()))
+                .flatMap(group -> group.feeds().stream()))
         .max(Comparator.comparing(Feeds::frontier));
   }
 
-  /** The feeds of one partition, if this node computes it and they are open. */
+  /** The feeds of one partition, if this node has all that they have passed. */
   public Optional<Feeds> feeds(int partition) {
-    return groupOf(partition).flatMap(PartitionGroup::feeds);
+    return groupOf(partition).filter(group -> !group.hasGap()).flatMap(PartitionGroup::feeds);
   }
 
   /** A look-up in the partition that begins now sees all that was saved before this barrier. */
@@ -265,6 +279,12 @@ public final class Owner {
   /** Whether it has also counted the windows that had closed by the time it caught up. */
   public boolean isReady() {
     return caughtUp() && groups.stream().noneMatch(PartitionGroup::owesFinals);
+  }
+
+  /** Whether it is still copying what its own partitions have missed. That always ends. */
+  public boolean isCopying() {
+    return groups.stream()
+        .anyMatch(group -> isOwn(group) && group.hasGap() && group.feeds().isPresent());
   }
 
   /** In words, the results that this node should have stored and has not. */
@@ -435,7 +455,10 @@ public final class Owner {
     groups.remove(group);
     if (groups.isEmpty()) {
       wasReady = !group.isAwaited();
-      group.feeds().ifPresent(open -> frontierFeed.open(group.position()));
+      group
+          .feeds()
+          .filter(open -> !group.hasGap())
+          .ifPresent(open -> frontierFeed.open(group.position()));
     }
     group.close();
   }

@@ -6,11 +6,15 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Frontier;
+import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.state.ShardContext;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.route.Feeds;
+import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +44,6 @@ final class PartitionGroup extends ShardGroup {
       Feeds.Opener opener,
       ClusterProgress progress,
       OtherOwners others,
-      ChunkShares chunkShares,
       AcceptedLosses losses) {}
 
   private final Context context;
@@ -48,8 +51,14 @@ final class PartitionGroup extends ShardGroup {
   private final Clock clock;
   private final List<ShardHandle> storingFinals = new ArrayList<>();
   private boolean neededForReady;
+  private Optional<CatchUp> catchUp = Optional.empty();
 
-  /** When the shards were made, or if they had a catch-up, when that ended. */
+  /**
+   * Whether it came to give all finals that there were, while it still copied a stall's backlog.
+   */
+  private boolean hadAllFinals;
+
+  /** When the shards were made, or if they had a catch-up, when that opened the feeds. */
   private long startedAtMicros;
 
   /** After a snapshot has failed, the next is put off, for twice as long each time. */
@@ -83,19 +92,26 @@ final class PartitionGroup extends ShardGroup {
 
   private void start(List<ShardContext> contexts) {
     owedBeforeMicros = neededForReady ? Micros.NEVER : Micros.BEGINNING;
-
-    Consumer<ShardHandle> openShard =
-        handle -> {
-          long neededFrom = neededFrom(List.of(handle.partition()));
-          handle.tell(shard -> shard.openFromArchive(neededFrom));
-        };
+    hadAllFinals = false;
     startedAtMicros = host.loop().nowMicros();
     if (!mayTakeSnapshot()) {
-      open(contexts, openShard);
+      open(contexts, this::openFromArchive);
     } else {
       makeShards(contexts);
-      enter(new CatchUp(context.others(), context.chunkShares(), this, openShard));
+      catchUp = Optional.of(new CatchUp(context.others(), this));
     }
+  }
+
+  void openFromArchive(ShardHandle handle) {
+    long neededFrom = neededFrom(handle);
+    handle.tell(shard -> shard.openFromArchive(neededFrom));
+  }
+
+  /** From about here on, the relays still have every event, in a stall too. */
+  long presentMicros() {
+    return Math.max(
+        clock.passedMicros() - settings.graceMicros(),
+        partitions().stream().mapToLong(context.others()::frontier).max().orElseThrow());
   }
 
   /** Comes before a query, so that shards which have just opened know of {@code removed_before}. */
@@ -112,32 +128,78 @@ final class PartitionGroup extends ShardGroup {
   }
 
   @Override
-  void beforeFeeding() {
+  void beforeFeeding(long fromMicros) {
     AcceptedLosses losses = context.losses();
     if (!losses.missingFromLanes().isEmpty() || !losses.incomplete().isEmpty()) {
-      tellAll(shard -> shard.allowFor(losses));
+      tellAll(shard -> shard.allowFor(losses, fromMicros));
     }
   }
 
-  void catchUpEnded(CatchUp.Outcome outcome, FeedPosition position) {
+  @Override
+  boolean hasGap() {
+    return catchUp.isPresent();
+  }
+
+  /** Whether it is a stand-in that has no window in full yet. */
+  boolean onlyListens() {
+    return catchUp.filter(CatchUp::onlyListens).isPresent();
+  }
+
+  /** Opens the feeds for a catch-up. {@code atSeam} is for a position of other owners' feeds. */
+  void feedFrom(FeedPosition position, boolean atSeam) {
     startedAtMicros = host.loop().nowMicros();
-    snapshotBackoffMicros =
-        switch (outcome) {
-          case INSTALLED, ALONE -> 0;
-          case OUTRUN -> Timing.BACKGROUND_MICROS;
-          case REFUSED, MISMATCH -> Math.max(Feeds.BACKLOG_MICROS, 2 * snapshotBackoffMicros);
-        };
-    snapshotDueAtMicros = host.loop().nowMicros() + snapshotBackoffMicros;
-    if (outcome == CatchUp.Outcome.MISMATCH) {
-      restart();
-      return;
-    }
-    if (outcome == CatchUp.Outcome.INSTALLED) {
-      // If the frontier is old, then it is stuck, and the shards have the other lanes' events.
+    if (atSeam) {
+      // If the frontier is old, then it is stuck, and the other lanes' events are copied.
       stoodStill = true;
       frontierLastSecond = position.frontier();
     }
     openFeeds(position);
+  }
+
+  void catchUpEnded(CatchUp.Outcome outcome) {
+    endCatchUp();
+    snapshotBackoffMicros =
+        switch (outcome) {
+          case LEVEL, ALONE, NEEDED_SOONER -> 0;
+          case REFUSED, MISMATCH -> Math.max(Feeds.BACKLOG_MICROS, 2 * snapshotBackoffMicros);
+        };
+    snapshotDueAtMicros = host.loop().nowMicros() + snapshotBackoffMicros;
+    if (outcome == CatchUp.Outcome.MISMATCH || outcome == CatchUp.Outcome.NEEDED_SOONER) {
+      restart();
+    } else {
+      partitions().forEach(this::flush);
+    }
+  }
+
+  private void endCatchUp() {
+    catchUp.ifPresent(CatchUp::close);
+    catchUp = Optional.empty();
+  }
+
+  @Override
+  void freeze() {
+    // The gap stays open, so the shards must not be taken for current.
+    catchUp.ifPresent(CatchUp::close);
+    super.freeze();
+  }
+
+  @Override
+  void close() {
+    super.close();
+    endCatchUp();
+  }
+
+  @Override
+  Cancellable ask(Query query, String token, long waitMicros, Consumer<Answer> reply) {
+    return onlyListens()
+        ? host.loop().schedule(0, () -> reply.accept(PendingQueries.CATCHING_UP))
+        : super.ask(query, token, waitMicros, reply);
+  }
+
+  /** A shard that only listens steps over windows that no node may have stored yet. */
+  @Override
+  public long storedBeforeMicros() {
+    return onlyListens() ? Micros.BEGINNING : super.storedBeforeMicros();
   }
 
   private void restart() {
@@ -151,14 +213,24 @@ final class PartitionGroup extends ShardGroup {
    * window out.
    */
   private long neededFrom(List<Integer> partitions) {
-    long stored =
-        Math.max(
-            context.progress().storedBeforeMicros(partitions.stream().mapToInt(p -> p)),
-            partitions.stream()
-                .mapToLong(context.others()::storedBefore)
-                .min()
-                .orElse(Micros.BEGINNING));
-    return influence.firstComputedWindow(stored);
+    return influence.firstComputedWindow(storedByOthersBeforeMicros(partitions));
+  }
+
+  long neededFrom(ShardHandle shard) {
+    return neededFrom(List.of(shard.partition()));
+  }
+
+  long storedByOthersBeforeMicros() {
+    return storedByOthersBeforeMicros(partitions());
+  }
+
+  private long storedByOthersBeforeMicros(List<Integer> partitions) {
+    return Math.max(
+        context.progress().storedBeforeMicros(partitions.stream().mapToInt(p -> p)),
+        partitions.stream()
+            .mapToLong(context.others()::storedBefore)
+            .min()
+            .orElse(Micros.BEGINNING));
   }
 
   /** Starts again near the present, if that saves more than it costs. */
@@ -214,14 +286,6 @@ final class PartitionGroup extends ShardGroup {
 
   /** How far the shards have come, or {@code NEVER} while it is too early to tell. */
   private long knownFrontierMicros() {
-    if (state() instanceof CatchUp catchUp) {
-      // Its own delays are not held against a catch-up, or it might never get to a replay. It is
-      // far behind only if it began before this node knew how much is stored.
-      return catchUp.frontierMicros()
-          + host.loop().nowMicros()
-          - startedAtMicros
-          + Feeds.BACKLOG_MICROS;
-    }
     boolean known =
         frontier().isKnown()
             || host.loop().nowMicros() - startedAtMicros > settings.paced(FIRST_FRONTIER_MICROS);
@@ -239,7 +303,7 @@ final class PartitionGroup extends ShardGroup {
 
   /** The partition's fetch, while it is copying a snapshot. */
   Optional<SnapshotFetch> snapshotFetch(int partition) {
-    return state() instanceof CatchUp catchUp ? catchUp.fetch(partition) : Optional.empty();
+    return catchUp.flatMap(running -> running.fetch(partition));
   }
 
   @Override
@@ -249,9 +313,10 @@ final class PartitionGroup extends ShardGroup {
   }
 
   private void noteWhatIsOwed() {
+    hadAllFinals = hadAllFinals || catchUp.filter(CatchUp::lacksOnlyBacklog).isPresent();
     if (!owesFinals()) {
       owedBeforeMicros = Micros.BEGINNING;
-    } else if (caughtUp()) {
+    } else if (caughtUp() || hadAllFinals) {
       owedBeforeMicros = Math.min(owedBeforeMicros, frontier().micros());
     }
   }
@@ -275,9 +340,9 @@ final class PartitionGroup extends ShardGroup {
     }
   }
 
-  /** Whether it keeps the node from being ready. */
+  /** Whether it keeps the node from being ready. Other owners answer for a stall's backlog. */
   boolean isAwaited() {
-    return neededForReady && !caughtUp();
+    return neededForReady && !caughtUp() && !hadAllFinals;
   }
 
   boolean isNeededForReady() {
@@ -324,7 +389,8 @@ final class PartitionGroup extends ShardGroup {
   /** A catch-up is no reason to refuse events while others give the finals. */
   @Override
   public boolean maySlowIngest() {
-    return caughtUp() || !partitions().stream().allMatch(context.others()::anyCaughtUp);
+    return (caughtUp() && !owesFinals())
+        || !partitions().stream().allMatch(context.others()::anyCaughtUp);
   }
 
   @Override

@@ -75,7 +75,7 @@ final class Salvage {
             shard ->
                 shard.readSnapshot(
                     line,
-                    cursor.completeBeforeMicros(),
+                    Snapshot.Extent.from(cursor.completeBeforeMicros()),
                     Snapshot.bytesToMake(maxBytes),
                     reading,
                     done),

@@ -35,6 +35,7 @@ import io.tidemark.wire.WireReader;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Computes one partition, on that partition's loop: copies in, answers out. */
@@ -310,6 +311,13 @@ final class Shard {
     }
   }
 
+  /** Names a time before which all its copies start, and no earlier one than its frontier. */
+  void reach(LongConsumer done) {
+    if (stage instanceof Open open) {
+      done.accept(Math.max(fedBeforeMicros, open.intake().reachMicros() + 1));
+    }
+  }
+
   /** Names the times after its archive of which it has every copy. */
   void survey(Consumer<Range> done) {
     if (stage instanceof Open open) {
@@ -321,15 +329,15 @@ final class Shard {
   }
 
   /**
-   * Reads a snapshot of the windows from {@code fromMicros} on, in a job. Gaps and damage make the
-   * outcome empty. The snapshot is made once the node has room for the job.
+   * Reads a snapshot of some windows, in a job. Gaps and damage make the outcome empty. The
+   * snapshot is made once the node has room for the job.
    *
    * @param bytes what the job takes, beside one page. They are held until the node's loop has run
    *     what {@code done} gives it
    */
   <T> void readSnapshot(
       ShardJobs.Line line,
-      long fromMicros,
+      Snapshot.Extent extent,
       long bytes,
       Snapshot.Reading<T> reading,
       Consumer<Optional<T>> done) {
@@ -341,21 +349,18 @@ final class Shard {
         bytes,
         over ->
             readSnapshotNow(
-                line,
-                fromMicros,
-                reading,
-                done.andThen(outcome -> context.host.loop().execute(over))));
+                line, extent, reading, done.andThen(outcome -> context.host.loop().execute(over))));
   }
 
   private <T> void readSnapshotNow(
       ShardJobs.Line line,
-      long fromMicros,
+      Snapshot.Extent extent,
       Snapshot.Reading<T> reading,
       Consumer<Optional<T>> done) {
     if (stage instanceof Open open) {
       Snapshot snapshot =
           new Snapshot(
-              open.state(), incarnation, fromMicros, fedBeforeMicros, context.memory.digestBytes());
+              open.state(), incarnation, extent, fedBeforeMicros, context.memory.digestBytes());
       jobs.tryToRead(
           line,
           archive -> reading.from(snapshot, archive),
@@ -382,15 +387,16 @@ final class Shard {
    * Its feeds will step over lost entries, so it must not compute the finals that rest on those.
    * Nor those that the cold store had at a loss, since it might have fewer events for them.
    */
-  void allowFor(AcceptedLosses losses) {
-    AcceptedLosses ahead = losses.from(fedBeforeMicros);
+  void allowFor(AcceptedLosses losses, long feedsFromMicros) {
+    long fromMicros = Math.max(fedBeforeMicros, feedsFromMicros);
+    AcceptedLosses ahead = losses.from(fromMicros);
     if (stage instanceof Open open) {
       open.state()
           .missEventsBefore(
               ahead.missingFromLanes().end(),
               ahead.onlyInArchives(context.partition, context.settings).end());
       long coldBeforeMicros = losses.coldBeforeMicros().applyAsLong(context.partition);
-      if (coldBeforeMicros > fedBeforeMicros) {
+      if (coldBeforeMicros > fromMicros) {
         open.state().missEventsBefore(Micros.BEGINNING, coldBeforeMicros);
       }
     }

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Shard} as the node's loop sees it: the way to the shard's loop, and its last report. */
@@ -38,6 +39,9 @@ final class ShardHandle {
   private record Progress(long frontier, boolean current) {}
 
   final ShardContext context;
+
+  /** A random number that tells this shard from any other. */
+  final long incarnation;
 
   private final Host host;
   private final Shard shard;
@@ -67,7 +71,7 @@ final class ShardHandle {
   private List<SavedBatch> gathered = new ArrayList<>();
   private Shard.ShardStatus report = Shard.ShardStatus.NONE;
   private OptionalLong openedFrom = OptionalLong.empty();
-  private long fedBytes;
+  private long heldAtMicros = Micros.NEVER;
 
   private Optional<Range> unstoredTimes = Optional.empty();
   private boolean closed;
@@ -76,7 +80,8 @@ final class ShardHandle {
     this.context = context;
     this.host = context.host;
     this.shardGroup = shardGroup;
-    this.shard = new Shard(context, this, host.random().nextLong());
+    this.incarnation = host.random().nextLong();
+    this.shard = new Shard(context, this, incarnation);
   }
 
   int partition() {
@@ -105,8 +110,13 @@ final class ShardHandle {
     return spillBytes > 0;
   }
 
-  long fedBytes() {
-    return fedBytes;
+  /** Later deliveries bring no frontier beyond this, whatever the feeds have passed. */
+  void holdFrontierAt(long timeMicros) {
+    heldAtMicros = timeMicros;
+  }
+
+  long heldAtMicros() {
+    return heldAtMicros;
   }
 
   void moveTo(ShardGroup other) {
@@ -115,7 +125,6 @@ final class ShardHandle {
 
   void gather(SavedBatch run) {
     gathered.add(run);
-    fedBytes += run.sizeBytes();
     untakenBytes.addAndGet(run.sizeBytes());
   }
 
@@ -126,7 +135,7 @@ final class ShardHandle {
   /** A catch-up is passed on in slices, so that it does not hold up other shards on its thread. */
   void deliver(long frontier, boolean current) {
     List<SavedBatch> runs = gathered;
-    Progress progress = new Progress(frontier, current);
+    Progress progress = new Progress(Math.min(frontier, heldAtMicros), current);
     if (runs.isEmpty() && amendLastDelivery(progress)) {
       return;
     }
@@ -221,22 +230,33 @@ final class ShardHandle {
    */
   <T> void readSnapshot(
       ShardJobs.Line line,
-      long fromMicros,
+      Snapshot.Extent extent,
       long bytes,
       Snapshot.Reading<T> reading,
       Consumer<Optional<T>> done) {
     tell(
         shard ->
             shard.readSnapshot(
-                line, fromMicros, bytes, reading, value -> onNodeLoop(() -> done.accept(value))));
+                line, extent, bytes, reading, value -> onNodeLoop(() -> done.accept(value))));
   }
 
   /** The same for a digest. */
   void readDigest(
       long fromMicros,
+      long untilMicros,
       Snapshot.Reading<Snapshot.Digest> reading,
       Consumer<Optional<Snapshot.Digest>> done) {
-    readSnapshot(ShardJobs.Line.SNAPSHOT, fromMicros, context.memory.digestBytes(), reading, done);
+    readSnapshot(
+        ShardJobs.Line.SNAPSHOT,
+        new Snapshot.Extent(fromMicros, untilMicros, Long.MAX_VALUE),
+        context.memory.digestBytes(),
+        reading,
+        done);
+  }
+
+  /** As {@link Shard#reach}, once it has taken all that was delivered. */
+  void askReach(LongConsumer done) {
+    tell(shard -> shard.reach(untilMicros -> onNodeLoop(() -> done.accept(untilMicros))));
   }
 
   /** It overtakes the events that wait, since it is about none of those. */

@@ -1,348 +1,276 @@
 package io.tidemark.owner;
 
-import io.tidemark.host.Counter;
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.host.Host;
-import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
-import io.tidemark.lane.Frontier;
 import io.tidemark.owner.SnapshotMessages.ChunkReply;
-import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
-import io.tidemark.owner.SnapshotMessages.DigestRequest;
+import io.tidemark.owner.SnapshotMessages.Seam;
+import io.tidemark.owner.SnapshotMessages.SeamReply;
+import io.tidemark.owner.SnapshotMessages.SeamRequest;
+import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.owner.state.Snapshot;
-import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.route.Feeds;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.List;
+import java.util.Comparator;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Gives a shard the events that it lacks from another node's {@link Snapshot}, in place of a replay
- * of all lanes. The shard counts them itself, as if they had come on a feed.
+ * Fills one shard's gap from another node's {@link Snapshot}. The gap runs from where the shard's
+ * archive ends up to a {@link Seam}, at which its feeds are opened. So the gap does not grow,
+ * however slow the copy is. The shard counts the copied events itself, as if they had come on a
+ * feed.
  *
- * <p>Two exchanges run side by side, each with one request under way. Chunks come from the
- * <em>source</em>. Behind them, the digest of what has come is compared with that of a third node,
- * the <em>checker</em>. The shard's frontier moves only over what has been compared, so nothing
- * from a wrong source becomes final. If no checker answers, the source is trusted.
- *
- * <p>Used on the node's loop.
+ * <p>The shard's frontier is held at the first time that has not been copied and {@linkplain
+ * SnapshotCheck checked}. So nothing from a wrong source becomes final, and no window that it has
+ * only in part. Used on the node's loop.
  */
 final class SnapshotFetch {
-  private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetch.class);
-
-  /** A checker is given up, and a source takes second place, after so many failures in a row. */
-  private static final int ATTEMPTS = 2;
-
-  /** The last source is given up later, since a replay would add to whatever makes it slow. */
-  private static final int LAST_SOURCE_ATTEMPTS = 2 * ATTEMPTS;
-
-  /**
-   * Chunks grow until the copy is this many times as fast as the partition's events come or came
-   * in.
-   */
-  private static final int MIN_SPEED = 4;
-
-  /** The copy is given up after so many large chunks in a row with under half of that speed. */
-  private static final int SLOW_CHUNKS = 2;
-
-  /** Chunks shrink by at most an eighth each time, or every lull would waste a round trip. */
-  private static final int DECAY = 8;
+  /** A source is given up after so many failures in a row. A replay would add to its trouble. */
+  private static final int ATTEMPTS = 4;
 
   enum State {
+    /** It asks a source for a seam. */
+    SEEKING,
+    /** It has one. The chunks are fetched once the feeds are open. */
     COPYING,
-    /** The shard has all that the source had a moment ago. */
-    LEVEL,
+    /** The gap is filled. */
+    COPIED,
+    /** The feeds have brought two horizons, so the rest of the gap is not needed. */
+    DROPPED,
     /** No node can give the rest. What the shard has so far is sound. */
     NO_SOURCE,
     /** Two nodes have different events, so the shard may have been given wrong ones. */
     MISMATCH
   }
 
-  private record Asked(int node, long id, long atMicros) {}
-
   private final Host host;
   private final OtherOwners others;
+  private final ShardGroup group;
   private final ShardHandle shard;
-  private final ChunkShares shares;
+  private final SnapshotCheck check;
+  private final Int2IntOpenHashMap failures = new Int2IntOpenHashMap();
 
-  private final Int2IntOpenHashMap sourceFailures = new Int2IntOpenHashMap();
-  private final Int2IntOpenHashMap checkerFailures = new Int2IntOpenHashMap();
-  private State state = State.COPYING;
+  /** Every request for a seam has this id, so that a late reply is as good as any. */
+  private final long id;
+
+  private State state = State.SEEKING;
   private SnapshotCursor cursor;
-  private long checkedBeforeMicros;
-  private int chunkBytes;
-  private int slowChunks;
+  private @Nullable Seam seam;
+  private @Nullable ChunkStream stream;
 
-  /**
-   * Whether the latest request asked for less than {@link #chunkBytes}, to leave room for others.
-   */
-  private boolean isHeldBack;
-
-  /** How long the chunks that have come took in all. Requests that got no answer do not count. */
-  private long copyingMicros;
-
-  /** The node that sent the latest chunk, or this one before the first; and its count of bytes. */
+  /** The node that was last asked for the seam or for chunks, and when. */
   private int source;
 
-  private long sourceFedBytes;
+  private long askedAtMicros = Micros.BEGINNING;
 
-  /** When the latest chunk came, if it was the source's last; otherwise {@code BEGINNING}. */
-  private long levelAtMicros = Micros.BEGINNING;
+  /** Each silence doubles the patience for good, or a narrow link would run out of it again. */
+  private int silences;
 
-  /** Where a source's feeds stood when the shard last had all of that source's events. */
-  private FeedPosition levelWith = FeedPosition.at(Micros.BEGINNING);
+  /** It counts the steps, so that a pause of this node adds nothing. */
+  private long copyingMicros;
 
-  /** Each is null while no such request is under way. */
-  private @Nullable Asked chunkAsked;
+  /** How far the check must come. It is set when the last chunk has come. */
+  private long checkUntilMicros = Micros.NEVER;
 
-  private @Nullable Asked digestAsked;
-  private boolean comparing;
-
-  /** The shard must be open, and need the events from {@code fromMicros} on. */
-  SnapshotFetch(
-      Host host, OtherOwners others, ChunkShares shares, ShardHandle shard, long fromMicros) {
-
-    this.host = host;
+  /** The shard must be open. */
+  SnapshotFetch(OtherOwners others, ShardGroup group, ShardHandle shard) {
+    this.host = group.host;
     this.others = others;
+    this.group = group;
     this.shard = shard;
-    this.shares = shares;
-
-    this.cursor = SnapshotCursor.at(fromMicros);
-    this.checkedBeforeMicros = fromMicros;
-    this.chunkBytes = host.tuning().get(SizeLimit.SNAPSHOT_CHUNK_BYTES);
-    this.source = host.self();
+    long fromMicros = shard.openedFrom().orElseThrow();
+    id = host.random().nextLong();
+    check = new SnapshotCheck(host, others, shard, fromMicros, this::advance);
+    cursor = SnapshotCursor.at(fromMicros);
+    source = host.self();
+    shard.holdFrontierAt(fromMicros);
   }
 
   State state() {
     return state;
   }
 
-  /**
-   * Whether the copy gains too little on the partition's new events. It has one connection, often
-   * across an ocean, and feeds have many that are near.
-   */
-  boolean isOutrun() {
-    return slowChunks >= SLOW_CHUNKS && !(isHeldBack && shares.willGrow());
-  }
-
-  /** Whether it has a chunk to wait for, now or as soon as the shard has taken the last. */
-  boolean needsChunks() {
-    return state != State.NO_SOURCE
-        && (levelAtMicros == Micros.BEGINNING || chunkAsked != null || wantsChunk());
-  }
-
-  /** Whether it is on its way to being level, and will then leave its share to others. */
-  boolean isGaining() {
-    return state == State.COPYING && levelAtMicros == Micros.BEGINNING && slowChunks == 0;
-  }
-
-  /** Where the shard's feeds must start. */
+  /** Where feeds must start to bring all that this will not. */
   FeedPosition position() {
-    return levelWith.withFrontier(new Frontier(checkedBeforeMicros));
+    FeedPosition copied = FeedPosition.at(check.checkedBeforeMicros());
+    return seam == null || state == State.NO_SOURCE
+        ? copied
+        : seam.position().withFrontier(seam.position().frontier().max(copied.frontier()));
   }
 
-  /** Sends the requests that are due. How often it is called sets the pace of the copy. */
+  /** Whether a hold or a stall had kept the source's frontier that far behind its events. */
+  boolean isSeamHeldBackBy(long micros) {
+    return seam != null && !seam.position().frontier().hasReached(seam.untilMicros() - micros);
+  }
+
+  /** Sends the requests that are due. It is called every {@link CatchUp#STEP_MICROS}. */
   void step() {
-    if (state == State.MISMATCH) {
+    if (state == State.SEEKING) {
+      seek();
+    } else if (state == State.COPYING && group.feeds().isPresent()) {
+      copyingMicros += CatchUp.STEP_MICROS;
+      superviseStream();
+      advance();
+    }
+  }
+
+  private void seek() {
+    long patienceMicros = paced(Timing.REFRESH_MICROS) << failures.get(source);
+    if (askedAtMicros != Micros.BEGINNING) {
+      if (host.loop().nowMicros() - askedAtMicros <= patienceMicros) {
+        return;
+      }
+      failures.addTo(source, 1);
+    }
+    if (chooseSource()) {
+      host.network().send(source, new SeamRequest(id).toMessage(shard.partition()));
+    } else {
+      state = State.NO_SOURCE;
+    }
+  }
+
+  void take(int from, SeamReply reply) {
+    if (state != State.SEEKING || reply.id() != id) {
       return;
     }
-    if (chunkAsked != null && isOverdue(chunkAsked, sourceFailures)) {
-      sourceFailures.addTo(chunkAsked.node, 1);
-      chunkAsked = null;
+    if (reply.seam().isPresent()) {
+      seam = reply.seam().get();
+      state = State.COPYING;
+      source = from;
+      failures.clear();
+    } else {
+      failures.put(from, ATTEMPTS);
     }
-    if (digestAsked != null && isOverdue(digestAsked, checkerFailures)) {
-      checkerFailures.addTo(digestAsked.node, 1);
-      digestAsked = null;
-    }
-    if (chunkAsked == null && wantsChunk()) {
-      askForChunk();
-    }
-    check();
+    askedAtMicros = Micros.BEGINNING;
   }
 
-  private boolean isOverdue(Asked asked, Int2IntOpenHashMap failures) {
-    return host.loop().nowMicros() - asked.atMicros > timeoutMicros(asked, failures);
-  }
-
-  /** It doubles with each failure of the node that was asked. */
-  private long timeoutMicros(Asked asked, Int2IntOpenHashMap failures) {
-    return timeoutMicros() << failures.get(asked.node);
+  /** It stays with its source, unless another has failed less often. */
+  private boolean chooseSource() {
+    Optional<Integer> best =
+        others.snapshotSources(shard.partition()).stream()
+            .filter(node -> failures.get((int) node) < ATTEMPTS)
+            .min(
+                Comparator.<Integer>comparingInt(node -> failures.get((int) node))
+                    .thenComparing(node -> node != source));
+    source = best.orElse(source);
+    askedAtMicros = host.loop().nowMicros();
+    return best.isPresent();
   }
 
   /**
-   * It grows with the copy, since a long one has long windows or large chunks, which take longer to
-   * digest and to send.
+   * A stream is never given up for being slow, but only when its source has sent no chunk of any
+   * partition for a while. One that ends before the seam is from a source whose frontier has not
+   * come that far, and is opened again after a pause.
    */
-  private long timeoutMicros() {
-    return announcePeriodMicros() + copyingMicros / MIN_SPEED;
-  }
-
-  /**
-   * A shard that is level keeps up with its source while the others of its shard group are copied.
-   */
-  private boolean wantsChunk() {
-    // All of a node's partitions may be copied at once.
-    long shareBytes = shard.context.memory.evenShareOf(Feeds.queueLimitBytes(host));
-    return levelAtMicros == Micros.BEGINNING
-        ? shard.backlogBytes() <= shareBytes && !shard.isBehindWithSpills()
-        : state == State.LEVEL && host.loop().nowMicros() - levelAtMicros > announcePeriodMicros();
-  }
-
-  private long announcePeriodMicros() {
-    return host.layout().settings().paced(Timing.REFRESH_MICROS);
-  }
-
-  private void askForChunk() {
-    List<Integer> sources = candidates(sourceFailures, ATTEMPTS);
-    if (sources.isEmpty()) {
-      sources = candidates(sourceFailures, LAST_SOURCE_ATTEMPTS);
+  private void superviseStream() {
+    long now = host.loop().nowMicros();
+    if (stream != null) {
+      long sinceMicros = now - (paced(Timing.FAILOVER_MICROS) << silences);
+      boolean isSilent =
+          stream.isSilentSince(sinceMicros) && others.lastChunkAtMicros(source) < sinceMicros;
+      if (stream.hasEnded() ? now - askedAtMicros > paced(Timing.RETRY_MICROS) : isSilent) {
+        silences = stream.hasEnded() ? silences : Math.min(silences + 1, ATTEMPTS - 1);
+        failures.addTo(source, 1);
+        stream = null;
+      }
     }
-    if (!sources.isEmpty() && !isOutrun()) {
-      chunkAsked = asked(sources.contains(source) ? source : sources.get(0));
-      int askedBytes = (int) Math.min(chunkBytes, shares.eachBytes());
-      isHeldBack = askedBytes < chunkBytes;
-      host.network()
-          .send(
-              chunkAsked.node,
-              new ChunkRequest(
-                      chunkAsked.id, cursor, askedBytes, timeoutMicros(chunkAsked, sourceFailures))
-                  .toMessage(shard.partition()));
-    } else if (state == State.COPYING && checkedBeforeMicros == cursor.completeBeforeMicros()) {
+    if (stream != null || hasAllChunks()) {
+      return;
+    }
+    if (chooseSource()) {
+      stream = new ChunkStream(host, shard, source, cursor, requireNonNull(seam));
+    } else if (check.checkedBeforeMicros() >= checkableBeforeMicros()) {
       state = State.NO_SOURCE;
     }
   }
 
   void take(ChunkReply reply) {
-    if (chunkAsked == null || reply.id() != chunkAsked.id) {
+    if (state != State.COPYING || stream == null || reply.id() != stream.id) {
       return;
     }
-    int node = chunkAsked.node;
-    // If it took longer, this node may itself have been paused.
-    long tookMicros = Math.min(host.loop().nowMicros() - chunkAsked.atMicros, timeoutMicros());
-    copyingMicros += tookMicros;
-    chunkAsked = null;
     if (reply.chunk().isEmpty()) {
-      sourceFailures.put(node, LAST_SOURCE_ATTEMPTS);
+      failures.put(source, ATTEMPTS);
+      stream = null;
       return;
     }
-    SnapshotChunk chunk = reply.chunk().get();
-    long grownBytes = node == source ? reply.fedBytes() - sourceFedBytes : 0;
-    long wantedBytes = Math.max(MIN_SPEED * grownBytes, chunkBytes - chunkBytes / DECAY);
-    long leastBytes = host.tuning().get(SizeLimit.SNAPSHOT_CHUNK_BYTES);
-    long mostBytes = SnapshotMessages.mostChunkBytes(host);
-    long gotBytes = chunk.events().sizeBytes();
-    if (!chunk.isLast()
-        && chunk.next().completeBeforeMicros() - cursor.completeBeforeMicros()
-            < MIN_SPEED * tookMicros) {
-      // The past may have had far more events than the present.
-      wantedBytes = Math.max(wantedBytes, 2 * gotBytes);
+    stream.take(reply.after(), reply.chunk().get());
+    if (!stream.cursor().equals(cursor)) {
+      failures.remove(source);
+      cursor = stream.cursor();
     }
-    boolean isAtSourcesLimit = gotBytes >= leastBytes && gotBytes < chunkBytes;
-    boolean isSlow =
-        state == State.COPYING
-            && !chunk.isLast()
-            && (chunkBytes >= mostBytes / 2 || isAtSourcesLimit || isHeldBack)
-            && gotBytes < MIN_SPEED / 2 * grownBytes;
-    slowChunks = isSlow ? slowChunks + 1 : 0;
-    chunkBytes = (int) Math.max(leastBytes, Math.min(mostBytes, wantedBytes));
-    source = node;
-    sourceFedBytes = reply.fedBytes();
-    sourceFailures.remove(node);
-    cursor = chunk.next();
-    levelAtMicros = chunk.isLast() ? host.loop().nowMicros() : Micros.BEGINNING;
-    levelWith = chunk.isLast() ? reply.position() : levelWith;
-    host.counters().add(Counter.SNAPSHOT_BYTES_COPIED, gotBytes);
-
-    shard.gather(chunk.events());
-    shard.deliver(checkedBeforeMicros, false);
-    check();
-  }
-
-  private void check() {
-    if (digestAsked != null || comparing || state == State.MISMATCH) {
-      return;
-    }
-    long copiedBeforeMicros = cursor.completeBeforeMicros();
-    if (checkedBeforeMicros < copiedBeforeMicros) {
-      Optional<Integer> checker =
-          candidates(checkerFailures, ATTEMPTS).stream().filter(node -> node != source).findFirst();
-      if (checker.isPresent()) {
-        digestAsked = asked(checker.get());
-        host.network()
-            .send(
-                digestAsked.node,
-                new DigestRequest(digestAsked.id, checkedBeforeMicros, copiedBeforeMicros)
-                    .toMessage(shard.partition()));
-        return;
-      }
-      accept(copiedBeforeMicros);
-    }
-    if (levelAtMicros != Micros.BEGINNING) {
-      state = State.LEVEL;
-    }
+    advance();
   }
 
   void take(DigestReply reply) {
-    if (digestAsked == null || reply.id() != digestAsked.id) {
+    if (state == State.COPYING) {
+      check.take(reply);
+    }
+  }
+
+  private void advance() {
+    if (state != State.COPYING || group.feeds().isEmpty()) {
       return;
     }
-    int checker = digestAsked.node;
-    digestAsked = null;
-    long from = checkedBeforeMicros;
-    Snapshot.Digest theirs = reply.digest().orElse(null);
-    if (theirs == null || theirs.untilMicros() > cursor.completeBeforeMicros()) {
-      checkerFailures.put(checker, ATTEMPTS);
-    } else if (theirs.untilMicros() <= from) {
-      // Its frontier is behind the source's, perhaps only by a moment.
-      checkerFailures.addTo(checker, 1);
-    } else {
-      checkerFailures.remove(checker);
-      comparing = true;
-      shard.readDigest(
-          from,
-          (own, archive) -> own.digestOfAll(archive, from, theirs.untilMicros(), reply.id()),
-          own -> compare(checker, theirs, own));
+    if (hasAllChunks()) {
+      stream = null;
+      checkUntilMicros = Math.min(checkUntilMicros, checkableBeforeMicros());
+    } else if (stream != null) {
+      stream.giveCredit();
     }
-  }
-
-  private void compare(int checker, Snapshot.Digest theirs, Optional<Snapshot.Digest> own) {
-    comparing = false;
-    if (own.isEmpty()) {
-      checkerFailures.put(checker, ATTEMPTS);
-    } else if (own.get().equals(theirs)) {
-      accept(theirs.untilMicros());
-    } else {
+    check.advance(Math.min(checkUntilMicros, checkableBeforeMicros()), source, copyingMicros);
+    if (check.hasMismatch()) {
       state = State.MISMATCH;
-      host.counters().add(Counter.DIGEST_MISMATCHES, 1);
-      LOG.error(
-          "The events of partition {} from {} up to {} differ between {} and {}, so this node reads them from the lanes. Run 'tidemark audit'.",
-          shard.partition(),
-          Math.max(0, checkedBeforeMicros),
-          theirs.untilMicros(),
-          host.layout().cluster().name(source),
-          host.layout().cluster().name(checker));
+    } else if (check.checkedBeforeMicros() >= checkUntilMicros) {
+      state = State.COPIED;
     }
-    check();
+    shard.holdFrontierAt(state == State.COPIED ? Micros.NEVER : check.checkedBeforeMicros());
+    group.flush(shard.partition());
   }
 
-  private void accept(long untilMicros) {
-    checkedBeforeMicros = untilMicros;
-    shard.deliver(untilMicros, false);
+  private boolean hasAllChunks() {
+    return cursor.completeBeforeMicros() >= requireNonNull(seam).untilMicros();
   }
 
-  private List<Integer> candidates(Int2IntOpenHashMap failures, int attempts) {
-    return others.snapshotSources(shard.partition()).stream()
-        .filter(node -> failures.get((int) node) < attempts)
-        .toList();
+  /** Beyond the seam's frontier, the copy is complete only together with the feeds. */
+  private long checkableBeforeMicros() {
+    return Math.min(
+        cursor.completeBeforeMicros(),
+        group.frontier().max(requireNonNull(seam).position().frontier()).micros());
   }
 
-  private Asked asked(int node) {
-    return new Asked(node, host.random().nextLong(), host.loop().nowMicros());
+  /**
+   * Gives up what the shard does not need if its first final is of that window: the whole gap, or
+   * else its start if the copy has fallen far behind. So the copy always ends. The windows that it
+   * skips become a gap in the archive.
+   */
+  void needOnlyFor(long window, InfluenceBounds influence) {
+    if (state != State.COPYING || group.feeds().isEmpty()) {
+      return;
+    }
+    long seamMicros = influence.roundUp(requireNonNull(seam).untilMicros());
+    long fromMicros = Math.min(seamMicros, window - influence.warmUpMicros());
+    boolean drops = fromMicros == seamMicros;
+    long slackMicros = drops ? 0 : influence.storePeriodMicros() + Feeds.BACKLOG_MICROS;
+    if (fromMicros - slackMicros > check.checkedBeforeMicros()) {
+      shard.tell(open -> open.missesEventsBefore(fromMicros));
+      check.skipTo(fromMicros);
+      if (fromMicros > cursor.completeBeforeMicros()) {
+        cursor = SnapshotCursor.at(fromMicros);
+        stream = null;
+      }
+      state = drops ? State.DROPPED : state;
+      shard.holdFrontierAt(drops ? Micros.NEVER : fromMicros);
+      group.flush(shard.partition());
+    }
+  }
+
+  private long paced(long micros) {
+    return host.layout().settings().paced(micros);
   }
 }

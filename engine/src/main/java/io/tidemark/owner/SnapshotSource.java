@@ -1,70 +1,91 @@
 package io.tidemark.owner;
 
-import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
+import io.tidemark.host.Timing;
+import io.tidemark.owner.SnapshotMessages.ChunkCredit;
 import io.tidemark.owner.SnapshotMessages.ChunkReply;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.DigestReply;
 import io.tidemark.owner.SnapshotMessages.DigestRequest;
+import io.tidemark.owner.SnapshotMessages.Seam;
+import io.tidemark.owner.SnapshotMessages.SeamReply;
+import io.tidemark.owner.SnapshotMessages.SeamRequest;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.state.ShardJobs;
 import io.tidemark.owner.state.Snapshot;
+import io.tidemark.owner.state.SnapshotChunk;
+import io.tidemark.owner.state.SnapshotCursor;
 import io.tidemark.route.FeedPosition;
-import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /**
- * Answers other nodes' {@link SnapshotFetch}es. It keeps nothing between two requests. Used on the
- * node's loop, but all reading and encoding is done in jobs.
+ * Answers other nodes' {@link SnapshotFetch}es. Of a stream it keeps only a cursor and its credit,
+ * and the receiver can open it again anywhere. Used on the node's loop, but all reading and
+ * encoding is done in jobs.
  */
 final class SnapshotSource {
-  private final Host host;
-  private final FailureDetector failureDetector;
-  private final ChunkLimit limit;
+  /** A job waits for several threads on its way, so it makes several chunks. */
+  private static final int MAX_CHUNKS_IN_JOB = 8;
 
-  /** The group that computes a partition here, if its feeds are open. */
+  /** More than those chunks hold. Each page that a job may read costs the shard's loop a little. */
+  private static final int MAX_PAGES_IN_JOB = 128;
+
+  /** Well below the wait at which events are refused. */
+  private static final long QUEUED_MICROS = Timing.QUEUE_MICROS / 2;
+
+  private record Receiver(int node, int partition) {}
+
+  /** What one job has made. */
+  private record Made(List<byte[]> messages, SnapshotCursor next, boolean isLast) {}
+
+  private final Host host;
+  private final Map<Receiver, Stream> streams = new HashMap<>();
+
+  /** The group that computes a partition here, if it has all that its feeds have passed. */
   private final IntFunction<Optional<PartitionGroup>> fedGroupOf;
 
-  SnapshotSource(
-      Host host, FailureDetector failureDetector, IntFunction<Optional<PartitionGroup>> groupOf) {
+  SnapshotSource(Host host, IntFunction<Optional<PartitionGroup>> groupOf) {
     this.host = host;
-    this.failureDetector = failureDetector;
-    this.limit = new ChunkLimit(host);
     this.fedGroupOf =
-        partition -> groupOf.apply(partition).filter(group -> group.feeds().isPresent());
+        partition ->
+            groupOf.apply(partition).filter(group -> group.feeds().isPresent() && !group.hasGap());
+  }
+
+  void answer(int node, int partition, SeamRequest request) {
+    Consumer<Optional<Seam>> reply =
+        seam -> host.network().send(node, new SeamReply(request.id(), seam).toMessage(partition));
+    fedGroupOf
+        .apply(partition)
+        .ifPresentOrElse(
+            group -> {
+              ShardHandle shard = group.flush(partition);
+              FeedPosition position = group.position();
+              shard.askReach(
+                  until -> reply.accept(Optional.of(new Seam(position, until, shard.incarnation))));
+            },
+            () -> reply.accept(Optional.empty()));
   }
 
   void answer(int node, int partition, ChunkRequest request) {
-    if (failureDetector.ownDelayMicros() > request.timeoutMicros()) {
-      // The chunk would come too late to be taken, and would only lengthen this node's queue.
-      return;
-    }
-    WireWriter refusal = ChunkReply.refusal(request.id()).toMessage(partition);
-    Optional<PartitionGroup> group = fedGroupOf.apply(partition);
-    if (group.isEmpty()) {
-      host.network().send(node, refusal);
-      return;
-    }
-    ShardHandle shard = group.get().flush(partition);
-    FeedPosition position = group.get().position();
-    long fedBytes = shard.fedBytes();
-    int maxBytes =
-        limit.allow(request.maxBytes(), group.get().feeds().orElseThrow().inboundWaitMicros());
+    Stream stream = new Stream(new Receiver(node, partition), request);
+    streams.put(stream.receiver, stream);
+    stream.pump();
+  }
 
-    shard.readSnapshot(
-        ShardJobs.Line.SNAPSHOT,
-        request.cursor().completeBeforeMicros(),
-        Snapshot.bytesToMake(maxBytes),
-        (snapshot, archive) ->
-            snapshot
-                .chunk(archive, request.cursor(), maxBytes)
-                .map(chunk -> new ChunkReply(request.id(), Optional.of(chunk), fedBytes, position))
-                .map(reply -> reply.toMessage(partition).toBytes()),
-        message ->
-            message.ifPresentOrElse(
-                bytes -> host.network().send(node, bytes, bytes.length),
-                () -> host.network().send(node, refusal)));
+  void take(int node, int partition, ChunkCredit credit) {
+    Stream stream = streams.get(new Receiver(node, partition));
+    if (stream != null && stream.request.id() == credit.id()) {
+      stream.allowed = Math.max(stream.allowed, credit.chunks());
+      stream.pump();
+    }
   }
 
   void answer(int node, int partition, DigestRequest request) {
@@ -77,7 +98,114 @@ final class SnapshotSource {
     fedGroupOf
         .apply(partition)
         .ifPresentOrElse(
-            group -> group.flush(partition).readDigest(request.fromMicros(), reading, reply),
+            group ->
+                group
+                    .flush(partition)
+                    .readDigest(request.fromMicros(), request.untilMicros(), reading, reply),
             () -> reply.accept(Optional.empty()));
+  }
+
+  private final class Stream {
+    private final Receiver receiver;
+    private final ChunkRequest request;
+    private final int chunkBytes;
+    private SnapshotCursor cursor;
+    private long allowed;
+    private long sent;
+
+    /** Whether a job or a pause is under way. */
+    private boolean isWaiting;
+
+    Stream(Receiver receiver, ChunkRequest request) {
+      this.receiver = receiver;
+      this.request = request;
+      chunkBytes = Math.max(1, Math.min(request.maxBytes(), SnapshotMessages.chunkBytes(host)));
+      cursor = request.cursor();
+      allowed = request.chunks();
+    }
+
+    void pump() {
+      if (isWaiting || sent >= allowed || streams.get(receiver) != this) {
+        return;
+      }
+      Optional<PartitionGroup> group = fedGroupOf.apply(receiver.partition());
+      if (group.isEmpty()) {
+        refuse();
+      } else if (host.network().bulkBacklogBytes(receiver.node()) > host.busyLinkBytes()) {
+        pause();
+      } else {
+        startJob(group.get());
+      }
+    }
+
+    /** New events come first, so a node that has a queue sends only one chunk in a tick. */
+    private void startJob(PartitionGroup group) {
+      boolean isQueued = group.feeds().orElseThrow().inboundWaitMicros() > QUEUED_MICROS;
+      long fitting = Math.max(1, host.memory().reserveBytes(MemoryBudget.Use.LINKS) / chunkBytes);
+      long chunks = Math.min(Math.min(allowed - sent, fitting), isQueued ? 1 : MAX_CHUNKS_IN_JOB);
+      ShardHandle shard = group.flush(receiver.partition());
+      boolean gaveSeam = shard.incarnation == request.incarnation();
+      SnapshotCursor from = cursor;
+      isWaiting = true;
+      shard.readSnapshot(
+          ShardJobs.Line.SNAPSHOT,
+          new Snapshot.Extent(from.completeBeforeMicros(), request.untilMicros(), MAX_PAGES_IN_JOB),
+          Snapshot.bytesToMake(chunkBytes) + (chunks - 1) * chunkBytes,
+          (snapshot, archive) -> make(snapshot, archive, from, chunks, gaveSeam),
+          made -> made.ifPresentOrElse(found -> send(found, isQueued), this::refuse));
+    }
+
+    /** Runs in the job. */
+    private Optional<Made> make(
+        Snapshot snapshot, Archive archive, SnapshotCursor from, long chunks, boolean gaveSeam)
+        throws DamagedException {
+      List<byte[]> messages = new ArrayList<>();
+      for (SnapshotCursor at = from; ; ) {
+        Optional<SnapshotChunk> chunk =
+            snapshot.chunk(archive, at, request.untilMicros(), gaveSeam, chunkBytes);
+        if (chunk.isEmpty()) {
+          return Optional.empty();
+        }
+        messages.add(
+            new ChunkReply(request.id(), chunk, at).toMessage(receiver.partition()).toBytes());
+        at = chunk.get().next();
+        if (chunk.get().isLast() || messages.size() == chunks || snapshot.endsAt(at)) {
+          return Optional.of(new Made(messages, at, chunk.get().isLast()));
+        }
+      }
+    }
+
+    private void send(Made made, boolean pauses) {
+      if (streams.get(receiver) != this) {
+        return;
+      }
+      made.messages().forEach(message -> host.network().sendBulk(receiver.node(), message));
+      sent += made.messages().size();
+      cursor = made.next();
+      if (made.isLast()) {
+        streams.remove(receiver);
+      } else if (pauses) {
+        pause();
+      } else {
+        resume();
+      }
+    }
+
+    private void pause() {
+      isWaiting = true;
+      host.loop().schedule(Timing.TICK_MICROS, this::resume);
+    }
+
+    private void resume() {
+      isWaiting = false;
+      pump();
+    }
+
+    private void refuse() {
+      if (streams.remove(receiver, this)) {
+        ChunkReply refusal = new ChunkReply(request.id(), Optional.empty(), cursor);
+        host.network().send(receiver.node(), refusal.toMessage(receiver.partition()));
+      }
+    }
   }
 }

@@ -11,6 +11,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.owner.state.PartitionState;
 import io.tidemark.owner.state.ShardJobs;
+import io.tidemark.owner.state.Snapshot;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
 import io.tidemark.query.Answer;
@@ -171,9 +172,10 @@ class ManyOpenWindowsTest {
     shard(fixture)
         .readSnapshot(
             ShardJobs.Line.SNAPSHOT,
-            ms(0),
+            Snapshot.Extent.from(ms(0)),
             1 << 20,
-            (snapshot, archive) -> snapshot.chunk(archive, SnapshotCursor.at(ms(0)), 1 << 20),
+            (snapshot, archive) ->
+                snapshot.chunk(archive, SnapshotCursor.at(ms(0)), Micros.NEVER, false, 1 << 20),
             chunks::add);
     fixture.world.runFor(Micros.SECOND);
 
@@ -186,7 +188,7 @@ class ManyOpenWindowsTest {
     List<Optional<?>> digests = new ArrayList<>();
     shard(fixture)
         .readDigest(
-            ms(0),
+            ms(0), Micros.NEVER,
             (snapshot, archive) -> snapshot.digestOfAll(archive, ms(0), ms(3_000), 7),
             digests::add);
     fixture.world.runFor(5 * Micros.SECOND);

@@ -63,7 +63,10 @@ final class RouteFixture {
           Gossip gossip = new Gossip(host, clock, progress, changes, lease);
           SlowStart slowStart =
               new SlowStart(
-                  host, gossip.failureDetector(), () -> sinks[host.self()].stuckAt == Micros.NEVER);
+                  host,
+                  gossip.failureDetector(),
+                  () -> sinks[host.self()].stuckAt == Micros.NEVER,
+                  () -> false);
           JournalFixture store = JournalFixture.open(host, Journal.SEGMENT_BYTES);
           FencedLanes lanes =
               new FencedLanes(

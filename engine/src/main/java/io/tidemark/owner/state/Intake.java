@@ -79,6 +79,8 @@ public final class Intake {
   private long lastEarliest;
   private long lastLatest;
 
+  private long reachMicros = Micros.BEGINNING;
+
   /** Whether all of them count, so far. The steps that sort out the others are then left out. */
   private boolean allCount;
 
@@ -115,6 +117,11 @@ public final class Intake {
     suspects.forEach(one -> deduplicator.judge(one.place(), one.identity(), one.keyHash()));
     suspects.clear();
     deduplicator.readPendingChecks();
+  }
+
+  /** The highest {@code earliest} that it has been given. */
+  public long reachMicros() {
+    return reachMicros;
   }
 
   /** What the arrays take that are kept from one call to the next. */
@@ -175,6 +182,7 @@ public final class Intake {
     }
     firstEarliest = first;
     lastEarliest = last;
+    reachMicros = Math.max(reachMicros, last);
     lastLatest = end;
     allCount = first >= fromMicros;
     if (widest > state.settings.maxUncertaintyMicros()) {

@@ -19,6 +19,7 @@ import io.tidemark.wire.WireWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,10 +54,20 @@ public final class Snapshot {
   private static final int BYTES_IN_SET = 16;
 
   /** A page is not cut into smaller blocks than this. */
-  private static final int MIN_BLOCK_BYTES = 4 << 10;
+  public static final int MIN_BLOCK_BYTES = 4 << 10;
 
   /** A checksum of the distinct copies whose {@code earliest} is in a range that ends here. */
   public record Digest(long untilMicros, long checksum) {}
+
+  /**
+   * Which windows will be read: those of a stretch of time, but none after the one in which the
+   * pages in memory reach that number.
+   */
+  public record Extent(long fromMicros, long untilMicros, long pages) {
+    public static Extent from(long fromMicros) {
+      return new Extent(fromMicros, Micros.NEVER, Long.MAX_VALUE);
+    }
+  }
 
   /** What a job does with a snapshot. Empty means that it can't be done. */
   public interface Reading<T> {
@@ -73,6 +84,7 @@ public final class Snapshot {
   private final Ranges archived;
   private final long fedFromMicros;
   private final long incarnation;
+  private final long endMicros;
   private final KeptPages recent;
   private final int mostInSet;
 
@@ -82,12 +94,12 @@ public final class Snapshot {
    * @param frontierMicros every earlier copy has been given to the partition state
    */
   public Snapshot(PartitionState state, long incarnation, long fromMicros, long frontierMicros) {
-    this(state, incarnation, fromMicros, frontierMicros, MAX_SET_BYTES);
+    this(state, incarnation, Extent.from(fromMicros), frontierMicros, MAX_SET_BYTES);
   }
 
-  /** The same, with so much for the set that a digest needs. */
+  /** The same for some windows, with so much for the set that a digest needs. */
   public Snapshot(
-      PartitionState state, long incarnation, long fromMicros, long frontierMicros, long setBytes) {
+      PartitionState state, long incarnation, Extent extent, long frontierMicros, long setBytes) {
     this.mostInSet = (int) (setBytes / BYTES_IN_SET);
     this.influence = state.influence;
 
@@ -96,18 +108,46 @@ public final class Snapshot {
     this.archived = state.archive.map(one -> one.coverage().present()).orElse(Ranges.NONE);
     this.fedFromMicros = state.fedFromMicros();
     this.incarnation = incarnation;
-    this.recent =
-        state.kept(
-            state.windows.all.tailMap(state.settings.windowOf(fromMicros)).values(), slot -> true);
+    List<WindowState> windows = new ArrayList<>();
+    long end = extent.untilMicros();
+    long pages = 0;
+    for (WindowState window :
+        state.windows.all.tailMap(state.settings.windowOf(extent.fromMicros())).values()) {
+      if (window.startMicros >= end || pages >= extent.pages()) {
+        end = Math.min(end, window.startMicros);
+        break;
+      }
+      windows.add(window);
+      pages += window.pages.size();
+    }
+    this.endMicros = end;
+    this.recent = state.kept(windows, slot -> true);
   }
 
   /**
-   * About {@code maxBytes} of the copies that the cursor has not passed, oldest window first. Empty
-   * if this shard may lack some of them.
+   * About {@code maxBytes} of the copies before {@code untilMicros} that the cursor has not passed,
+   * oldest window first. Empty if this shard may lack some of them.
+   *
+   * @param untilMicros must be the same for all chunks of one cursor
+   * @param restIsFed whether the receiver's feeds bring every copy that this shard does not have
+   *     yet. If not, the cursor stops at this shard's frontier
    */
-  public Optional<SnapshotChunk> chunk(Archive archive, SnapshotCursor cursor, int maxBytes)
+  public Optional<SnapshotChunk> chunk(
+      Archive archive, SnapshotCursor cursor, long untilMicros, boolean restIsFed, int maxBytes)
       throws DamagedException {
-    return chunk(archive, cursor, Range.ALL, archivedBeforeMicros, maxBytes);
+    Range wanted = new Range(Micros.BEGINNING, Math.min(untilMicros, endMicros));
+    long hasAllBefore = restIsFed ? Micros.NEVER : frontierMicros;
+    return chunk(archive, cursor, wanted, archivedBeforeMicros, hasAllBefore, maxBytes)
+        .map(
+            chunk ->
+                wanted.until() < untilMicros && endsAt(chunk.next())
+                    ? new SnapshotChunk(chunk.events(), chunk.next(), false)
+                    : chunk);
+  }
+
+  /** Whether the cursor has passed its extent, so that the next chunk needs another snapshot. */
+  public boolean endsAt(SnapshotCursor cursor) {
+    return cursor.completeBeforeMicros() >= endMicros;
   }
 
   /** A chunk's buffer doubles as it grows, and is copied twice on its way into a message. */
@@ -142,11 +182,17 @@ public final class Snapshot {
     }
     // A shard that has started empty may have fewer windows in memory than in its archive.
     long archivedUntil = Math.max(archivedBeforeMicros, archived.skip(startOfWindow(from)));
-    return chunk(archive, cursor, new Range(from, untilMicros), archivedUntil, maxBytes);
+    return chunk(
+        archive, cursor, new Range(from, untilMicros), archivedUntil, frontierMicros, maxBytes);
   }
 
   private Optional<SnapshotChunk> chunk(
-      Archive archive, SnapshotCursor cursor, Range wanted, long archivedUntil, int maxBytes)
+      Archive archive,
+      SnapshotCursor cursor,
+      Range wanted,
+      long archivedUntil,
+      long hasAllBefore,
+      int maxBytes)
       throws DamagedException {
     TreeMap<Long, SnapshotCursor.Copied> copied = new TreeMap<>(cursor.windows());
     WireWriter events = new WireWriter();
@@ -166,7 +212,7 @@ public final class Snapshot {
       sent += events.size() > sizeBefore ? 1 : 0;
       next += influence.window();
     }
-    long wholeBefore = Math.min(wanted.until(), Math.max(frontierMicros, archivedUntil));
+    long wholeBefore = Math.min(wanted.until(), Math.max(hasAllBefore, archivedUntil));
     long completeBefore = Math.max(cursor.completeBeforeMicros(), Math.min(next, wholeBefore));
     copied.headMap(startOfWindow(completeBefore)).clear();
     return Optional.of(

@@ -9,7 +9,7 @@ import io.tidemark.wire.WireWriter;
  *
  * @param events a run of saved events, as on a feed
  * @param next where the copy stands once these have been taken
- * @param isLast the source had no other copy when it made this chunk
+ * @param isLast the source had no other wanted copy when it made this chunk
  */
 public record SnapshotChunk(SavedBatch events, SnapshotCursor next, boolean isLast) {
   public WireWriter writeTo(WireWriter out) {

@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * How far a {@link Snapshot} has been copied. The receiver keeps it, so a source keeps nothing
- * between two chunks, and any other source can go on from it.
+ * How far a {@link Snapshot} has been copied. Any source can go on from it.
  *
- * @param completeBeforeMicros the receiver has every copy with an earlier {@code earliest}
+ * @param completeBeforeMicros the receiver has every copy with an earlier {@code earliest}, but for
+ *     those that its feeds bring
  * @param windows what it has of the windows that end after that, by their starts
  */
 public record SnapshotCursor(long completeBeforeMicros, Map<Long, Copied> windows) {

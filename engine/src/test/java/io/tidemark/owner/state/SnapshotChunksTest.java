@@ -212,13 +212,15 @@ class SnapshotChunksTest {
         throws DamagedException {
       Optional<SnapshotChunk> chunk =
           new Snapshot(state, incarnation, cursor.completeBeforeMicros(), frontier)
-              .chunk(UNREAD, cursor, 100);
+              .chunk(UNREAD, cursor, Micros.NEVER, false, 100);
       chunk.ifPresent(one -> copied.addAll(one.events().toEvents()));
       return chunk;
     }
 
     SnapshotChunk largeChunk(SnapshotCursor cursor) throws DamagedException {
-      return new Snapshot(state, incarnation, 0, 0).chunk(UNREAD, cursor, 1 << 20).orElseThrow();
+      return new Snapshot(state, incarnation, 0, 0)
+          .chunk(UNREAD, cursor, Micros.NEVER, false, 1 << 20)
+          .orElseThrow();
     }
 
     Optional<Snapshot.Digest> digest(long from, long until) throws DamagedException {

@@ -1,0 +1,113 @@
+package io.tidemark.owner;
+
+import io.tidemark.host.Counter;
+import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
+import io.tidemark.owner.SnapshotMessages.ChunkCredit;
+import io.tidemark.owner.SnapshotMessages.ChunkRequest;
+import io.tidemark.owner.SnapshotMessages.Seam;
+import io.tidemark.owner.state.Snapshot;
+import io.tidemark.owner.state.SnapshotChunk;
+import io.tidemark.owner.state.SnapshotCursor;
+import io.tidemark.route.Feeds;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The receiving end of one source's chunks. They go to the shard in any order, but the cursor moves
+ * only over those that follow on from it. Credit keeps what is on its way and what waits for the
+ * shard within the shard's share of memory. Used on the node's loop.
+ */
+final class ChunkStream {
+  private static final int MAX_CHUNKS_ON_THE_WAY = 32;
+
+  private record Step(SnapshotCursor next, boolean isLast) {}
+
+  final int source;
+  final long id;
+
+  private final Host host;
+  private final ShardHandle shard;
+  private final Seam seam;
+  private final int chunkBytes;
+
+  /** The chunks that have overtaken another, by where they begin. */
+  private final Map<SnapshotCursor, Step> early = new HashMap<>();
+
+  private SnapshotCursor cursor;
+  private long allowed;
+  private long passed;
+  private long activeAtMicros;
+  private boolean hasEnded;
+
+  /** Nothing is sent before the first {@link #giveCredit}. */
+  ChunkStream(Host host, ShardHandle shard, int source, SnapshotCursor from, Seam seam) {
+    this.host = host;
+    this.shard = shard;
+    this.source = source;
+    this.seam = seam;
+    id = host.random().nextLong();
+    chunkBytes = (int) Math.max(1, Math.min(SnapshotMessages.chunkBytes(host), shareBytes() / 2));
+    cursor = from;
+  }
+
+  /**
+   * All of a node's partitions may be copied at once, and from one source. The feeds stop when the
+   * shard's queue is full, so the copy leaves them some of it.
+   */
+  private long shareBytes() {
+    return shard.context.memory.evenShareOf(
+        Math.min(
+            Feeds.queueLimitBytes(host) * 3 / 4,
+            host.memory().ceilingBytes(MemoryBudget.Use.LINKS) / 2));
+  }
+
+  void giveCredit() {
+    long roomBytes = shareBytes() - shard.backlogBytes();
+    if (hasEnded || roomBytes < 0 || shard.isBehindWithSpills()) {
+      return;
+    }
+    long fitting = roomBytes / Math.max(chunkBytes, Snapshot.MIN_BLOCK_BYTES);
+    long wanted = passed + Math.max(1, Math.min(MAX_CHUNKS_ON_THE_WAY, fitting));
+    if (wanted <= allowed) {
+      return;
+    }
+    activeAtMicros = allowed == passed ? host.loop().nowMicros() : activeAtMicros;
+    host.network()
+        .send(
+            source,
+            allowed == 0
+                ? new ChunkRequest(
+                        id, cursor, seam.untilMicros(), seam.incarnation(), chunkBytes, wanted)
+                    .toMessage(shard.partition())
+                : new ChunkCredit(id, wanted).toMessage(shard.partition()));
+    allowed = wanted;
+  }
+
+  /** Gathers its events for the shard. The caller passes them on. */
+  void take(SnapshotCursor after, SnapshotChunk chunk) {
+    activeAtMicros = host.loop().nowMicros();
+    host.counters().add(Counter.SNAPSHOT_BYTES_COPIED, chunk.events().sizeBytes());
+    shard.gather(chunk.events());
+    early.put(after, new Step(chunk.next(), chunk.isLast()));
+    for (Step step = early.remove(cursor); step != null; step = early.remove(cursor)) {
+      cursor = step.next();
+      hasEnded |= step.isLast();
+      passed++;
+    }
+  }
+
+  SnapshotCursor cursor() {
+    return cursor;
+  }
+
+  /** Whether the source has sent all that it can for now. */
+  boolean hasEnded() {
+    return hasEnded;
+  }
+
+  /** Whether the source owes a chunk, and has since before that time. */
+  boolean isSilentSince(long timeMicros) {
+    return passed < allowed && activeAtMicros < timeMicros;
+  }
+}
