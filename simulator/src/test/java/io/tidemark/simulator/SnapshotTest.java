@@ -19,7 +19,6 @@ import io.tidemark.simulator.client.QueryClient;
 import io.tidemark.simulator.client.SimulatedProducer;
 import io.tidemark.simulator.fault.RandomDraws;
 import io.tidemark.simulator.fault.WrongDigests;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
@@ -68,7 +67,7 @@ class SnapshotTest {
   private int[] owners;
 
   @Test
-  void aStandInAndThenTheReturningOwnerStartFromSnapshots() {
+  void aStandInCopiesNothingAndTheReturningOwnerStartsFromSnapshots() {
     boot(6, Map.of());
     world.runFor(25 * SECOND);
     long rereads = count(Counter.FEED_REREADS);
@@ -77,7 +76,7 @@ class SnapshotTest {
     int[] standIns =
         IntStream.of(simulatedCluster.computing(PARTITION)).filter(n -> !owns(n)).toArray();
     assertThat(standIns).hasSize(1);
-    assertThat(count(standIns[0], Counter.SNAPSHOT_BYTES_COPIED)).isPositive();
+    assertThat(count(standIns[0], Counter.SNAPSHOT_BYTES_COPIED)).isZero();
     assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
 
     assertThat(microsToRestart(owners[0])).isLessThan(3 * SECOND);
@@ -90,6 +89,8 @@ class SnapshotTest {
   void aStandInGivesASnapshotOfTheEventsThatItReadOnlyForTheirIds() {
     boot(6, Map.of("horizon", "10s"));
     world.runFor(50 * SECOND);
+    // The stand-in then knows of only one owner, and copies.
+    world.network().drop((from, to, message) -> from == owners[1] && isArchiveMessage(message));
     world.machine(owners[0]).crash();
     world.runFor(8 * SECOND);
     int standIn =
@@ -262,9 +263,10 @@ class SnapshotTest {
     long shortMicros = microsToRestartInStall(3 * SECOND);
     long longMicros = microsToRestartInStall(50 * SECOND);
 
-    KnownBug.expectFailure(
-        "restart-in-a-stall-reads-the-backlog",
-        () -> assertThat(longMicros).isLessThan(shortMicros + SECOND / 2));
+    assertThat(longMicros).isLessThan(shortMicros + SECOND / 2);
+    assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED)).as("the backlog comes later").isZero();
+    assertThat(simulatedCluster.isWhole()).isFalse();
+    assertThat(world.runUntil(() -> count(owners[0], Counter.SNAPSHOTS_INSTALLED) > 0, 5 * SECOND)).isTrue();
   }
 
   /** Small chunks stand for a heavy load. */
@@ -341,7 +343,7 @@ class SnapshotTest {
   }
 
   @Test
-  void aCopyThatCannotKeepUpWithItsPartitionGivesWayToTheLanes() {
+  void aCopyEndsHoweverSmallItsChunksAre() {
     boot(3, Map.of("away_after", "30s", "window", "100ms", "partitions", "1"), 10 * Micros.MILLI);
     world.runFor(5 * SECOND);
     loseArchives(owners[0]);
@@ -350,7 +352,7 @@ class SnapshotTest {
 
     assertThat(microsToRestart(owners[0])).isLessThan(10 * SECOND);
     assertThat(count(owners[0], Counter.SNAPSHOT_BYTES_COPIED)).isPositive();
-    assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED)).isZero();
+    assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED)).isOne();
     world.network().heal();
     checkResults();
   }
@@ -382,14 +384,14 @@ class SnapshotTest {
     world.machine(owners[0]).start();
     world.runFor(15 * SECOND);
 
-    assertThat(sizes).as("too slow, so soon given up").hasSizeBetween(2, 8);
+    assertThat(sizes).hasSizeGreaterThan(1);
     assertThat(sizes).allMatch(size -> size < linkBytes);
     world.network().heal();
     checkResults();
   }
 
   @Test
-  void aSourceSendsNoChunkThatWouldComeTooLateToBeTaken() {
+  void theFirstChunkOfASlowSourceIsTaken() {
     boot(6, Map.of("away_after", "30s"));
     world.runFor(10 * SECOND);
     loseArchives(owners[0]);

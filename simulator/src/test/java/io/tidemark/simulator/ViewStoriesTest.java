@@ -28,6 +28,7 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Stamp;
 import io.tidemark.views.AlertScreen;
 import io.tidemark.views.sql.SqlChange;
+import io.tidemark.time.Cancellable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -154,6 +155,26 @@ class ViewStoriesTest {
 
     assertThat(eventsRead(0) + eventsRead(1) + eventsRead(2)).isEqualTo(readByOthers);
     checkPresentAt(1, view);
+  }
+
+  @Test
+  void aViewTakesNothingFromAnOwnerWhoseGapIsStillOpen() {
+    ViewOutline view = create("across", 20, DEVICE, KEY, 6);
+    List<AlertSubscriber> subscribers = List.of(follow(view, 0), follow(view, 2));
+    send(10, 100, 200);
+    world.machine(1).crash();
+    send(3, 100, 200);
+    Cancellable slow = GapCopyTest.copySlowly(world, 1);
+    world.machine(1).start();
+    send(4, 100, 200);
+    assertThat(nodes.status(1).ownerCaughtUp()).isFalse();
+    slow.cancel();
+    send(10, 100, 200);
+    story.awaitWhole();
+    world.runFor(3 * SECOND);
+
+    checkPresentAt(1, view);
+    end(subscribers, 200);
   }
 
   @Test

@@ -1,0 +1,296 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
+import io.tidemark.host.Counter;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.host.SizeLimit;
+import io.tidemark.query.Answer;
+import io.tidemark.query.Query;
+import io.tidemark.result.Result;
+import io.tidemark.result.Status;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * An owner listens to the present while it copies a gap, and answers only for windows that it has in
+ * full. Wherever the seam falls, pairs and repeats lie across it.
+ */
+@Tag("slow")
+@Execution(ExecutionMode.CONCURRENT)
+class GapCopyTest {
+  /** Places among the messages of {@link MessageTopic#ARCHIVE}. */
+  private static final int CHUNK = 3;
+
+  private static final int CREDIT = 6;
+
+  private static final String KEY = "shop";
+  private static final long EVERY_MICROS = 9 * MILLI;
+  private static final int REPEATED_AFTER = 700;
+
+  private final LossStory story = new LossStory(6, "10s");
+  private final World world = story.world;
+  private final SimulatedCluster nodes = story.nodes;
+  private final int partition = world.layout().partitionOf(KEY);
+  private final List<Integer> owners = story.owners(KEY);
+  private final int victim = owners.get(0);
+  private final Cancellable traffic = world.loop().every(EVERY_MICROS, this::send);
+  private int sent;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noWindowIsAnsweredBeforeItsGapIsFilled(boolean isHeld) {
+    world.runFor(3 * SECOND);
+    long first = world.layout().settings().windowOf(world.nowMicros());
+    Cancellable hold = isHeld ? holdBy(4 * SECOND) : Cancellable.NOTHING;
+    world.machine(victim).crash();
+    world.runFor(2 * SECOND);
+    String inGap = "a" + sent;
+    world.runFor(4 * SECOND);
+    Cancellable slow = copySlowly(world, victim);
+    world.machine(victim).start();
+    world.runFor(2 * SECOND);
+
+    List<Answer> answers = new ArrayList<>();
+    for (int tenth = 0; tenth < 40; tenth++) {
+      for (long window = first; window < world.nowMicros(); window += SECOND) {
+        ask(new Query.KeyResult(partition, KEY, window), answers);
+      }
+      ask(new Query.FindEvent(partition, KEY, Kind.AUTHORIZATION, inGap, null), answers);
+      world.runFor(100 * MILLI);
+    }
+
+    assertThat(count(victim, Counter.EVENT_BYTES_COMPUTED))
+        .as("it listens meanwhile")
+        .isGreaterThan(2 * count(victim, Counter.SNAPSHOT_BYTES_COPIED));
+    assertThat(nodes.status(victim).ownerCaughtUp()).isFalse();
+    assertThat(answers).isNotEmpty().noneMatch(Answer.NotFound.class::isInstance);
+    assertThat(answers)
+        .filteredOn(Answer.OneResult.class::isInstance)
+        .allMatch(one -> ((Answer.OneResult) one).result().totalsStatus() == Status.FINAL);
+
+    slow.cancel();
+    awaitSnapshots();
+    hold.cancel();
+    assertThat(count(victim, Counter.DIGEST_MISMATCHES)).isZero();
+    end(victim, first);
+  }
+
+  @Test
+  void aCopyThatCrawlsIsDroppedOnceTheFeedsHaveBroughtTwoHorizons() {
+    world.runFor(3 * SECOND);
+    long first = world.layout().settings().windowOf(world.nowMicros());
+    world.machine(victim).crash();
+    world.runFor(15 * SECOND);
+    copySlowly(world, victim);
+    world.machine(victim).start();
+
+    // Its lanes and relays stay with others for as long.
+    world.runFor(22 * SECOND);
+    assertThat(nodes.status(victim).ownerCaughtUp()).isFalse();
+    assertThat(nodes.isWhole()).isFalse();
+    long rereads = nodes.count(all -> all.get(Counter.FEED_REREADS));
+
+    assertThat(world.runUntil(() -> nodes.status(victim).ownerCaughtUp(), 20 * SECOND)).isTrue();
+    assertThat(nodes.count(all -> all.get(Counter.FEED_REREADS))).isEqualTo(rereads);
+    assertThat(count(victim, Counter.SNAPSHOTS_INSTALLED)).isLessThan(partitionsOf(victim));
+    end(victim, first);
+  }
+
+  @Test
+  void lostChunksAreAskedForAgain() {
+    world.runFor(3 * SECOND);
+    long first = world.layout().settings().windowOf(world.nowMicros());
+    world.machine(victim).crash();
+    world.runFor(6 * SECOND);
+    world.machine(victim).setTuning(size -> size == SizeLimit.SNAPSHOT_CHUNK_BYTES ? 4 : size.usual());
+    int[] chunks = {0};
+    world.network().drop((from, to, message) -> is(CHUNK, message) && message[2] == partition && ++chunks[0] == 2);
+    world.machine(victim).start();
+
+    awaitSnapshots();
+    assertThat(chunks[0]).isGreaterThan(6);
+    end(victim, first);
+  }
+
+  /** Only the node that named the seam is sure to have all that the feeds leave out. */
+  @Test
+  void aBacklogWhoseSourceFallsSilentUnderAHoldIsReadFromTheLanes() {
+    world.runFor(3 * SECOND);
+    long first = world.layout().settings().windowOf(world.nowMicros());
+    Cancellable hold = holdBy(9 * SECOND);
+    world.runFor(8 * SECOND);
+    world.machine(victim).crash();
+    int[] source = {-1};
+    world
+        .network()
+        .drop(
+            (from, to, message) -> {
+              boolean isChunk = to == victim && is(CHUNK, message) && message[2] == partition;
+              source[0] = isChunk && source[0] < 0 ? from : source[0];
+              return isChunk && from == source[0];
+            });
+    world.machine(victim).start();
+    world.runFor(20 * SECOND);
+
+    assertThat(story.ask(victim, new Query.KeyResult(partition, KEY, world.layout().settings().windowOf(world.nowMicros()) - SECOND)))
+        .isInstanceOf(Answer.OneResult.class);
+    hold.cancel();
+    end(victim, first);
+  }
+
+  @Test
+  void aStandInOnlyListensWhileTwoOwnersGiveFinals() {
+    int standIn = awaitStandIn();
+    world.runFor(15 * SECOND);
+    assertThat(givesTotals(standIn)).isFalse();
+
+    world.runFor(18 * SECOND);
+    assertThat(givesTotals(standIn)).isTrue();
+    assertThat(nodes.count(all -> all.get(Counter.SNAPSHOT_BYTES_COPIED))).isZero();
+    long first = world.layout().settings().windowOf(world.nowMicros());
+    world.runFor(3 * SECOND);
+    assertSameFinals(standIn, first);
+    world.machine(victim).start();
+    end(victim, first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 0})
+  void aStandInStopsWaitingWhenFewerOwnersAreLeft(int left) {
+    int standIn = awaitStandIn();
+    long first = world.layout().settings().windowOf(world.nowMicros());
+    // Their lanes keep their majorities.
+    List<Integer> silent = owners.subList(1, 3 - left);
+    world.network().drop((from, to, message) -> silent.contains(from) && message[0] == MessageTopic.ARCHIVE.code());
+    world.runFor(8 * SECOND);
+
+    assertThat(givesTotals(standIn)).isTrue();
+    assertThat(count(standIn, Counter.SNAPSHOT_BYTES_COPIED) > 0).isEqualTo(left > 0);
+    assertSameFinals(standIn, first);
+    world.machine(victim).start();
+    end(victim, first);
+  }
+
+  /** Each stream of that node's next start brings one small chunk, and then falls silent. */
+  static Cancellable copySlowly(World world, int node) {
+    world
+        .machine(node)
+        .setTuning(
+            size ->
+                switch (size) {
+                  case SNAPSHOT_CHUNK_BYTES -> 4;
+                  case FEED_MEMORY_BYTES -> 64 << 10;
+                  default -> size.usual();
+                });
+    return world.network().drop((from, to, message) -> from == node && is(CREDIT, message));
+  }
+
+  private static boolean is(int kind, byte[] message) {
+    return message[0] == MessageTopic.ARCHIVE.code() && message[1] == kind;
+  }
+
+  private int awaitStandIn() {
+    world.runFor(15 * SECOND);
+    world.machine(victim).crash();
+    world.runFor(world.layout().settings().awayAfterMicros() + 2 * SECOND);
+    return IntStream.of(nodes.computing(partition))
+        .filter(node -> !owners.contains(node))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private void awaitSnapshots() {
+    assertThat(
+            world.runUntil(
+                () -> count(victim, Counter.SNAPSHOTS_INSTALLED) == partitionsOf(victim),
+                15 * SECOND))
+        .isTrue();
+  }
+
+  private boolean givesTotals(int node) {
+    long window = world.layout().settings().windowOf(world.nowMicros()) - SECOND;
+    return story.ask(node, new Query.KeyResult(partition, KEY, window)) instanceof Answer.OneResult;
+  }
+
+  /** Keeps the frontier so far behind, once that time has passed. */
+  private Cancellable holdBy(long micros) {
+    long from = world.nowMicros();
+    int holder = owners.get(1);
+    Runnable hold =
+        () ->
+            nodes.call(
+                holder,
+                node -> node.hold("kafka", Math.max(from, world.nowMicros() - micros), "token"));
+    hold.run();
+    Cancellable renewing = world.loop().every(SECOND / 2, hold);
+    return () -> {
+      renewing.cancel();
+      nodes.call(holder, node -> node.liftHold("kafka", "token"));
+    };
+  }
+
+  private void send() {
+    long now = world.nowMicros();
+    int number = sent++;
+    List<Event> batch = new ArrayList<>();
+    batch.add(Event.authorization("a" + number, KEY, number).withSent(now));
+    batch.add(Event.signal("s" + number, KEY).withSent(now));
+    if (number >= REPEATED_AFTER && number % 4 == 0) {
+      int earlier = number - REPEATED_AFTER;
+      batch.add(Event.authorization("a" + earlier, KEY, earlier).withSent(now - REPEATED_AFTER * EVERY_MICROS));
+    }
+    int node = number % nodes.size();
+    nodes.submit(node == victim ? owners.get(1) : node, batch, receipts -> {});
+  }
+
+  private void ask(Query query, List<Answer> answers) {
+    nodes.querySender(victim).ask(victim, query, 0, answers::add);
+  }
+
+  private void assertSameFinals(int node, long firstWindow) {
+    for (long window = firstWindow, end = world.nowMicros() - 3 * SECOND; window < end; window += SECOND) {
+      Result result = resultAt(node, window);
+      assertThat(result.pairsStatus()).isEqualTo(Status.FINAL);
+      assertThat(result.totals().count()).isPositive();
+      assertThat(result).isEqualTo(resultAt(owners.get(2), window));
+    }
+  }
+
+  private Result resultAt(int node, long window) {
+    Answer answer = story.ask(node, new Query.KeyResult(partition, KEY, window));
+    assertThat(answer).isInstanceOf(Answer.OneResult.class);
+    return ((Answer.OneResult) answer).result();
+  }
+
+  private void end(int node, long firstWindow) {
+    world.network().heal();
+    story.awaitWhole();
+    world.runFor(3 * SECOND);
+    assertSameFinals(node, firstWindow);
+    traffic.cancel();
+    story.end();
+  }
+
+  private long partitionsOf(int node) {
+    return world.layout().partitionsOf(node).length;
+  }
+
+  private long count(int node, Counter counter) {
+    return world.machine(node).host().counters().get(counter);
+  }
+}
