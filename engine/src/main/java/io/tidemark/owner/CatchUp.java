@@ -125,7 +125,7 @@ final class CatchUp {
       return;
     }
     hasOpenedShards = true;
-    if (group.shards().stream().allMatch(shard -> Listening.suits(group, others, shard))) {
+    if (Listening.suits(group, others)) {
       listening = new Listening(group, others, group.presentMicros());
     } else {
       group.shards().forEach(group::openFromArchive);

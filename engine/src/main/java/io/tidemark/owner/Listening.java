@@ -1,7 +1,8 @@
 package io.tidemark.owner;
 
+import io.tidemark.history.Catalog;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.owner.archive.InfluenceBounds;
-import io.tidemark.owner.state.ShardContext;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.time.Micros;
 import org.slf4j.Logger;
@@ -9,8 +10,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The catch-up of a stand-in that has nothing, while two other owners give finals. It copies no
- * snapshot, which would burden the nodes that carry the failure, and only listens to the present.
- * After two horizons it has all that a window needs. Used on the node's loop.
+ * large snapshot, which would burden the nodes that carry the failure, and only listens to the
+ * present. After two horizons it has all that a window needs. Used on the node's loop.
  */
 final class Listening {
   private static final Logger LOG = LoggerFactory.getLogger(Listening.class);
@@ -46,16 +47,25 @@ final class Listening {
         firstWindow);
   }
 
-  /** Whether it is enough for a shard. With long windows it would take far over two horizons. */
-  static boolean suits(PartitionGroup group, OtherOwners others, ShardHandle shard) {
-    ShardContext context = shard.context;
-    long neededFromMicros =
-        group.neededFrom(shard) - new InfluenceBounds(group.settings).warmUpMicros();
+  /**
+   * A small copy hurts nobody, and gives this node's region its finals far sooner. With long
+   * windows, listening would take far over two horizons. See
+   * journal/listening-while-catching-up.md.
+   */
+  static boolean suits(PartitionGroup group, OtherOwners others) {
+    long copyBytes = group.partitions().stream().mapToLong(others::snapshotBytes).sum();
     return !group.isNeededForReady()
+        && copyBytes > group.host.tuning().get(SizeLimit.STAND_IN_COPY_BYTES)
         && group.settings.windowMicros() <= group.settings.horizonMicros()
-        && others.canDoWithoutThisNode(shard.partition())
-        && context.catalog.isLoaded()
-        && context.catalog.coverage().end().position() < neededFromMicros;
+        && group.partitions().stream().allMatch(others::canDoWithoutThisNode)
+        && group.shards().stream().allMatch(shard -> hasNothing(group, shard));
+  }
+
+  private static boolean hasNothing(PartitionGroup group, ShardHandle shard) {
+    Catalog archive = shard.context.catalog;
+    long warmUpMicros = new InfluenceBounds(group.settings).warmUpMicros();
+    return archive.isLoaded()
+        && archive.coverage().end().position() < group.neededFrom(shard) - warmUpMicros;
   }
 
   FeedPosition position() {

@@ -38,16 +38,18 @@ final class OtherOwners {
    *
    * @param storedBeforeMicros all earlier windows are synced in its archive, or in some other
    *     node's
+   * @param snapshotBytes about what a node that has nothing would copy
    */
-  record OwnerStatus(boolean caughtUp, long frontier, long storedBeforeMicros) {
-    static final OwnerStatus STARTING = new OwnerStatus(false, Micros.BEGINNING, Micros.BEGINNING);
+  record OwnerStatus(boolean caughtUp, long frontier, long storedBeforeMicros, long snapshotBytes) {
+    static final OwnerStatus STARTING =
+        new OwnerStatus(false, Micros.BEGINNING, Micros.BEGINNING, 0);
 
     WireWriter writeTo(WireWriter out) {
-      return out.bool(caughtUp).int64(frontier).int64(storedBeforeMicros);
+      return out.bool(caughtUp).int64(frontier).int64(storedBeforeMicros).varint(snapshotBytes);
     }
 
     static OwnerStatus read(WireReader in) {
-      return new OwnerStatus(in.bool(), Micros.read(in), Micros.read(in));
+      return new OwnerStatus(in.bool(), Micros.read(in), Micros.read(in), in.varint());
     }
   }
 
@@ -152,19 +154,23 @@ final class OtherOwners {
 
   /** The highest frontier of another node that gives the partition's finals. */
   long frontier(int partition) {
-    return highestMicros(partition, OwnerStatus::frontier);
+    return highest(partition, OwnerStatus::frontier);
   }
 
   /** Some node has stored each of the partition's windows before this. */
   long storedBefore(int partition) {
-    return highestMicros(partition, OwnerStatus::storedBeforeMicros);
+    return highest(partition, OwnerStatus::storedBeforeMicros);
   }
 
-  private long highestMicros(int partition, ToLongFunction<OwnerStatus> time) {
+  long snapshotBytes(int partition) {
+    return Math.max(0, highest(partition, OwnerStatus::snapshotBytes));
+  }
+
+  private long highest(int partition, ToLongFunction<OwnerStatus> value) {
     return heard.getOrDefault(partition, Map.of()).values().stream()
         .map(Heard::standing)
         .filter(OwnerStatus::caughtUp)
-        .mapToLong(time)
+        .mapToLong(value)
         .max()
         .orElse(Micros.BEGINNING);
   }

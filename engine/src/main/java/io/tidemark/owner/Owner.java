@@ -522,7 +522,8 @@ public final class Owner {
     return new OtherOwners.OwnerStatus(
         group.caughtUp(),
         group.frontier().micros(),
-        group.shard(partition).report().syncedBeforeMicros());
+        group.shard(partition).report().syncedBeforeMicros(),
+        group.shard(partition).recentBytes());
   }
 
   /** Empty if this node does not compute the partition. */

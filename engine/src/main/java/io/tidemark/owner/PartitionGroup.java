@@ -327,6 +327,10 @@ final class PartitionGroup extends ShardGroup {
   }
 
   void everySecond() {
+    shards()
+        .forEach(
+            shard ->
+                shard.ageRecentBytes(influence.warmUpMicros() + influence.storePeriodMicros()));
     noteWhatIsOwed();
     stoodStill = frontier().equals(frontierLastSecond);
     frontierLastSecond = frontier();

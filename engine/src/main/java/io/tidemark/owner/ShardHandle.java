@@ -71,6 +71,7 @@ final class ShardHandle {
   private List<SavedBatch> gathered = new ArrayList<>();
   private Shard.ShardStatus report = Shard.ShardStatus.NONE;
   private OptionalLong openedFrom = OptionalLong.empty();
+  private long recentBytes;
   private long heldAtMicros = Micros.NEVER;
 
   private Optional<Range> unstoredTimes = Optional.empty();
@@ -119,12 +120,23 @@ final class ShardHandle {
     return heldAtMicros;
   }
 
+  /** What it has been given, of which older events count less. */
+  long recentBytes() {
+    return recentBytes;
+  }
+
+  /** Called once in a second. At an even rate, {@link #recentBytes} is then that of this time. */
+  void ageRecentBytes(long overMicros) {
+    recentBytes -= recentBytes / Math.max(1, overMicros / Micros.SECOND);
+  }
+
   void moveTo(ShardGroup other) {
     shardGroup = other;
   }
 
   void gather(SavedBatch run) {
     gathered.add(run);
+    recentBytes += run.sizeBytes();
     untakenBytes.addAndGet(run.sizeBytes());
   }
 

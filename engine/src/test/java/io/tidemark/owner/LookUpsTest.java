@@ -116,7 +116,8 @@ class LookUpsTest {
     var losses =
         new AcceptedLosses(
             IncompleteWindows.inAllPartitions(later, later), Ranges.of(ms(from), ms(until)));
-    ((PartitionGroup) fixture.feed().sink).tellAll(shard -> shard.allowFor(losses, Micros.BEGINNING));
+    ((PartitionGroup) fixture.feed().sink)
+        .tellAll(shard -> shard.allowFor(losses, Micros.BEGINNING));
     fixture.settle(ms(copiesAt[copiesAt.length - 1] + 4000));
     return fixture;
   }

@@ -188,7 +188,8 @@ class ManyOpenWindowsTest {
     List<Optional<?>> digests = new ArrayList<>();
     shard(fixture)
         .readDigest(
-            ms(0), Micros.NEVER,
+            ms(0),
+            Micros.NEVER,
             (snapshot, archive) -> snapshot.digestOfAll(archive, ms(0), ms(3_000), 7),
             digests::add);
     fixture.world.runFor(5 * Micros.SECOND);

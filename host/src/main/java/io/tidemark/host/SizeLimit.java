@@ -48,7 +48,7 @@ public enum SizeLimit {
   ARCHIVE_WRITE_BYTES(200 << 10, 1),
   /** A segment of an archive is closed at this size, if not earlier. */
   ARCHIVE_SEGMENT_BYTES(64 << 20, 4 << 10),
-  /** How much of a snapshot is copied in one message. */
+  /** How much of a snapshot is copied in one message. A stream has chunks of a quarter of this. */
   SNAPSHOT_CHUNK_BYTES(1 << 20, 4 << 10),
   /** An owner that is catching up lets others on its thread have a turn after this much. */
   CATCH_UP_SLICE_BYTES(256 << 10, 1),
@@ -67,6 +67,8 @@ public enum SizeLimit {
    */
   JOURNAL_OVERRUN_BYTES(128 << 20),
 
+  /** While two owners give finals, a stand-in listens rather than copy more than this. */
+  STAND_IN_COPY_BYTES(32 << 20),
   /** A lane's copy remembers where this many terms end, and more while a holder lacks entries. */
   REMEMBERED_TERMS(256),
   /** A page of pairs ends early once so many events may have been looked at for it. */

@@ -263,6 +263,10 @@ final class SeedRun {
     recoveryReader.ifPresent(
         reader ->
             sizes.put(SizeLimit.SNAPSHOT_CHUNK_BYTES, SizeLimit.SNAPSHOT_CHUNK_BYTES.least()));
+    if (seed % 3 == 0) {
+      // Stand-ins then only listen, as under a heavy load.
+      sizes.put(SizeLimit.STAND_IN_COPY_BYTES, 1);
+    }
     cold.map(ColdStoreRun::sizes).ifPresent(sizes::putAll);
     overload.map(OverloadFault::sizes).ifPresent(sizes::putAll);
     viewUsers.map(ViewUsers::sizes).ifPresent(sizes::putAll);

@@ -27,8 +27,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * An owner listens to the present while it copies a gap, and answers only for windows that it has in
- * full. Wherever the seam falls, pairs and repeats lie across it.
+ * An owner listens to the present while it copies a gap, and answers only for windows that it has
+ * in full. Wherever the seam falls, pairs and repeats lie across it.
  */
 @Tag("slow")
 @Execution(ExecutionMode.CONCURRENT)
@@ -117,9 +117,15 @@ class GapCopyTest {
     long first = world.layout().settings().windowOf(world.nowMicros());
     world.machine(victim).crash();
     world.runFor(6 * SECOND);
-    world.machine(victim).setTuning(size -> size == SizeLimit.SNAPSHOT_CHUNK_BYTES ? 4 : size.usual());
+    world
+        .machine(victim)
+        .setTuning(size -> size == SizeLimit.SNAPSHOT_CHUNK_BYTES ? 4 : size.usual());
     int[] chunks = {0};
-    world.network().drop((from, to, message) -> is(CHUNK, message) && message[2] == partition && ++chunks[0] == 2);
+    world
+        .network()
+        .drop(
+            (from, to, message) ->
+                is(CHUNK, message) && message[2] == partition && ++chunks[0] == 2);
     world.machine(victim).start();
 
     awaitSnapshots();
@@ -147,7 +153,13 @@ class GapCopyTest {
     world.machine(victim).start();
     world.runFor(20 * SECOND);
 
-    assertThat(story.ask(victim, new Query.KeyResult(partition, KEY, world.layout().settings().windowOf(world.nowMicros()) - SECOND)))
+    assertThat(
+            story.ask(
+                victim,
+                new Query.KeyResult(
+                    partition,
+                    KEY,
+                    world.layout().settings().windowOf(world.nowMicros()) - SECOND)))
         .isInstanceOf(Answer.OneResult.class);
     hold.cancel();
     end(victim, first);
@@ -176,7 +188,11 @@ class GapCopyTest {
     long first = world.layout().settings().windowOf(world.nowMicros());
     // Their lanes keep their majorities.
     List<Integer> silent = owners.subList(1, 3 - left);
-    world.network().drop((from, to, message) -> silent.contains(from) && message[0] == MessageTopic.ARCHIVE.code());
+    world
+        .network()
+        .drop(
+            (from, to, message) ->
+                silent.contains(from) && message[0] == MessageTopic.ARCHIVE.code());
     world.runFor(8 * SECOND);
 
     assertThat(givesTotals(standIn)).isTrue();
@@ -205,6 +221,12 @@ class GapCopyTest {
   }
 
   private int awaitStandIn() {
+    world
+        .machines()
+        .forEach(
+            machine ->
+                machine.setTuning(
+                    size -> size == SizeLimit.STAND_IN_COPY_BYTES ? 10_000 : size.usual()));
     world.runFor(15 * SECOND);
     world.machine(victim).crash();
     world.runFor(world.layout().settings().awayAfterMicros() + 2 * SECOND);
@@ -252,7 +274,9 @@ class GapCopyTest {
     batch.add(Event.signal("s" + number, KEY).withSent(now));
     if (number >= REPEATED_AFTER && number % 4 == 0) {
       int earlier = number - REPEATED_AFTER;
-      batch.add(Event.authorization("a" + earlier, KEY, earlier).withSent(now - REPEATED_AFTER * EVERY_MICROS));
+      batch.add(
+          Event.authorization("a" + earlier, KEY, earlier)
+              .withSent(now - REPEATED_AFTER * EVERY_MICROS));
     }
     int node = number % nodes.size();
     nodes.submit(node == victim ? owners.get(1) : node, batch, receipts -> {});
@@ -263,7 +287,9 @@ class GapCopyTest {
   }
 
   private void assertSameFinals(int node, long firstWindow) {
-    for (long window = firstWindow, end = world.nowMicros() - 3 * SECOND; window < end; window += SECOND) {
+    for (long window = firstWindow, end = world.nowMicros() - 3 * SECOND;
+        window < end;
+        window += SECOND) {
       Result result = resultAt(node, window);
       assertThat(result.pairsStatus()).isEqualTo(Status.FINAL);
       assertThat(result.totals().count()).isPositive();

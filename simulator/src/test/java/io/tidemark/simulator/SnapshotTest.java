@@ -67,7 +67,7 @@ class SnapshotTest {
   private int[] owners;
 
   @Test
-  void aStandInCopiesNothingAndTheReturningOwnerStartsFromSnapshots() {
+  void aStandInAndThenTheReturningOwnerStartFromSnapshots() {
     boot(6, Map.of());
     world.runFor(25 * SECOND);
     long rereads = count(Counter.FEED_REREADS);
@@ -76,7 +76,7 @@ class SnapshotTest {
     int[] standIns =
         IntStream.of(simulatedCluster.computing(PARTITION)).filter(n -> !owns(n)).toArray();
     assertThat(standIns).hasSize(1);
-    assertThat(count(standIns[0], Counter.SNAPSHOT_BYTES_COPIED)).isZero();
+    assertThat(count(standIns[0], Counter.SNAPSHOT_BYTES_COPIED)).isPositive();
     assertThat(count(Counter.FEED_REREADS)).isEqualTo(rereads);
 
     assertThat(microsToRestart(owners[0])).isLessThan(3 * SECOND);
@@ -89,8 +89,6 @@ class SnapshotTest {
   void aStandInGivesASnapshotOfTheEventsThatItReadOnlyForTheirIds() {
     boot(6, Map.of("horizon", "10s"));
     world.runFor(50 * SECOND);
-    // The stand-in then knows of only one owner, and copies.
-    world.network().drop((from, to, message) -> from == owners[1] && isArchiveMessage(message));
     world.machine(owners[0]).crash();
     world.runFor(8 * SECOND);
     int standIn =
@@ -264,9 +262,12 @@ class SnapshotTest {
     long longMicros = microsToRestartInStall(50 * SECOND);
 
     assertThat(longMicros).isLessThan(shortMicros + SECOND / 2);
-    assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED)).as("the backlog comes later").isZero();
+    assertThat(count(owners[0], Counter.SNAPSHOTS_INSTALLED))
+        .as("the backlog comes later")
+        .isZero();
     assertThat(simulatedCluster.isWhole()).isFalse();
-    assertThat(world.runUntil(() -> count(owners[0], Counter.SNAPSHOTS_INSTALLED) > 0, 5 * SECOND)).isTrue();
+    assertThat(world.runUntil(() -> count(owners[0], Counter.SNAPSHOTS_INSTALLED) > 0, 5 * SECOND))
+        .isTrue();
   }
 
   /** Small chunks stand for a heavy load. */

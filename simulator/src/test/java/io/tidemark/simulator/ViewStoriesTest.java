@@ -28,7 +28,6 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Stamp;
 import io.tidemark.views.AlertScreen;
 import io.tidemark.views.sql.SqlChange;
-import io.tidemark.time.Cancellable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
