@@ -263,8 +263,8 @@ final class SeedRun {
     recoveryReader.ifPresent(
         reader ->
             sizes.put(SizeLimit.SNAPSHOT_CHUNK_BYTES, SizeLimit.SNAPSHOT_CHUNK_BYTES.least()));
-    if (seed % 3 == 0) {
-      // Stand-ins then only listen, as under a heavy load.
+    if (!sizes.isEmpty()) {
+      // Small sizes stand for a heavy load, under which stand-ins only listen.
       sizes.put(SizeLimit.STAND_IN_COPY_BYTES, 1);
     }
     cold.map(ColdStoreRun::sizes).ifPresent(sizes::putAll);
