@@ -85,6 +85,11 @@ final class CatchUp {
     return Optional.ofNullable(fetches.get(partition));
   }
 
+  /** Whether the feeds have gone back for a gap that no node gave. */
+  boolean replays() {
+    return !replayed.isEmpty();
+  }
+
   boolean onlyListens() {
     return listening != null;
   }
@@ -96,7 +101,7 @@ final class CatchUp {
   boolean lacksOnlyBacklog() {
     return group.feeds().isPresent()
         && listening == null
-        && replayed.isEmpty()
+        && !replays()
         && group.shards().stream().allMatch(this::hasAllFinals)
         && fetches.values().stream()
             .anyMatch(fetch -> fetch.isSeamHeldBackBy(group.settings.paced(HELD_BACK_MICROS)));

@@ -124,7 +124,8 @@ final class PartitionGroup extends ShardGroup {
   }
 
   private boolean mayTakeSnapshot() {
-    return host.loop().nowMicros() >= snapshotDueAtMicros;
+    return host.loop().nowMicros() >= snapshotDueAtMicros
+        && catchUp.filter(CatchUp::replays).isEmpty();
   }
 
   @Override
@@ -303,7 +304,7 @@ final class PartitionGroup extends ShardGroup {
 
   /** The partition's fetch, while it is copying a snapshot. */
   Optional<SnapshotFetch> snapshotFetch(int partition) {
-    return catchUp.flatMap(running -> running.fetch(partition));
+    return catchUp.filter(running -> !isFrozen()).flatMap(running -> running.fetch(partition));
   }
 
   @Override

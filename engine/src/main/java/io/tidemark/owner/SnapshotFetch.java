@@ -34,6 +34,9 @@ final class SnapshotFetch {
   /** A source is given up after so many failures in a row. A replay would add to its trouble. */
   private static final int ATTEMPTS = 4;
 
+  /** A first chunk needs a new connection, and TCP's slow start. */
+  private static final long SILENCE_MICROS = 10 * Timing.ROUND_TRIP_MICROS;
+
   enum State {
     /** It asks a source for a seam. */
     SEEKING,
@@ -171,7 +174,7 @@ final class SnapshotFetch {
   private void superviseStream() {
     long now = host.loop().nowMicros();
     if (stream != null) {
-      long sinceMicros = now - (paced(Timing.FAILOVER_MICROS) << silences);
+      long sinceMicros = now - (paced(SILENCE_MICROS) << silences);
       boolean isSilent =
           stream.isSilentSince(sinceMicros) && others.lastChunkAtMicros(source) < sinceMicros;
       if (stream.hasEnded() ? now - askedAtMicros > paced(Timing.RETRY_MICROS) : isSilent) {
