@@ -41,6 +41,9 @@ final class SnapshotSource {
   /** Well below the wait at which events are refused. */
   private static final long QUEUED_MICROS = Timing.QUEUE_MICROS / 2;
 
+  /** A shard that has so much left to count is late with its finals. */
+  private static final long LATE_MICROS = 2 * Timing.REFRESH_MICROS;
+
   private record Receiver(int node, int partition) {}
 
   /** What one job has made. */
@@ -138,9 +141,17 @@ final class SnapshotSource {
       }
     }
 
-    /** New events come first, so a node that has a queue sends only one chunk in a tick. */
+    /**
+     * New events and finals come first. So a node that has a queue, or a stall's backlog to count,
+     * sends one chunk at a time, and rests after each.
+     */
     private void startJob(PartitionGroup group) {
-      boolean isQueued = group.feeds().orElseThrow().inboundWaitMicros() > QUEUED_MICROS;
+      boolean isQueued =
+          group.feeds().orElseThrow().inboundWaitMicros() > QUEUED_MICROS
+              || group
+                  .frontier()
+                  .hasReached(
+                      group.workedBeforeMicros() + host.layout().settings().paced(LATE_MICROS));
       long fitting = Math.max(1, host.memory().reserveBytes(MemoryBudget.Use.LINKS) / chunkBytes);
       long chunks = Math.min(Math.min(allowed - sent, fitting), isQueued ? 1 : MAX_CHUNKS_IN_JOB);
       ShardHandle shard = group.flush(receiver.partition());
@@ -193,7 +204,7 @@ final class SnapshotSource {
 
     private void pause() {
       isWaiting = true;
-      host.loop().schedule(Timing.TICK_MICROS, this::resume);
+      host.loop().schedule(Timing.QUEUE_MICROS, this::resume);
     }
 
     private void resume() {

@@ -54,16 +54,10 @@ class BacklogUnderLoadTest {
     stall(rate, 60);
 
     away.forEach(node -> burst.world.machine(node).start());
-    Burst.Outcome first = burst.offer(rate, 20);
+    burst.offer(rate, 20);
     long now = burst.world.nowMicros();
-    System.out.println("@" + first);
 
     assertThat(burst.awaitLag(lag -> lag < Micros.SECOND)).isTrue();
-    System.out.println(
-        "@"
-            + (burst.world.nowMicros() - now)
-            + " copied "
-            + burst.count(io.tidemark.host.Counter.SNAPSHOT_BYTES_COPIED));
     assertThat(burst.world.nowMicros()).isEqualTo(now);
     assertThat(burst.offer(rate, 5).lagsMillis()).allMatch(lag -> lag < 1_000);
   }

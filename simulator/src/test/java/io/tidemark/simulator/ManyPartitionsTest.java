@@ -34,6 +34,7 @@ class ManyPartitionsTest {
     world.runFor(8 * Micros.SECOND);
 
     world.machine(0).kill();
+    nodes.allowances().damaged(0);
     world.machine(0).disk().wipe();
     world.machine(0).start();
     long untilMicros = world.nowMicros() + 30 * Micros.SECOND;

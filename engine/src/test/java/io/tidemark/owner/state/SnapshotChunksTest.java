@@ -46,6 +46,46 @@ class SnapshotChunksTest {
   }
 
   @Test
+  void onlyTheSourceThatNamedTheSeamTakesACursorBeyondItsFrontier() throws DamagedException {
+    List<Event> all = events(300);
+    source.take(all);
+    long seam = 2 * SECOND + 150;
+    Snapshot snapshot = new Snapshot(source.state, 1, 0, SECOND);
+
+    SnapshotChunk named =
+        snapshot.chunk(UNREAD, SnapshotCursor.at(0), seam, true, 1 << 20).orElseThrow();
+    SnapshotChunk another =
+        snapshot.chunk(UNREAD, SnapshotCursor.at(0), seam, false, 1 << 20).orElseThrow();
+
+    assertThat(named.next().completeBeforeMicros()).isEqualTo(seam);
+    assertThat(another.next().completeBeforeMicros()).isEqualTo(SECOND);
+    assertThat(named.events().toEvents())
+        .containsExactlyInAnyOrderElementsOf(
+            all.stream().filter(event -> event.stamp().earliest() < seam).toList());
+  }
+
+  @Test
+  void snapshotsOfAFewPagesEachBringEveryCopyOnce() throws DamagedException {
+    List<Event> all = events(300);
+    source.take(all);
+    List<Event> copied = new ArrayList<>();
+    SnapshotCursor cursor = SnapshotCursor.at(0);
+
+    for (int window = 0; window < 3; window++) {
+      var extent = new Snapshot.Extent(cursor.completeBeforeMicros(), 3 * SECOND, 1);
+      SnapshotChunk chunk =
+          new Snapshot(source.state, 1, extent, 0, Snapshot.MAX_SET_BYTES)
+              .chunk(UNREAD, cursor, 3 * SECOND, true, 1 << 20)
+              .orElseThrow();
+      assertThat(chunk.isLast()).isEqualTo(window == 2);
+      copied.addAll(chunk.events().toEvents());
+      cursor = chunk.next();
+    }
+
+    assertThat(copied).containsExactlyInAnyOrderElementsOf(all);
+  }
+
+  @Test
   void aPageThatIsLargerThanAChunkComesInParts() throws DamagedException {
     List<Event> all =
         events(900).stream().map(event -> event.withDevice("d".repeat(200) + event.id())).toList();
