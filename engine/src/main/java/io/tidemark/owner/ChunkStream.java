@@ -62,13 +62,14 @@ final class ChunkStream {
             host.memory().ceilingBytes(MemoryBudget.Use.LINKS) / 2));
   }
 
-  void giveCredit() {
+  /** A node that has a queue takes one chunk at a time, since its lanes need it more. */
+  void giveCredit(boolean isQueued) {
     long roomBytes = shareBytes() - shard.backlogBytes();
     if (hasEnded || roomBytes < 0 || shard.isBehindWithSpills()) {
       return;
     }
     long fitting = roomBytes / Math.max(chunkBytes, Snapshot.MIN_BLOCK_BYTES);
-    long wanted = passed + Math.max(1, Math.min(MAX_CHUNKS_ON_THE_WAY, fitting));
+    long wanted = passed + Math.max(1, Math.min(isQueued ? 1 : MAX_CHUNKS_ON_THE_WAY, fitting));
     if (wanted <= allowed) {
       return;
     }

@@ -21,12 +21,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -186,6 +185,23 @@ final class ShardHandle {
     if (!left.isEmpty()) {
       paused = true;
       queued.addFirst(() -> hand(left, progress));
+      letQueriesOvertake();
+    }
+  }
+
+  /** A query may have been queued a moment before the events began to wait for the disk. */
+  private void letQueriesOvertake() {
+    for (Runnable task : queued) {
+      if (task instanceof QueuedAsks asks) {
+        for (Map.Entry<PendingQuery, Query> one : List.copyOf(asks.queries.entrySet())) {
+          PendingQuery pending = one.getKey();
+          if (shard.answersAheadOfEvents(one.getValue())) {
+            queuedAsks.remove(pending);
+            asks.queries.remove(pending);
+            shard.ask(pending);
+          }
+        }
+      }
     }
   }
 
@@ -211,7 +227,7 @@ final class ShardHandle {
     if (asks != queued.getLast()) {
       queued.add(asks);
     }
-    asks.queries.add(pending);
+    asks.queries.put(pending, query);
     queuedAsks.put(pending, asks);
   }
 
@@ -228,12 +244,12 @@ final class ShardHandle {
 
   /** Queries that came in a row, behind other tasks. */
   private final class QueuedAsks implements Runnable {
-    final Set<PendingQuery> queries = new LinkedHashSet<>();
+    final Map<PendingQuery, Query> queries = new LinkedHashMap<>();
 
     @Override
     public void run() {
-      queries.forEach(queuedAsks::remove);
-      queries.forEach(shard::ask);
+      queries.keySet().forEach(queuedAsks::remove);
+      queries.keySet().forEach(shard::ask);
     }
   }
 

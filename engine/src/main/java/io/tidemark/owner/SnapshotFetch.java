@@ -224,7 +224,7 @@ final class SnapshotFetch {
       stream = null;
       checkUntilMicros = Math.min(checkUntilMicros, checkableBeforeMicros());
     } else if (stream != null) {
-      stream.giveCredit();
+      stream.giveCredit(group.isNodeQueued());
     }
     check.advance(Math.min(checkUntilMicros, checkableBeforeMicros()), source, copyingMicros);
     if (check.hasMismatch()) {

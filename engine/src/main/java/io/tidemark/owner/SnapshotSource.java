@@ -38,9 +38,6 @@ final class SnapshotSource {
   /** More than those chunks hold. Each page that a job may read costs the shard's loop a little. */
   private static final int MAX_PAGES_IN_JOB = 128;
 
-  /** Well below the wait at which events are refused. */
-  private static final long QUEUED_MICROS = Timing.QUEUE_MICROS / 2;
-
   /** A shard that has so much left to count is late with its finals. */
   private static final long LATE_MICROS = 2 * Timing.REFRESH_MICROS;
 
@@ -147,7 +144,7 @@ final class SnapshotSource {
      */
     private void startJob(PartitionGroup group) {
       boolean isQueued =
-          group.feeds().orElseThrow().inboundWaitMicros() > QUEUED_MICROS
+          group.isNodeQueued()
               || group
                   .frontier()
                   .hasReached(
