@@ -2,6 +2,7 @@
 
 This supersedes "A catch-up must not hurt" in [stand-in-owners.md](stand-in-owners.md), and the pacing in
 [catching-up-under-load.md](catching-up-under-load.md). [docs/internals/storage.md](../docs/internals/storage.md#how-an-owner-catches-up) says what happens now.
+The order of copy and feeds, and the chunks' sizes, have [changed since](listening-while-catching-up.md).
 
 **Problem.** A node that took on a partition replayed two horizons of all lanes. Measured from outside on 400 machines, one replay read
 about 2.8 GB to find 25 MB, a lost region started 66 of them, and finals came up to 8.5 s late. Pacing the replays had its own fault.

@@ -6,7 +6,6 @@ import io.tidemark.host.MemoryBudget;
 import io.tidemark.owner.SnapshotMessages.ChunkCredit;
 import io.tidemark.owner.SnapshotMessages.ChunkRequest;
 import io.tidemark.owner.SnapshotMessages.Seam;
-import io.tidemark.owner.state.Snapshot;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
 import io.tidemark.route.Feeds;
@@ -20,6 +19,9 @@ import java.util.Map;
  */
 final class ChunkStream {
   private static final int MAX_CHUNKS_ON_THE_WAY = 32;
+
+  /** The window then doubles with each round trip, as the chunks show how large they are. */
+  private static final int FIRST_CHUNKS = 4;
 
   private record Step(SnapshotCursor next, boolean isLast) {}
 
@@ -35,6 +37,7 @@ final class ChunkStream {
   private final Map<SnapshotCursor, Step> early = new HashMap<>();
 
   private SnapshotCursor cursor;
+  private long largestBytes;
   private long allowed;
   private long passed;
   private long activeAtMicros;
@@ -48,6 +51,7 @@ final class ChunkStream {
     this.seam = seam;
     id = host.random().nextLong();
     chunkBytes = (int) Math.max(1, Math.min(SnapshotMessages.chunkBytes(host), shareBytes() / 2));
+    largestBytes = chunkBytes;
     cursor = from;
   }
 
@@ -68,8 +72,8 @@ final class ChunkStream {
     if (hasEnded || roomBytes < 0 || shard.isBehindWithSpills()) {
       return;
     }
-    long fitting = roomBytes / Math.max(chunkBytes, Snapshot.MIN_BLOCK_BYTES);
-    long wanted = passed + Math.max(1, Math.min(isQueued ? 1 : MAX_CHUNKS_ON_THE_WAY, fitting));
+    long most = isQueued ? 1 : Math.min(MAX_CHUNKS_ON_THE_WAY, FIRST_CHUNKS + passed);
+    long wanted = passed + Math.max(1, Math.min(most, roomBytes / largestBytes));
     if (wanted <= allowed) {
       return;
     }
@@ -89,6 +93,7 @@ final class ChunkStream {
   void take(SnapshotCursor after, SnapshotChunk chunk) {
     activeAtMicros = host.loop().nowMicros();
     host.counters().add(Counter.SNAPSHOT_BYTES_COPIED, chunk.events().sizeBytes());
+    largestBytes = Math.max(largestBytes, chunk.events().sizeBytes());
     shard.gather(chunk.events());
     early.put(after, new Step(chunk.next(), chunk.isLast()));
     for (Step step = early.remove(cursor); step != null; step = early.remove(cursor)) {

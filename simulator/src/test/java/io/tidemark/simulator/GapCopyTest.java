@@ -16,8 +16,11 @@ import io.tidemark.result.Status;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
+import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -33,10 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 @Execution(ExecutionMode.CONCURRENT)
 class GapCopyTest {
-  /** Places among the messages of {@link MessageTopic#ARCHIVE}. */
+  /** The place of {@code SNAPSHOT_CHUNK} among the messages of {@link MessageTopic#ARCHIVE}. */
   private static final int CHUNK = 3;
-
-  private static final int CREDIT = 6;
 
   private static final String KEY = "shop";
   private static final long EVERY_MICROS = 9 * MILLI;
@@ -99,7 +100,6 @@ class GapCopyTest {
     copySlowly(world, victim);
     world.machine(victim).start();
 
-    // Its lanes and relays stay with others for as long.
     world.runFor(22 * SECOND);
     assertThat(nodes.status(victim).ownerCaughtUp()).isFalse();
     assertThat(nodes.isWhole()).isFalse();
@@ -206,14 +206,15 @@ class GapCopyTest {
   static Cancellable copySlowly(World world, int node) {
     world
         .machine(node)
-        .setTuning(
-            size ->
-                switch (size) {
-                  case SNAPSHOT_CHUNK_BYTES -> 4;
-                  case FEED_MEMORY_BYTES -> 64 << 10;
-                  default -> size.usual();
-                });
-    return world.network().drop((from, to, message) -> from == node && is(CREDIT, message));
+        .setTuning(size -> size == SizeLimit.SNAPSHOT_CHUNK_BYTES ? 4 : size.usual());
+    Set<Long> streams = new HashSet<>();
+    return world
+        .network()
+        .drop(
+            (from, to, message) ->
+                to == node
+                    && is(CHUNK, message)
+                    && !streams.add(new WireReader(message, 3, Long.BYTES).int64()));
   }
 
   private static boolean is(int kind, byte[] message) {

@@ -54,7 +54,7 @@ public final class Snapshot {
   private static final int BYTES_IN_SET = 16;
 
   /** A page is not cut into smaller blocks than this. */
-  public static final int MIN_BLOCK_BYTES = 4 << 10;
+  private static final int MIN_BLOCK_BYTES = 4 << 10;
 
   /** A checksum of the distinct copies whose {@code earliest} is in a range that ends here. */
   public record Digest(long untilMicros, long checksum) {}
