@@ -52,9 +52,17 @@ class GapCopyTest {
   private final Cancellable traffic = world.loop().every(EVERY_MICROS, this::send);
   private int sent;
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void noWindowIsAnsweredBeforeItsGapIsFilled(boolean isHeld) {
+  @Test
+  void noWindowIsAnsweredBeforeItsGapIsFilled() {
+    restartAndAskThroughout(false);
+  }
+
+  @Test
+  void norIsAnyUnderAHold() {
+    restartAndAskThroughout(true);
+  }
+
+  private void restartAndAskThroughout(boolean isHeld) {
     world.runFor(3 * SECOND);
     long first = world.layout().settings().windowOf(world.nowMicros());
     Cancellable hold = isHeld ? holdBy(4 * SECOND) : Cancellable.NOTHING;
