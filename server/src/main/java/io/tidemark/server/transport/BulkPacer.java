@@ -18,6 +18,8 @@ final class BulkPacer {
 
   private static final long REVIEW_MICROS = Timing.HEARTBEAT_MICROS;
 
+  private static final long REST_MICROS = 60 * Micros.SECOND;
+
   private final PeerNetwork network;
   private final BulkRate rate = new BulkRate();
   private final Deque<BulkLink> waiting = new ArrayDeque<>();
@@ -83,6 +85,8 @@ final class BulkPacer {
         queueMicros = Math.min(queueMicros, network.longestLiveQueueMicros());
       }
       rate.review(sentBytes * Micros.SECOND / elapsedMicros, queueMicros);
+    } else if (elapsedMicros > REST_MICROS) {
+      rate.startAfresh();
     }
     reviewedAtMicros = nowMicros;
     sentBytes = 0;

@@ -25,12 +25,19 @@ final class BulkRate {
     return bytesPerSecond;
   }
 
+  /** After a long rest, what once made it fall has probably passed. */
+  void startAfresh() {
+    bytesPerSecond = FIRST_BYTES_PER_SECOND;
+    lastQueueMicros = 0;
+  }
+
   /** Takes what was sent in the last period, and how much longer round trips take at its end. */
   void review(long sentBytesPerSecond, long queueMicros) {
     if (queueMicros > TARGET_QUEUE_MICROS) {
       // A queue that is already draining needs no second cut.
       if (queueMicros >= lastQueueMicros) {
-        bytesPerSecond = Math.min(bytesPerSecond, sentBytesPerSecond) * 2 / 3;
+        long usedBytesPerSecond = Math.min(bytesPerSecond, sentBytesPerSecond);
+        bytesPerSecond = Math.max(bytesPerSecond / 4, usedBytesPerSecond * 2 / 3);
       }
     } else if (2 * sentBytesPerSecond > bytesPerSecond) {
       bytesPerSecond += bytesPerSecond / (2 * queueMicros < TARGET_QUEUE_MICROS ? 8 : 64);

@@ -166,7 +166,7 @@ final class StripedWriter {
 
   /** How much longer than the shortest a round trip takes, on the stripe that is used first. */
   long queueMicros() {
-    return (stripes.isEmpty() ? main : stripes.get(0).connection).tcpState().queueMicros();
+    return (stripes.isEmpty() ? main : stripes.get(0).connection).tcpState().networkQueueMicros();
   }
 
   void closeIdleStripes() {

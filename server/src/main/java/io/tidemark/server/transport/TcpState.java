@@ -35,6 +35,8 @@ record TcpState(
   /** A path on which packets wait for longer is overloaded, and more would only add to that. */
   private static final long MAX_QUEUE_MICROS = 100 * Micros.MILLI;
 
+  private static final long DELAYED_ACK_MICROS = 40 * Micros.MILLI;
+
   private static final RawUnixChannelOption TCP_INFO =
       new RawUnixChannelOption("tcp_info", /* level= */ 6, /* optname= */ 11, /* length= */ 232);
 
@@ -61,6 +63,14 @@ record TcpState(
 
   boolean isOverloaded() {
     return queueMicros > MAX_QUEUE_MICROS;
+  }
+
+  /**
+   * The part of {@link #queueMicros} that is surely a queue in the network. A near peer's few
+   * packets are each acknowledged late whenever its process is slow to read.
+   */
+  long networkQueueMicros() {
+    return isFar() ? queueMicros : Math.max(0, queueMicros - DELAYED_ACK_MICROS);
   }
 
   long flyingBytes() {
