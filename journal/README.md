@@ -32,6 +32,8 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [the-usual-window.md](the-usual-window.md) | Why did an absent node delay every window's pairs, and what else makes the usual window shorter? |
 | [replication-library.md](replication-library.md) | Which consensus library, and what did it take to use it? |
 | [replication.md](replication.md) | Why did a log for one writer replace that library? |
+| [bulk-and-wide-links.md](bulk-and-wide-links.md) | How do copies stay out of the finals' way, and how does a far link carry more than one send buffer? |
+| [copying-history-faster.md](copying-history-faster.md) | How fast may a large node copy its history? |
 | [lost-packets.md](lost-packets.md) | How does a lost packet cost a final no round trip? |
 | [forwarding.md](forwarding.md) | How does every message go round a broken link, without a storm when a region is lost? |
 | [broken-links.md](broken-links.md) | How does a lane start across a broken link, or while a holder is away? |
@@ -67,6 +69,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [partition-state.md](partition-state.md) | What may queries read of a partition, and who checks the order of its marks? |
 | [copied-folders.md](copied-folders.md) | How does a node know that its data folder is a copy, and what does it do then? |
 | [cutting-a-rollback.md](cutting-a-rollback.md) | Where is a lane cut that has gone back? |
+| [slow-nodes-in-small-regions.md](slow-nodes-in-small-regions.md) | Can a region of three do without a slow node, and how does a node know that its link is slow? |
 | [sluggish-nodes.md](sluggish-nodes.md) | Why was every window late on 400 machines, and how do finals stop waiting for the slowest few? |
 | [calm-without-churn.md](calm-without-churn.md) | Why did a calm cluster of 400 machines move work about and refuse events, and when is a node worth replacing? |
 | [fleet-tail.md](fleet-tail.md) | Where does a window's time go on 400 machines that lose time to other tenants, and what shortens it? |

@@ -1169,11 +1169,11 @@ components:
         clock_jump: {type: integer, format: int64, description: "How many microseconds ahead most clocks have jumped, while that is too far to be believed. Otherwise 0."}
         witnesses_span_regions: {type: array, items: {type: string}, description: "The regions that are so small that their nodes' witnesses include nodes of other regions. `clock_faults` counts the wrong clocks among all of a node's witnesses."}
         owner_caught_up: {type: boolean}
-        trouble: {enum: [disk-full, starved, slow-disk, sluggish, busy, null], description: "What is wrong with this node, even if all nodes have the same."}
+        trouble: {enum: [disk-full, starved, slow-disk, sluggish, busy, slow-link, null], description: "What is wrong with this node, even if all nodes have the same."}
         impaired:
           description: The nodes whose work others do because they are in trouble, each with that trouble.
           type: object
-          additionalProperties: {enum: [disk-full, starved, slow-disk, sluggish, busy]}
+          additionalProperties: {enum: [disk-full, starved, slow-disk, sluggish, busy, slow-link]}
         simulated: {type: boolean}
         clock: {$ref: "#/components/schemas/Clock"}
         holds: {type: object, additionalProperties: {$ref: "#/components/schemas/Time"}}

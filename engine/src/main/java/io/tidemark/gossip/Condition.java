@@ -8,21 +8,24 @@ import io.tidemark.wire.WireWriter;
  *
  * @param loopLevel how late its loop is, as a level of {@link RecentDelays}
  * @param diskLevel the same for the time of its journal's writes
+ * @param linkLevel the same for its {@link LinkDelay}
  * @param impairment the trouble for which it has asked to be replaced, if any
  * @param spared whether it is impaired, but keeps its own lane
  */
 record Condition(
     int loopLevel,
     int diskLevel,
+    int linkLevel,
     boolean diskFull,
     Strain strain,
     Trouble impairment,
     boolean spared) {
   /** Gossip leaves out the nodes of which this is true. */
-  static final Condition WELL = new Condition(0, 0, false, Strain.NONE, Trouble.NONE, false);
+  static final Condition WELL = new Condition(0, 0, 0, false, Strain.NONE, Trouble.NONE, false);
 
   static Condition read(WireReader in) {
     return new Condition(
+        in.below(RecentDelays.LEVELS),
         in.below(RecentDelays.LEVELS),
         in.below(RecentDelays.LEVELS),
         in.bool(),
@@ -32,7 +35,7 @@ record Condition(
   }
 
   void writeTo(WireWriter out) {
-    strain.writeTo(out.varint(loopLevel).varint(diskLevel).bool(diskFull));
+    strain.writeTo(out.varint(loopLevel).varint(diskLevel).varint(linkLevel).bool(diskFull));
     out.int8(impairment.ordinal()).bool(spared);
   }
 
@@ -61,6 +64,7 @@ record Condition(
       case DISK_FULL -> diskFull ? RecentDelays.LEVELS - 1 : 0;
       case STARVED -> loopLevel;
       case SLOW_DISK -> diskLevel;
+      case SLOW_LINK -> linkLevel;
     };
   }
 }

@@ -44,6 +44,9 @@ public final class SelfCheck {
   /** A node whose usual wait is this long gives up its own lane too. */
   private static final int GRAVE_WAIT_MILLIS = (int) (Timing.HEARTBEAT_MICROS / Micros.MILLI);
 
+  /** Half to all of a round trip's delay is on a final's way. So 150 ms of it are trouble. */
+  private static final double LINK_WEIGHT = 2.0 / 3;
+
   /** Another node is clearly better by this many levels, which is a factor of over four. */
   private static final int CLEAR_MARGIN = 3;
 
@@ -70,6 +73,7 @@ public final class SelfCheck {
   private final BooleanSupplier diskFull;
   private final RecentDelays loop;
   private final RecentDelays disk;
+  private final RecentDelays link;
   private final StrainCheck strain;
   private final long startedAtMicros;
   private long probedAtMicros;
@@ -94,6 +98,7 @@ public final class SelfCheck {
     forgivenAtMicros = startedAtMicros;
     loop = new RecentDelays(startedAtMicros);
     disk = new RecentDelays(startedAtMicros);
+    link = new RecentDelays(startedAtMicros);
     strain = new StrainCheck(host, detector, journalBytes);
     host.loop().every(Timing.TICK_MICROS, this::probe);
   }
@@ -147,6 +152,8 @@ public final class SelfCheck {
     long now = host.loop().nowMicros();
     loop.add(now, (now - probedAtMicros - Timing.TICK_MICROS) / host.layout().settings().pace());
     probedAtMicros = now;
+    link.add(
+        now, (long) (detector.linkDelayMicros() * LINK_WEIGHT) / host.layout().settings().pace());
     strain.tick(now);
     Condition reported = condition(REPORTED_SHARE);
     if (isImpaired()) {
@@ -180,6 +187,7 @@ public final class SelfCheck {
     long forgiven = (nowMicros - forgivenAtMicros) / BACKOFF_DECAY_MICROS;
     impairments = (int) Math.min(Math.max(0, impairments - forgiven) + 1, MAX_DOUBLINGS + 1);
     host.counters().add(Counter.IMPAIRMENTS, 1);
+    strain.noteSteppingAside();
     setImpairment(causeOf(symptom), nowMicros);
     spared = symptom == Trouble.SLUGGISH && strain.waitMillis() < GRAVE_WAIT_MILLIS;
     LOG.warn(
@@ -198,6 +206,7 @@ public final class SelfCheck {
   private Trouble causeOf(Trouble symptom) {
     boolean mayBeLoad =
         symptom != Trouble.DISK_FULL
+            && symptom != Trouble.SLOW_LINK
             && (symptom != Trouble.SLOW_DISK || loop.levelFor(REPORTED_SHARE) > 0);
     return mayBeLoad && strain.hasHeavyPartitions(impairment == Trouble.BUSY)
         ? Trouble.BUSY
@@ -222,6 +231,10 @@ public final class SelfCheck {
     if (!hasRoomWithout(node -> detector.isAway(node) || staysOutFirst(node))) {
       LOG.info("Too many nodes are out, so this one takes its work back.");
       setImpairment(Trouble.NONE, nowMicros);
+    } else if (spared && grave == Trouble.NONE && strain.isMissedByNeighbours()) {
+      LOG.info("Its neighbours can't do without this node, so it takes its work back.");
+      strain.spareNobodyForAWhile();
+      setImpairment(Trouble.NONE, nowMicros);
     } else if (hasLasted(left == Trouble.NONE, returnWaitMicros(), nowMicros)) {
       recover(nowMicros);
     } else if (spared && grave != Trouble.NONE) {
@@ -232,7 +245,9 @@ public final class SelfCheck {
   }
 
   private void recover(long nowMicros) {
-    if (spared || impairment == Trouble.DISK_FULL || strain.spares() == 0) {
+    // Neither a full disk nor a slow link looks any better without work.
+    boolean isCertain = impairment == Trouble.DISK_FULL || impairment == Trouble.SLOW_LINK;
+    if (spared || isCertain || strain.spares() == 0 || strain.isRegionSmall()) {
       LOG.info("This node is no worse off than most any more, and takes its work back.");
       setImpairment(Trouble.NONE, nowMicros);
     } else {
@@ -291,11 +306,11 @@ public final class SelfCheck {
   }
 
   /**
-   * A starved node's disk looks slow or quick by whether its writes happen to span its pauses. So a
-   * quick disk behind a late loop is no better place for a lane.
+   * A starved node's disk or link looks slow or quick by whether its use happens to span its
+   * pauses. So a quick one behind a late loop is no better place for a lane.
    */
   private static int levelToBeat(Condition other, Trouble kind) {
-    return kind == Trouble.SLOW_DISK
+    return kind == Trouble.SLOW_DISK || kind == Trouble.SLOW_LINK
         ? Math.max(other.level(kind), other.level(Trouble.STARVED))
         : other.level(kind);
   }
@@ -322,9 +337,12 @@ public final class SelfCheck {
   }
 
   private Condition condition(double share) {
+    int linkLevel = link.levelFor(share);
     return new Condition(
         loop.levelFor(share),
         disk.levelFor(share),
+        // A late loop lengthens round trips too.
+        linkLevel > loop.levelFor(share) + 1 ? linkLevel : 0,
         diskFull.getAsBoolean(),
         strain.own(),
         impairment,

@@ -38,6 +38,9 @@ final class StrainCheck {
   /** A region can spare one in so many of its nodes. */
   private static final int NODES_PER_SPARE = 8;
 
+  /** So can a smaller one of this size, for as long as the others bear it. */
+  private static final int LEAST_REGION = 3;
+
   /** A load of so many times the median explains a long wait. */
   private static final int HEAVY_FACTOR = 3;
 
@@ -56,6 +59,7 @@ final class StrainCheck {
   private long snapshotBytes;
   private long copiedAtMicros = Micros.BEGINNING;
   private int waitedMillis;
+  private int leftAtMillis;
   private Strain own = Strain.NONE;
 
   /** A rate that rises quickly and falls slowly, since a node suffers on after a flood. */
@@ -143,7 +147,27 @@ final class StrainCheck {
     return host.loop().nowMicros() - maintainedAtMicros < Timing.BACKGROUND_MICROS
             || IntStream.of(region()).allMatch(node -> host.layout().partitionsOf(node).length == 0)
         ? 0
-        : region().length / NODES_PER_SPARE;
+        : Math.max(region().length / NODES_PER_SPARE, region().length < LEAST_REGION ? 0 : 1);
+  }
+
+  /** Whether a node's work is a large part of what each of its neighbours has. */
+  boolean isRegionSmall() {
+    return region().length < NODES_PER_SPARE;
+  }
+
+  void noteSteppingAside() {
+    leftAtMillis = Math.max(SLUGGISH_MILLIS, waitMillis());
+  }
+
+  /** Whether a neighbour has failed, or waits much longer with this node's work than this did. */
+  boolean isMissedByNeighbours() {
+    return isRegionSmall()
+        && neighbours()
+            .anyMatch(node -> isOut(node) || strain(node).waitMillis() > 2 * leftAtMillis);
+  }
+
+  void spareNobodyForAWhile() {
+    maintainedAtMicros = host.loop().nowMicros();
   }
 
   /**

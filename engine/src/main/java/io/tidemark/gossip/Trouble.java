@@ -15,7 +15,10 @@ public enum Trouble {
   SLUGGISH("Its messages and writes queue for long"),
 
   /** It is starved or sluggish, and its partitions would do the same to a stand-in. */
-  BUSY("Its partitions keep it too busy");
+  BUSY("Its partitions keep it too busy"),
+
+  /** See {@link LinkDelay}. */
+  SLOW_LINK("Its own link to the network is slow");
 
   private final String description;
 

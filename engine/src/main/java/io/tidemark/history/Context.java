@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  * What all of a node's series share.
  *
  * @param writer runs the jobs that change files
- * @param throttle limits the copying of old history to {@code copy_mb_per_s}
+ * @param pace limits the copying of old history to {@code copy_mb_per_s}
  * @param archivesUnderWay those of which a piece is being fetched or written
  * @param laneHolders the nodes that hold any lane, but for those that are gone
  */
@@ -20,7 +20,7 @@ public record Context(
     Host host,
     Supplier<NodeConditions> node,
     Worker writer,
-    Throttle throttle,
+    CopyPace pace,
     Set<SeriesId> archivesUnderWay,
     Optional<ColdContext> cold,
     Supplier<int[]> laneHolders) {

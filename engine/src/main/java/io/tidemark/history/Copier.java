@@ -40,6 +40,8 @@ final class Copier {
    */
   private static final int MAX_ARCHIVES_AT_ONCE = 32;
 
+  private static final int MAX_ARCHIVES_IN_BULK = 4;
+
   private sealed interface State {}
 
   private record Idle() implements State {}
@@ -178,11 +180,19 @@ final class Copier {
 
   private Urgency urgency(Want want, Offer offer) {
     if (!want.isRecent()) {
-      return Urgency.OLD;
+      return hasRoomForBulk() ? Urgency.OLD_IN_BULK : Urgency.OLD;
     }
     return sources.isOnlyOfferSince(offer, context.nowMicros() - sources.roundMicros())
         ? Urgency.LAST_COPY
         : Urgency.RECENT;
+  }
+
+  private boolean hasRoomForBulk() {
+    long answerBytes =
+        (long) Urgency.OLD_IN_BULK.speed * host.tuning().get(SizeLimit.HISTORY_REPLY_BYTES);
+    return context.pace().isRaised()
+        && context.archivesUnderWay().size() < MAX_ARCHIVES_IN_BULK
+        && answerBytes <= host.busyLinkBytes();
   }
 
   private void fetch(Plan plan) {
@@ -221,6 +231,9 @@ final class Copier {
     lastAnswerMicros = context.nowMicros() - fetching.sentAtMicros();
     Urgency urgency = fetching.request().urgency();
     throttleFor(urgency).charge(excerpt.storedBytes(), fetching.sentAtMicros());
+    if (urgency.isOld()) {
+      context.pace().noteCopied(from, excerpt.storedBytes());
+    }
     Optional<Draft> resumed = draft;
 
     draft = Optional.empty();
@@ -322,7 +335,7 @@ final class Copier {
 
   private Throttle throttleFor(Urgency urgency) {
     return switch (urgency) {
-      case OLD -> context.throttle();
+      case OLD, OLD_IN_BULK -> context.pace().throttle();
       case RECENT -> recentThrottle;
       case LAST_COPY -> lastCopyThrottle;
     };

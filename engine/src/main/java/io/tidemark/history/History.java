@@ -13,7 +13,6 @@ import io.tidemark.history.cold.ColdStatus;
 import io.tidemark.history.cold.ColdStore;
 import io.tidemark.history.cold.ColdSync;
 import io.tidemark.history.cold.ColdWitness;
-import io.tidemark.host.Counter;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.Permits;
@@ -31,6 +30,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -83,16 +83,16 @@ public final class History {
     reader = host.worker("history-reads", host.loop());
     scrubber = new Scrubber(host, reader, catalogs.values());
     revisionBase = host.random().nextLong();
-    long megabyte = host.tuning().get(SizeLimit.COPY_MEGABYTE_BYTES);
-    Throttle throttle =
-        new Throttle(
-            host.loop(),
-            (long) (host.layout().settings().copyBytesPerSecond() / (double) (1 << 20) * megabyte),
-            () -> host.counters().add(Counter.COPY_THROTTLE_WAITS, 1));
     Worker writer = host.worker("history-writes", host.loop());
     context =
         new Context(
-            host, () -> conditions, writer, throttle, new HashSet<>(), cold, this::laneHolders);
+            host,
+            () -> conditions,
+            writer,
+            new CopyPace(host),
+            new HashSet<>(),
+            cold,
+            this::laneHolders);
   }
 
   /** Loads every catalog that the disk lets it read just now. It blocks, and uses no cold store. */
@@ -446,7 +446,12 @@ public final class History {
 
   /** The limit of {@code copy_mb_per_s}, for others who read old history. */
   public Throttle throttle() {
-    return context.throttle();
+    return context.pace().steadyThrottle();
+  }
+
+  /** Old history is copied more slowly while live work waits here, or at a source. */
+  public void yieldTo(IntPredicate isStrained) {
+    context.pace().yieldTo(isStrained);
   }
 
   public void receive(int from, WireReader in) {
@@ -523,7 +528,7 @@ public final class History {
   /** A disk that can't be read just now gives an empty excerpt. */
   private void answer(int asker, SeriesId id, Fetch fetch) {
     if (openFetches >= MAX_OPEN_FETCHES
-        || host.network().bulkBacklogBytes(asker) > host.busyLinkBytes()) {
+        || host.network().bulkBacklogBytes(asker) >= 2 * host.busyLinkBytes()) {
       return;
     }
     openFetches++;

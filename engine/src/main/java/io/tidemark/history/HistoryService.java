@@ -21,7 +21,7 @@ import java.util.Deque;
  * range and the reason follow.
  */
 public final class HistoryService {
-  /** Clients together get so many times {@code copy_mb_per_s}. */
+  /** Clients together get so many times the least of {@code copy_mb_per_s}. */
   private static final int COPY_RATES = 2;
 
   /** Takes the answer to one request. */
@@ -52,7 +52,9 @@ public final class HistoryService {
     this.history = history;
     throttle =
         new Throttle(
-            host.loop(), COPY_RATES * host.layout().settings().copyBytesPerSecond(), () -> {});
+            host.loop(),
+            COPY_RATES * (host.layout().settings().copyRate().leastMegabytes() << 20),
+            () -> {});
     local = new Line(host.worker("history-for-clients", host.loop()));
     cold = new Line(host.worker("cold-history-for-clients", host.loop()));
   }

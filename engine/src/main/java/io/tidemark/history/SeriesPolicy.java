@@ -176,7 +176,7 @@ public final class SeriesPolicy {
    * the same as on the other nodes.
    */
   long fetchedFromMicros(Urgency urgency) {
-    return urgency == Urgency.OLD || mustHaveAll()
+    return urgency.isOld() || mustHaveAll()
         ? Micros.BEGINNING
         : Math.max(Micros.BEGINNING, rules.recentFromMicros(number));
   }

@@ -13,10 +13,10 @@ import java.util.Deque;
  */
 public final class Throttle {
   private final Loop loop;
-  private final long bytesPerSecond;
   private final Runnable onWait;
   private final Alarm alarm;
   private final Deque<Runnable> waiting = new ArrayDeque<>();
+  private long bytesPerSecond;
   private long paidUpAtMicros = Micros.BEGINNING;
 
   Throttle(Loop loop, long bytesPerSecond, Runnable onWait) {
@@ -24,6 +24,10 @@ public final class Throttle {
     this.bytesPerSecond = bytesPerSecond;
     this.onWait = onWait;
     alarm = new Alarm(loop, this::release);
+  }
+
+  void setRate(long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
   }
 
   /** Runs the request in a later turn, once all that was charged is paid for. */

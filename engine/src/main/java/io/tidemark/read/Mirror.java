@@ -57,8 +57,9 @@ final class Mirror {
   private final SharedReads shared;
   private final NodeBackoff silentOwners;
   private final Set<Pusher> ofOtherRegions = new LinkedHashSet<>();
-  private final Alarm cutOffCheck;
+  private final Alarm fitnessCheck;
   private BooleanSupplier isCutOff = () -> false;
+  private BooleanSupplier isCatchingUp = () -> false;
 
   /** {@code senders} gives the way to the owners for each token. */
   Mirror(Host host, Function<String, QuerySender> senders) {
@@ -66,7 +67,7 @@ final class Mirror {
     this.loop = host.loop();
     this.senders = senders;
     this.silentOwners = new NodeBackoff(loop);
-    this.cutOffCheck = new Alarm(loop, this::sendReadersAwayIfCutOff);
+    this.fitnessCheck = new Alarm(loop, this::sendReadersAwayIfUnfit);
     MemoryBudget.Account memory = host.memory().open(MemoryBudget.Use.WORK);
     this.shared =
         new SharedReads(
@@ -85,6 +86,10 @@ final class Mirror {
     this.isCutOff = isCutOff;
   }
 
+  void sendReadersOnWhile(BooleanSupplier isCatchingUp) {
+    this.isCatchingUp = isCatchingUp;
+  }
+
   /** {@code reader} is the node that sent the follow, or this one for its clients. */
   Cancellable serve(int reader, Follow follow, String token, Consumer<Push> pushes) {
     int owner = follow.owner();
@@ -92,6 +97,9 @@ final class Mirror {
         || (isInOtherRegion(owner) && isCutOff.getAsBoolean())
         || (silentOwners.contains(owner) && !senders.apply(token).isReachable(owner))) {
       return loop.schedule(0, () -> pushes.accept(Push.refusal(NO_WAY)));
+    }
+    if (isInOtherRegion(owner) && isCatchingUp.getAsBoolean()) {
+      return loop.schedule(0, () -> pushes.accept(Push.refusal(Push.CATCHING_UP)));
     }
     int shares = follow.query().keys().shares();
     // Another region's mirror has merged its readers already.
@@ -101,7 +109,7 @@ final class Mirror {
     Pusher pusher = new Pusher(follow, token, isAlone, pushes);
     if (isInOtherRegion(owner)) {
       ofOtherRegions.add(pusher);
-      cutOffCheck.ringBy(loop.nowMicros() + Timing.HEARTBEAT_MICROS);
+      fitnessCheck.ringBy(loop.nowMicros() + Timing.HEARTBEAT_MICROS);
     }
     pusher.ask();
     return pusher;
@@ -112,11 +120,13 @@ final class Mirror {
     return cluster.region(node) != cluster.region(host.self());
   }
 
-  private void sendReadersAwayIfCutOff() {
+  private void sendReadersAwayIfUnfit() {
     if (isCutOff.getAsBoolean()) {
-      List.copyOf(ofOtherRegions).forEach(Pusher::refuse);
+      List.copyOf(ofOtherRegions).forEach(pusher -> pusher.refuse(NO_WAY));
+    } else if (isCatchingUp.getAsBoolean()) {
+      List.copyOf(ofOtherRegions).forEach(pusher -> pusher.refuse(Push.CATCHING_UP));
     } else if (!ofOtherRegions.isEmpty()) {
-      cutOffCheck.ringBy(loop.nowMicros() + Timing.HEARTBEAT_MICROS);
+      fitnessCheck.ringBy(loop.nowMicros() + Timing.HEARTBEAT_MICROS);
     }
   }
 
@@ -169,7 +179,7 @@ final class Mirror {
 
     private void onAnswer(Answer answer) {
       if (NO_WAY.equals(answer)) {
-        refuse();
+        refuse(NO_WAY);
         return;
       }
       Optional<Query.Chained> next = query.after(answer);
@@ -210,10 +220,10 @@ final class Mirror {
       pushes.accept(push);
     }
 
-    void refuse() {
+    void refuse(Answer why) {
       if (!isOver) {
         cancel();
-        pushes.accept(Push.refusal(NO_WAY));
+        pushes.accept(Push.refusal(why));
       }
     }
 

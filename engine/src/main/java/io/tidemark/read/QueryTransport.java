@@ -143,6 +143,11 @@ public final class QueryTransport implements QuerySender {
     mirror.refuseWhile(failureDetector.regions()::isCutOff);
   }
 
+  /** A node that catches up is busy, and often cold, so readers do better through another. */
+  public void mirrorNothingWhile(BooleanSupplier isCatchingUp) {
+    mirror.sendReadersOnWhile(isCatchingUp);
+  }
+
   @Override
   public Cancellable ask(int node, Query query, long waitMicros, Consumer<Answer> reply) {
     return ask(node, query, NODES, waitMicros, reply);

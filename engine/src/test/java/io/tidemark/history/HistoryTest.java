@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -390,6 +391,29 @@ class HistoryTest {
     assertThat(old).isBetween(20_000L, 5L * HistoryCluster.OLD_BYTES_PER_SECOND + 5_000);
     assertThat(recent).isBetween(2 * old, 5L * HistoryCluster.RECENT_BYTES_PER_SECOND + 5_000);
     assertThat(lastCopy).isGreaterThan(3 * recent);
+  }
+
+  @Test
+  @Tag("slow")
+  void oldHistoryComesSeveralTimesFasterUnlessLiveWorkWaitsAtEitherEnd() throws IOException {
+    long leastBytes = 32L * HistoryCluster.OLD_BYTES_PER_SECOND / 8;
+
+    assertThat(bytesCopiedInASecond(-1)).isGreaterThan(4 * leastBytes);
+    assertThat(bytesCopiedInASecond(0)).isBetween(leastBytes / 2, 5 * leastBytes / 4);
+    assertThat(bytesCopiedInASecond(1)).isBetween(leastBytes / 2, 5 * leastBytes / 4);
+  }
+
+  /** By node 0 from node 1, with the usual setting, once the copy has run for a while. */
+  private static long bytesCopiedInASecond(int strainedNode) throws IOException {
+    var usual = new HistoryCluster(Map.of("replicas", "3"));
+    TestNode empty = usual.node(0);
+    empty.history.yieldTo(other -> other == strainedNode);
+    appendEntries(usual.node(1).lane(), 60_000);
+    empty.lane().skipTo(boundary(60_000));
+    usual.runSeconds(12);
+    long before = empty.host.counters().get(Counter.HISTORY_BYTES_COPIED);
+    usual.runSeconds(2);
+    return (empty.host.counters().get(Counter.HISTORY_BYTES_COPIED) - before) / 2;
   }
 
   /** One block takes 10 s to pay for at the usual rate. Its source fails meanwhile. */

@@ -40,6 +40,7 @@ class MirroredSubscriptionsTest {
   private final List<FakeOwner> owners = new ArrayList<>();
   private final List<Host> hosts = new ArrayList<>();
   private final Map<Integer, HedgedReads> reads = new HashMap<>();
+  private final List<Integer> catchingUp = new ArrayList<>();
   private World world;
   private List<String> keys;
   private int[] mirrors;
@@ -66,6 +67,7 @@ class MirroredSubscriptionsTest {
     world.boot(
         host -> {
           var queries = new QueryTransport(host, other -> false, owners.get(host.self()));
+          queries.mirrorNothingWhile(() -> catchingUp.contains(host.self()));
           hosts.add(host);
           reads.put(host.self(), HedgedReads.at(host.self(), host::layout, queries, host.loop()));
           return (from, message) ->
@@ -188,6 +190,28 @@ class MirroredSubscriptionsTest {
 
     long usual = Collections.min(subscriber.delays);
     assertThat(subscriber.delays).hasSize(65).allMatch(delay -> delay < usual + 15 * MILLI);
+  }
+
+  @Test
+  void mirrorsThatCatchUpPassTheirReadersOnToOthers() {
+    start(1);
+    List<Subscriber> both =
+        List.of(new Subscriber(others[0], keys), new Subscriber(others[1], keys));
+    world.runFor(5_500 * MILLI);
+
+    catchingUp.addAll(List.of(mirrors[0], mirrors[1]));
+    world.runFor(3 * SECOND);
+    world.network().resetTraffic();
+
+    assertThat(inSeconds(20, () -> owners.stream().mapToInt(one -> one.windowsSent.size()).sum()))
+        .isEqualTo(2 * 20);
+    for (int mirror : catchingUp) {
+      assertThat(world.network().traffic(mirror).messages()).isLessThan(5);
+    }
+    for (Subscriber one : both) {
+      long usual = Collections.min(one.delays);
+      assertThat(one.delays).hasSize(28).allMatch(delay -> delay < usual + 15 * MILLI);
+    }
   }
 
   @Test

@@ -20,7 +20,6 @@ import java.util.Set;
  * @param partitions the least number of partitions that a new cluster gets; it gets more if it
  *     needs them to give every node one
  * @param awayAfterMicros how long a node is silent before others take over its lanes and partitions
- * @param copyBytesPerSecond how fast a node fetches old history that it lacks
  * @param copyDelayMicros how long a node stands in for an absent one before it copies its history
  * @param markDir a folder on another device than the data, in which each node notes how far it has
  *     synced; empty for none
@@ -42,7 +41,7 @@ public record Settings(
     int pace,
     int partitions,
     long awayAfterMicros,
-    long copyBytesPerSecond,
+    CopyRate copyRate,
     long copyDelayMicros,
     ClockFaults clockFaults,
     String markDir,
@@ -88,7 +87,7 @@ public record Settings(
           1,
           8,
           5 * Micros.SECOND,
-          32 << 20,
+          CopyRate.AUTO,
           300 * Micros.SECOND,
           ClockFaults.AUTO,
           // mark_dir is off. With it, a node notices that its disk was reverted to a block
@@ -145,7 +144,6 @@ public record Settings(
     require(awayAfterMicros >= Micros.SECOND, "away_after must be at least 1s");
     require(pace >= 1 && pace <= 10, "pace must be from 1 to 10");
     require(keepMicros >= 0 && memoryBytes >= 0, "keep and memory_mb can't be negative");
-    require(copyBytesPerSecond > 0, "copy_mb_per_s must be at least 1");
     require(copyDelayMicros >= 0, "copy_delay can't be negative");
     require(markDir.matches("|/\\P{Cntrl}*"), "mark_dir must be an absolute path, or empty");
   }
@@ -187,7 +185,7 @@ public record Settings(
         number(all, "pace"),
         number(all, "partitions"),
         durationMicros(all, "away_after"),
-        (long) number(all, "copy_mb_per_s") << 20,
+        new CopyRate(text(all, "copy_mb_per_s")),
         durationMicros(all, "copy_delay"),
         new ClockFaults(text(all, "clock_faults")),
         text(all, "mark_dir"),
@@ -224,7 +222,7 @@ public record Settings(
     map.put("pace", String.valueOf(pace));
     map.put("partitions", String.valueOf(partitions));
     map.put("away_after", Micros.format(awayAfterMicros));
-    map.put("copy_mb_per_s", String.valueOf(copyBytesPerSecond >> 20));
+    map.put("copy_mb_per_s", copyRate.text());
     map.put("copy_delay", Micros.format(copyDelayMicros));
     map.put("clock_faults", clockFaults.text());
     map.put("mark_dir", markDir);

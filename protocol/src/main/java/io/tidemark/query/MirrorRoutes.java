@@ -28,11 +28,15 @@ final class MirrorRoutes {
   /** A mirror that has been heard so lately is not pinged. */
   private static final long LATELY_MICROS = 50 * Micros.MILLI;
 
+  /** A mirror that is catching up is passed over for this long. */
+  private static final long CATCH_UP_MICROS = 5 * Micros.SECOND;
+
   private static final class Mirror {
     final int node;
     final Set<Route> routes = new LinkedHashSet<>();
     long heardAtMicros = Micros.BEGINNING;
     long pingedAtMicros = Micros.BEGINNING;
+    long catchesUpUntilMicros = Micros.BEGINNING;
     Cancellable ping = Cancellable.NOTHING;
 
     Mirror(int node) {
@@ -90,6 +94,9 @@ final class MirrorRoutes {
       if (!silent.isResting(node)) {
         ping(mirror(node));
       }
+      return false;
+    }
+    if (loop.nowMicros() < mirror(node).catchesUpUntilMicros) {
       return false;
     }
     boolean mayBeSlow = (isHedge || reads.backoff().contains(node)) && sender.isReceivingFrom(node);
@@ -179,6 +186,9 @@ final class MirrorRoutes {
 
     private void onMirrored(Mirror from, Push push) {
       if (push.kind() == Push.Kind.REFUSED) {
+        if (Push.CATCHING_UP.equals(push.answer())) {
+          from.catchesUpUntilMicros = loop.nowMicros() + CATCH_UP_MICROS;
+        }
         leaveMirror();
         detour();
         return;

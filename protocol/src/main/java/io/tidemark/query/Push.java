@@ -19,6 +19,10 @@ public record Push(Kind kind, long position, Answer answer) {
     REFUSED
   }
 
+  /** A mirror that says this will refuse other follows too, so its readers take the next. */
+  public static final Answer CATCHING_UP =
+      new Answer.Unavailable("The node that was asked is catching up. Ask another.");
+
   public static Push refusal(Answer why) {
     return new Push(Kind.REFUSED, 0, why);
   }

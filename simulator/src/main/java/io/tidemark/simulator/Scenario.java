@@ -201,7 +201,7 @@ record Scenario(
         1,
         Settings.DEFAULTS.partitions(),
         awayAfterSeconds * Micros.SECOND,
-        Settings.DEFAULTS.copyBytesPerSecond(),
+        Settings.DEFAULTS.copyRate(),
         draws.pick(0, 1, 3, 300) * Micros.SECOND,
         new ClockFaults(draws.pick(List.of("auto", "auto", "auto", "auto", "2", "off"))),
         Settings.DEFAULTS.markDir(),

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Locale;
@@ -32,8 +31,7 @@ class ImpairedFinalsTest {
     Map<String, Double> figures = run(6, Settings.DEFAULTS, MeasuredFault.SLOW);
     assertThat(figures).containsKeys("slow_lasts.totals_ms", "before_ms");
 
-    KnownBug.expectFailure(
-        "slow-nodes-are-not-replaced", () -> assertNearHealthy(figures, MeasuredFault.SLOW, 100));
+    assertNearHealthy(figures, MeasuredFault.SLOW, 100);
   }
 
   static Map<String, Double> runAndAssertReplaced(

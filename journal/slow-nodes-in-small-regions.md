@@ -1,0 +1,1 @@
+# Bulk, and links that need several connections
