@@ -217,8 +217,10 @@ public final class SelfCheck {
   private Trouble graveTrouble() {
     Condition own = condition(JUDGED_SHARE);
     int halvings = spared ? 0 : 1;
-    boolean waitsLong = strain.waitMillis() >= GRAVE_WAIT_MILLIS >> halvings;
+    boolean isExcused = spared && strain.isHandingOver();
+    boolean waitsLong = !isExcused && strain.waitMillis() >= GRAVE_WAIT_MILLIS >> halvings;
     return Stream.concat(Stream.of(impairment), troubles())
+        .filter(kind -> !isExcused || kind != Trouble.SLOW_LINK)
         .filter(kind -> own.level(kind) >= TROUBLE_LEVEL - halvings && isWorseThanMost(own, kind))
         .findFirst()
         .orElseGet(() -> waitsLong && strain.isStillSluggish() ? Trouble.SLUGGISH : Trouble.NONE);

@@ -60,6 +60,7 @@ final class StrainCheck {
   private long copiedAtMicros = Micros.BEGINNING;
   private int waitedMillis;
   private int leftAtMillis;
+  private long leftAtMicros = Micros.BEGINNING;
   private Strain own = Strain.NONE;
 
   /** A rate that rises quickly and falls slowly, since a node suffers on after a flood. */
@@ -157,6 +158,12 @@ final class StrainCheck {
 
   void noteSteppingAside() {
     leftAtMillis = Math.max(SLUGGISH_MILLIS, waitMillis());
+    leftAtMicros = host.loop().nowMicros();
+  }
+
+  /** Those who take its work over first copy from it, which lengthens its waits and round trips. */
+  boolean isHandingOver() {
+    return roundAtMicros - leftAtMicros <= host.layout().settings().paced(CATCH_UP_MICROS);
   }
 
   /** Whether a neighbour has failed, or waits much longer with this node's work than this did. */
