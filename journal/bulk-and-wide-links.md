@@ -45,7 +45,24 @@ Live connections alone would not do, since their round trips include delayed ack
 
 ## Figures
 
-FIGURES
+`bench/lossy/recovery.py`, on three cores of a machine whose other cores were compiling and simulating, with a load average of 40 to 220. Each row is one run, and they were not alternated. Every answer was right.
+"Before" is the commit "Let a message be sent as bulk". "After" has the old catch-up, with its snapshots sent as bulk, and the old back-pressure.
+
+| Arm | | Windows over 1 s | Slowest, ms | The restarted owner was ready after |
+|---|---|---|---|---|
+| `narrow` | Before | 19 of 68 | 2,889 | never |
+| | After | **0** | 649 | 15 s |
+| | After, on a busier machine | 1 | 1,171 | 23 s |
+| `wide`, its control | After | 0 | 403 | 9 s |
+| `shaped` | Before | 0 | 748 | 17 s |
+| | After, at a load average of 200 | 0 | 691 | 27 s |
+| `flood` | Before | 63 of 64 | never | |
+| | After | 25 | 6,140 | |
+| | After, again | 7 | 1,277 | |
+
+In `flood` the links now carry the whole load, where 21% of it was never saved before. Its late windows are left to back-pressure.
+We expected `shaped` to show what pacing gains, and it did not: the old copy did no harm there either, and ended sooner. So the budget's gain rests on `BulkRateTest`'s model of a router, and it may cost a copy some time.
+The gain of widening alone is the row of `flood`, which has no bulk. `narrow` has both changes. Neither 400 nodes nor real machines were measured.
 
 ## What is left
 

@@ -14,8 +14,6 @@ A starved node of such a region still takes all of its work back as soon as it i
 **What we got wrong.** At first a spared node often gave up its own lane 4 s later, and refused events. Its stand-ins copied their snapshots from it, and its waits rose from 30 ms to 140 and 200.
 We excused those waits for 20 s, and it then called its link slow for the same reason. Both are now excused.
 
-SLUGGISH_FIGURES
-
 ## A slow link
 
 | Measure | Verdict |
