@@ -54,13 +54,16 @@ Live connections alone would not do, since their round trips include delayed ack
 | | After | **0** | 649 | 15 s |
 | | After, on a busier machine | 1 | 1,171 | 23 s |
 | `wide`, its control | After | 0 | 403 | 9 s |
+| `calm`, its other control | After, while a build ran on the same cores | 18 | 2,132 | |
+| | After, again | 0 | 932 | |
 | `shaped` | Before | 0 | 748 | 17 s |
 | | After, at a load average of 200 | 0 | 691 | 27 s |
 | `flood` | Before | 63 of 64 | never | |
 | | After | 25 | 6,140 | |
 | | After, again | 7 | 1,277 | |
+| `flood-wide`, its control | After | 6 | 1,709 | |
 
-In `flood` the links now carry the whole load, where 21% of it was never saved before. Its late windows are left to back-pressure.
+In `flood` the links now carry the whole load, where 21% of it was never saved before. Its control was as late as its second run, so the three cores were a limit too.
 We expected `shaped` to show what pacing gains, and it did not: the old copy did no harm there either, and ended sooner. So the budget's gain rests on `BulkRateTest`'s model of a router, and it may cost a copy some time.
 The gain of widening alone is the row of `flood`, which has no bulk. `narrow` has both changes. Neither 400 nodes nor real machines were measured.
 

@@ -14,6 +14,18 @@ A starved node of such a region still takes all of its work back as soon as it i
 **What we got wrong.** At first a spared node often gave up its own lane 4 s later, and refused events. Its stand-ins copied their snapshots from it, and its waits rose from 30 ms to 140 and 200.
 We excused those waits for 20 s, and it then called its link slow for the same reason. Both are now excused.
 
+`simulate --calm --clocks everyday --nodes 18 --load 5000 --set horizon=5s --fault SLUGGISH --for 55` slows one machine in each region. These are totals in ms, with the first excuse but not the second, and the old catch-up.
+
+| | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| No fault | 263 | 301 | 180 |
+| No verdicts: the median, in a run of 40 windows | 585 | 323 | 242 |
+| The last twelve windows, with verdicts | 263 to 314 | 307 to 564 | 178 to 249 |
+| The slowest window, while snapshots were copied | 661 | 564 | 565 |
+
+With seed 2 the first verdict came only 8 s before the end. So this mends a lasting slowness, at the price of five to ten windows that are later than they would have been.
+Seeds 1 and 3 also refused 152,200 and 68,900 events as `unavailable`, which is why the second excuse was added. Even with it, one slow node of seed 1 that had not been spared called its link slow for 13 s.
+
 ## A slow link
 
 | Measure | Verdict |
