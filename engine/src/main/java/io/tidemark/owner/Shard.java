@@ -136,7 +136,8 @@ final class Shard {
             state,
             (reading, done) -> jobs.read(ShardJobs.Line.CONFIRM, reading, done),
             counters,
-            this::goOn);
+            this::goOn,
+            task -> jobs.later(Deduplicator.GATHER_MICROS, task));
     stage =
         new Open(
             state,

@@ -8,6 +8,7 @@ import io.tidemark.result.ResultWriter;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * The bytes of a {@link ResultBlock} with all of a window's keys, and where each result lies. They
@@ -29,6 +30,18 @@ public final class IndexedResults {
     this.starts = starts;
     this.keyHashes = keyHashes;
     this.places = places;
+  }
+
+  /** For a block that has to be parsed. It has no {@link #places}. */
+  public static IndexedResults of(ResultBlock block) {
+    IntArrayList starts = IntArrayList.of(0);
+    IntArrayList keyHashes = new IntArrayList();
+    for (ResultCursor result = block.cursor(); result.next(); ) {
+      keyHashes.add((int) KeyHash.hash(block.bytes(), result.keyOffset(), result.keyLength()));
+      starts.add(result.end());
+    }
+    return new IndexedResults(
+        block.bytes(), starts.toIntArray(), keyHashes.toIntArray(), new int[0]);
   }
 
   public byte[] bytes() {

@@ -39,6 +39,15 @@ public final class HashRanges {
     return bounds.length / 2;
   }
 
+  /** The fraction of all hashes that it has. */
+  public double fraction() {
+    long hashes = 0;
+    for (int range = 0; range < count(); range++) {
+      hashes += end(range) - start(range);
+    }
+    return (double) hashes / END;
+  }
+
   long start(int range) {
     return bounds[2 * range];
   }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.history.Ranges;
 import io.tidemark.host.ColdStoreException;
-import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.PageView;
@@ -181,8 +180,7 @@ final class QueryJobs {
     if (putOffIfLong(pending, pending.answerBytes, 0)) {
       return;
     }
-    long unclaimedBytes = limits.shortJobsRoomBytes() / limits.size(SizeLimit.QUERY_JOBS_BY_TOKEN);
-    long roomBytes = Math.max(pending.answerBytes, unclaimedBytes);
+    long roomBytes = answerRoomBytes(pending);
     ShardJobs.Reading<Runnable> reading =
         archive -> {
           SizedAnswer sized = requireNonNull(sizing.from(archive));
@@ -197,6 +195,11 @@ final class QueryJobs {
           return () -> pending.answer(answer);
         };
     read(pending, pending.answerBytes, List.of(), reading, Runnable::run);
+  }
+
+  /** What the answer of the job that this question starts next may take. */
+  long answerRoomBytes(PendingQuery pending) {
+    return Math.max(pending.answerBytes, limits.unclaimedBytes());
   }
 
   /** Starts a job. Unless {@code bytes} is 0, {@link #putOffIfLong} must have let it pass. */

@@ -41,6 +41,11 @@ final class QueryLimits {
     return context.memory.evenShareOf(context.memory.workBytes() / 16);
   }
 
+  /** What an answer may take without a claim. */
+  long unclaimedBytes() {
+    return shortJobsRoomBytes() / size(SizeLimit.QUERY_JOBS_BY_TOKEN);
+  }
+
   /** For one queue's answers that the node's loop has yet to take. */
   long untakenBytes() {
     return Math.min(2L * size(SizeLimit.ANSWER_BYTES) - 1, shortJobsRoomBytes());

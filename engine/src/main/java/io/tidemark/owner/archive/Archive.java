@@ -17,11 +17,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +43,7 @@ public final class Archive implements Closeable {
   /** Of finals that are unpacked, or of a part that is filtered. */
   private static final long COPIES_OF_FINALS = 3;
 
-  /** Up to so many rows of a page are read sooner one by one. */
+  /** Up to so many rows of a page are read sooner one by one, unless they lie close. */
   private static final int FEW_ROWS = 8;
 
   private record Files(int partition, HistoryReader reader) {}
@@ -58,6 +60,7 @@ public final class Archive implements Closeable {
   /** The record that was read last, whose pages are likely to be next. */
   private @Nullable StoredWindow lastRead;
 
+  private @Nullable UnpackedCache cache;
   private IntConsumer beforeStep = events -> {};
   private @Nullable LongConsumer beforeFinals;
 
@@ -96,6 +99,12 @@ public final class Archive implements Closeable {
    */
   public void beforeFinals(LongConsumer listener) {
     beforeFinals = listener;
+  }
+
+  /** From now on it shares what it unpacks with other jobs. */
+  public Archive sharing(UnpackedCache unpacked) {
+    cache = unpacked;
+    return this;
   }
 
   /** For the tables that a job makes. */
@@ -140,12 +149,27 @@ public final class Archive implements Closeable {
         : WindowFinals.none(files().partition(), window);
   }
 
+  /** About the most that the window's finals take, without unpacking them. */
+  public long unpackedBytes(StoredWindow stored) throws DamagedException {
+    try {
+      return stored.unpackedBytes();
+    } catch (MalformedException e) {
+      throw damaged(stored.startMicros(), e);
+    }
+  }
+
   public WindowFinals finals(StoredWindow stored) throws DamagedException {
     try {
+      byte[] packed = stored.packedFinals();
       if (beforeFinals != null) {
-        beforeFinals.accept(COPIES_OF_FINALS * PackedFinals.unpackedBytes(stored.packedFinals()));
+        beforeFinals.accept(COPIES_OF_FINALS * PackedFinals.unpackedBytes(packed));
       }
-      return stored.unpackFinals();
+      return cache == null || packed.length == 0
+          ? stored.unpackFinals()
+          : cache.finals(
+              stored,
+              Checksums.of(packed, 0, packed.length),
+              () -> stored.unpackFinals().indexed());
     } catch (MalformedException e) {
       throw damaged(stored.startMicros(), e);
     }
@@ -186,7 +210,7 @@ public final class Archive implements Closeable {
 
   /** Adds these rows of a page to the columns, in this order. */
   public void loadRows(PageView view, int[] rows, EventColumns into) throws DamagedException {
-    if (rows.length > FEW_ROWS
+    if (rows.length == 0
         || view.page() != null
         || view.location() instanceof PageLocation.ArchivedRows) {
       into.add(load(view).events, rows, 0, rows.length);
@@ -194,13 +218,22 @@ public final class Archive implements Closeable {
     }
     beforeStep.accept(view.count());
     byte[] bytes = read(view);
+    int first = Arrays.stream(rows).min().orElseThrow();
+    int end = Arrays.stream(rows).max().orElseThrow() + 1;
     try {
-      for (int row : rows) {
-        PageCodec.read(bytes, view.count(), row, row + 1, () -> keysOf(view), into);
+      if (rows.length <= FEW_ROWS && end - first > FEW_ROWS * rows.length) {
+        for (int row : rows) {
+          PageCodec.read(bytes, view.count(), row, row + 1, () -> keysOf(view), into);
+        }
+        return;
       }
+      // What was sent together lies together, and is sent again together.
+      scratch.clear();
+      PageCodec.read(bytes, view.count(), first, end, () -> keysOf(view), scratch.events);
     } catch (MalformedException e) {
       throw damaged(view.window(), e);
     }
+    into.add(scratch.events, Arrays.stream(rows).map(row -> row - first).toArray(), 0, rows.length);
   }
 
   private ByteColumn keysOf(PageView view) throws DamagedException {
@@ -212,20 +245,22 @@ public final class Archive implements Closeable {
         return keys.column();
       }
     }
-    byte[] packed =
-        (lastRead != null && lastRead.startMicros() == view.window()
-                ? lastRead
-                : firstFrom(view.window()))
-            .packedFinals();
+    StoredWindow stored =
+        lastRead != null && lastRead.startMicros() == view.window()
+            ? lastRead
+            : firstFrom(view.window());
+    byte[] packed = stored.packedFinals();
     if (Checksums.of(packed, 0, packed.length) != place.finalsChecksum()) {
       throw new MalformedException("Its finals are not the ones that were stored with a page.");
     }
     if (recentKeys.size() == WINDOWS_WITH_KEYS) {
       recentKeys.removeLast();
     }
-    recentKeys.push(
-        new Keys(view.window(), place.finalsChecksum(), PackedFinals.keys(new WireReader(packed))));
-    return recentKeys.element().column();
+    Supplier<ByteColumn> unpacking = () -> PackedFinals.keys(new WireReader(packed));
+    ByteColumn column =
+        cache == null ? unpacking.get() : cache.keys(stored, place.finalsChecksum(), unpacking);
+    recentKeys.push(new Keys(view.window(), place.finalsChecksum(), column));
+    return column;
   }
 
   /** The bytes of a part of that window's finals, from memory if they are there. */
@@ -246,7 +281,11 @@ public final class Archive implements Closeable {
       throw damaged(timeMicros, e);
     }
     StoredWindow stored = firstFrom(timeMicros);
-    finals(stored);
+    try {
+      stored.unpackFinals();
+    } catch (MalformedException e) {
+      throw damaged(stored.startMicros(), e);
+    }
     return stored;
   }
 

@@ -105,6 +105,12 @@ public record StoredWindow(
         + parts.stream().mapToLong(WindowFinals.Part::lengthBytes).sum();
   }
 
+  /** About the most that they take, which costs a look at their first bytes. */
+  long unpackedBytes() {
+    return PackedFinals.unpackedBytes(packedFinals)
+        + parts.stream().mapToLong(WindowFinals.Part::lengthBytes).sum();
+  }
+
   boolean isEmpty() {
     return finalsBytes() == 0 && pages.isEmpty();
   }

@@ -94,7 +94,7 @@ public final class WindowFinals {
 
   private final long digest;
 
-  /** Set if the block was counted from running totals. */
+  /** Set if the block was counted from running totals, or is kept for more readers. */
   private final @Nullable IndexedResults index;
 
   WindowFinals(ResultBlock whole, @Nullable IndexedResults index, List<Part> parts, long digest) {
@@ -121,6 +121,11 @@ public final class WindowFinals {
   public WindowFinals withParts(List<Part> others) {
     return new WindowFinals(
         block(new byte[0]), null, others, others.stream().mapToLong(Part::digest).sum());
+  }
+
+  /** The same finals, which must be one block, for many readers to filter. */
+  WindowFinals indexed() {
+    return new WindowFinals(whole, IndexedResults.of(whole), parts, digest);
   }
 
   int partition() {

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -26,6 +27,15 @@ public final class Deduplicator {
   private static final int MANY_COPIES = 8;
 
   private static final int CHECK_BYTES = 384;
+
+  /**
+   * Checks gather for so long after a read. Most of a read's cost is for each window and page, so
+   * reads that followed each other at once would take a core however few the checks were.
+   */
+  public static final long GATHER_MICROS = 20 * Micros.MILLI;
+
+  /** So many share that cost well enough, and wait for no more. */
+  private static final int ENOUGH_CHECKS = 512;
 
   /**
    * A copy that must still be held against one that may share its id, but is not in memory.
@@ -44,6 +54,7 @@ public final class Deduplicator {
   private final CopyReader copyReader;
   private final Counters counters;
   private final Runnable onSettled;
+  private final Executor afterGathering;
 
   /** The identities that have checks which thin them out. */
   private final LongSet thinning = new LongOpenHashSet();
@@ -52,11 +63,18 @@ public final class Deduplicator {
   private int[] keyHashes = {};
   private List<PendingCheck> waiting = new ArrayList<>();
   private int checksBeingRead;
+  private boolean isGathering;
   private long waitingFromMicros = Micros.NEVER;
   private long readingFromMicros = Micros.NEVER;
 
+  /** {@code afterGathering} runs a task on the loop after {@link #GATHER_MICROS}. */
   public Deduplicator(
-      PartitionState state, CopyReader copyReader, Counters counters, Runnable onSettled) {
+      PartitionState state,
+      CopyReader copyReader,
+      Counters counters,
+      Runnable onSettled,
+      Executor afterGathering) {
+    this.afterGathering = afterGathering;
     this.state = state;
     this.copyReader = copyReader;
     this.counters = counters;
@@ -97,6 +115,9 @@ public final class Deduplicator {
         waiting.add(new PendingCheck(copy, keyHash, other, identity, thins));
         waitingFromMicros = Math.min(waitingFromMicros, copy.earliest());
         requireNonNull(place.slot()).pendingChecks++;
+        if (other.window() < state.marks.releasedBeforeMicros()) {
+          state.linger.missed(state.frontier() - other.window());
+        }
       }
     }
     if (waiting.size() == checksBefore) {
@@ -214,7 +235,9 @@ public final class Deduplicator {
 
   /** One job runs at a time, so nothing changes the verdicts on the disk while it reads them. */
   void readPendingChecks() {
-    if (waiting.isEmpty() || readingFromMicros != Micros.NEVER) {
+    if (waiting.isEmpty()
+        || readingFromMicros != Micros.NEVER
+        || (isGathering && waiting.size() < ENOUGH_CHECKS)) {
       return;
     }
     List<PendingCheck> checks = waiting;
@@ -256,8 +279,20 @@ public final class Deduplicator {
 
     readingFromMicros = Micros.NEVER;
     checksBeingRead = 0;
+    gather();
     readPendingChecks();
     onSettled.run();
+  }
+
+  private void gather() {
+    if (!isGathering) {
+      isGathering = true;
+      afterGathering.execute(
+          () -> {
+            isGathering = false;
+            readPendingChecks();
+          });
+    }
   }
 
   /** Forgets the middles among copies that have been read from the disk. */

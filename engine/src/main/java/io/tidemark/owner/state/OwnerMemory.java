@@ -3,6 +3,7 @@ package io.tidemark.owner.state;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.MemoryBudget.Use;
 import io.tidemark.owner.archive.EventPage;
+import io.tidemark.owner.archive.UnpackedCache;
 import io.tidemark.time.Cancellable;
 import io.tidemark.window.WindowTotals;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,6 +20,8 @@ public final class OwnerMemory {
 
   private static final long MIN_SLICE_BYTES = 16 << 10;
 
+  final UnpackedCache unpacked;
+
   private final MemoryBudget budget;
   private final ReadMemory longReads;
   private final ReadMemory coldReads;
@@ -33,6 +36,7 @@ public final class OwnerMemory {
 
   public OwnerMemory(MemoryBudget budget) {
     this.budget = budget;
+    unpacked = new UnpackedCache(budget);
     longReads = new ReadMemory(budget);
     coldReads = new ReadMemory(budget);
     liveReads = new ReadMemory(budget);
@@ -163,6 +167,16 @@ public final class OwnerMemory {
       return budget.excessBytes(Use.STATE) > 0;
     }
 
+    /** Whether shards may keep what only spares them reads. An eighth of the room stays free. */
+    boolean hasPlenty() {
+      return -budget.excessBytes(Use.STATE) > budget.ceilingBytes(Use.STATE) / 8;
+    }
+
+    /** That of the whole node. */
+    UnpackedCache unpacked() {
+      return unpacked;
+    }
+
     /** How much this shard should spill or drop now. The largest shard is always asked. */
     long excessBytes() {
       boolean isLarge = account.bytes() >= evenShareOf(budget.heldBytes(Use.STATE) / 2);
@@ -199,7 +213,9 @@ public final class OwnerMemory {
         addLeaving(-ownLeavingBytes);
         closed = true;
         account.close();
-        shards.decrementAndGet();
+        if (shards.decrementAndGet() == 0) {
+          unpacked.clear();
+        }
       }
     }
   }

@@ -43,6 +43,7 @@ public final class PartitionState implements PartitionView {
 
   final TableHash hash;
   final PartitionMarks marks = new PartitionMarks();
+  final Linger linger = new Linger();
   final OpenWindows windows;
   final RecentIds ids;
 

@@ -64,12 +64,13 @@ public final class ShardContext {
   }
 
   Archive openArchive() {
-    return new Archive(catalog, settings, host.tableHash());
+    return new Archive(catalog, settings, host.tableHash()).sharing(memory.unpacked);
   }
 
   /** It also reads what only the cold store has. */
   Archive openColdArchive() {
-    return new Archive(partition, catalog.coldReader(), settings, host.tableHash());
+    return new Archive(partition, catalog.coldReader(), settings, host.tableHash())
+        .sharing(memory.unpacked);
   }
 
   public PartitionState newState() {

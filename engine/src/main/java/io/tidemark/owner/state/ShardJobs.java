@@ -195,6 +195,17 @@ public final class ShardJobs {
     }
   }
 
+  /** Runs the task on the loop after so long, unless this is closed first. */
+  public void later(long delayMicros, Runnable task) {
+    context.loop.schedule(
+        delayMicros,
+        () -> {
+          if (!closed) {
+            task.run();
+          }
+        });
+  }
+
   boolean isClosed() {
     return closed;
   }

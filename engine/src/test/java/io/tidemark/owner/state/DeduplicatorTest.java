@@ -15,6 +15,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -42,6 +43,28 @@ class DeduplicatorTest {
     assertThat(partition.reads).hasSize(reads);
     assertThat(partition.deduplicator.settledBeforeMicros())
         .isEqualTo(reads == 1 ? secondAt : Micros.NEVER);
+  }
+
+  @Test
+  void checksThatComeJustAfterAReadShareTheNextAndHoldTheFrontierMeanwhile() throws IOException {
+    TestPartition partition = new TestPartition(LONG_WINDOWS, new TableHash(1));
+    List<Event> events =
+        LongStream.range(0, 10).mapToObj(n -> Event.authorization("a" + n, "m", 1)).toList();
+    partition.take(events.stream().map(one -> one.withStamp(new Stamp(0, 0))).toList());
+    partition.spillPages();
+    for (int n = 0; n < events.size(); n++) {
+      partition.take(List.of(events.get(n).withStamp(new Stamp(100 + n, 100 + n))));
+      if (n == 0) {
+        partition.reads.remove().run();
+      }
+    }
+    assertThat(partition.reads).isEmpty();
+    assertThat(partition.deduplicator.settledBeforeMicros()).isEqualTo(101);
+
+    partition.afterGathering.remove().run();
+    partition.reads.remove().run();
+    assertThat(partition.deduplicator.settledBeforeMicros()).isEqualTo(Micros.NEVER);
+    assertThat(partition.totals(0).of("m").count()).isEqualTo(10);
   }
 
   @Test
@@ -147,6 +170,7 @@ class DeduplicatorTest {
         }
         if (random.nextInt(6) == 0 && !partition.reads.isEmpty()) {
           partition.reads.remove().run();
+          Optional.ofNullable(partition.afterGathering.poll()).ifPresent(Runnable::run);
         }
       }
       partition.readAll();

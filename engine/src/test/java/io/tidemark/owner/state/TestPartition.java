@@ -26,6 +26,7 @@ final class TestPartition {
   final Intake intake;
   final Archive archive;
   final ArrayDeque<ShardJobs.Change> reads = new ArrayDeque<>();
+  final ArrayDeque<Runnable> afterGathering = new ArrayDeque<>();
   final ScratchFile file = new ScratchFile(new SimulatedDisk(1), 1);
 
   TestPartition(Settings settings, TableHash hash) {
@@ -37,7 +38,8 @@ final class TestPartition {
             state,
             (reading, done) -> reads.add(() -> done.accept(reading.from(archive))),
             counters,
-            () -> {});
+            () -> {},
+            afterGathering::add);
     intake = new Intake(state, deduplicator, counters);
   }
 
@@ -97,8 +99,12 @@ final class TestPartition {
   }
 
   void readAll() throws IOException {
-    while (!reads.isEmpty()) {
-      reads.remove().run();
+    while (!reads.isEmpty() || !afterGathering.isEmpty()) {
+      if (reads.isEmpty()) {
+        afterGathering.remove().run();
+      } else {
+        reads.remove().run();
+      }
     }
   }
 }
