@@ -43,6 +43,20 @@ No answer was wrong in any run. The machine's host kept its cores waiting for 44
 - These runs are short, so 26 JVMs were still compiling. Windows got quicker throughout. How much of the CPU that explains was not measured.
 - The median window waited 14 ms for clocks, 8 to 14 for batching and the sync, 130 to 141 on its way to a relay, 9 to 12 to an owner, 1 to 11 for computing, and 15 to 36 for delivery.
 
+## A third of the gateways fail
+
+On the same machine and load, `gateway-failures.json` was cut to 37 s: 133 gateways are killed at 15 s and started at 20, and another 133 are paused from 31 to 34. Two near commits ran in turn, three times each.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Slowest window around the kill and the start, ms | 713 | 231 | 237 | 231 | 291 | 324 |
+| Around the pause, ms | 312 | 222 | 219 | 242 | 231 | 277 |
+| Receipts at p99, ms | 2,746 | 197 | 189 | 186 | 340 | 453 |
+| Pairs missed, % | 3.4 | 1.2 | 1.1 | 1.2 | 2.3 | 2.5 |
+
+Nothing was shed, and no answer was wrong. **The first run misses the aim of 400 ms.** Its slow window ended as the kill began, while the cluster was still working off the backlog of its cold start.
+That start also had 1.1 million copies refused as `overloaded` in the first run, and 58,000 in the last, where a window before the faults took 547 ms. A paused gateway's producers wait 500 ms before they turn to another, which is likely where most pairs are missed.
+
 ## What one gateway costs
 
 Three gateways shared one core of a very busy machine, with TLS. Each got 125 batches of 40 events a second. Figures are shares of a core.
