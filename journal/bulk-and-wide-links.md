@@ -53,6 +53,7 @@ Live connections alone would not do, since their round trips include delayed ack
 | `narrow` | Before | 19 of 68 | 2,889 | never |
 | | After | **0** | 649 | 15 s |
 | | After, on a busier machine | 1 | 1,171 | 23 s |
+| | After, with the new catch-up, on as busy a machine | 1 | 1,419 | 28 s |
 | `wide`, its control | After | 0 | 403 | 9 s |
 | `calm`, its other control | After, while a build ran on the same cores | 18 | 2,132 | |
 | | After, again | 0 | 932 | |
