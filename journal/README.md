@@ -81,6 +81,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [archive-age.md](archive-age.md) | Why does a read take no longer after months of history? |
 | [segments.md](segments.md) | How did archives become immutable files, and where do pages wait until their window is final? |
 | [overload.md](overload.md) | What happens when more is sent than the cluster can take? |
+| [steering-by-age.md](steering-by-age.md) | How does back-pressure see every link, and refuse only the keys that cause a lag? |
 | [steering-by-the-wait.md](steering-by-the-wait.md) | How do finals stay quick under overload, and why did 400 machines collapse? |
 | [hot-owner.md](hot-owner.md) | What does the owner of a key with millions of events a second spend? |
 | [replay-stalls.md](replay-stalls.md) | Why did some replays of the lanes never end, and who says so if one can't? |

@@ -589,6 +589,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [old-offset-hides-a-dropped-view](bugs/old-offset-hides-a-dropped-view.md): Places that 0.2.0 had kept hid a dropped or replaced view
 - [old-terms-are-forgotten](bugs/old-terms-are-forgotten.md): A holder that had missed over 256 leaders dropped entries that it may have acknowledged
 - [one-batch-ends-node-with-small-heap](bugs/one-batch-ends-node-with-small-heap.md): One allowed batch ended a node with a small heap
+- [narrow-links-delay-finals-in-a-flood](bugs/narrow-links-delay-finals-in-a-flood.md): A flood behind narrow links delays finals by over a second
 - [one-busy-key-throttles-all](bugs/one-busy-key-throttles-all.md): One busy key gets all other keys' events refused
 - [one-clock-outvotes-all](bugs/one-clock-outvotes-all.md): One running node's wrong clock outvoted the right clocks of all that started
 - [one-full-disk-and-a-restart-stop-finals](bugs/one-full-disk-and-a-restart-stop-finals.md): One full disk and a restart stopped all finals

@@ -1,6 +1,6 @@
 # One busy key gets all other keys' events refused
 
-**Open.** No answer is wrong, and no saved event is lost.
+**Fixed.** No answer was wrong, and no saved event was lost.
 
 **How it shows.** Twelve simulated nodes are offered three times their capacity, all on one partition. A node that owns nothing then refuses events of a key whose owners are idle, as `overloaded`.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A home hears only the longest wait of any partition, and refuses whole batches without reading their keys.
 
-**Fix.** Not built. The wait would have to name its partition, and the client would need a line and a window for each.
+**Fix.** [Lags now name their partitions](../steering-by-age.md). A home refuses only those, the heaviest keys first, and the client keeps their events in a line of their own.
 
-**Test.** `OverloadTest.oneFullPartitionCostsOtherKeysNoEvents`, which is expected to fail.
+**Test.** `OverloadTest.oneFullPartitionCostsOtherKeysNoEvents`, `IntakeSteeringTest` and `BusyKeysTest`.

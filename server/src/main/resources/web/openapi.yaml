@@ -985,6 +985,11 @@ components:
         code: {enum: [malformed, too-uncertain, past-horizon, frontier-passed, in-the-future, clock-untrusted, overloaded, disk-full, unavailable]}
         identity: {type: string, description: "That of the cluster which has saved it."}
         detail: {type: string}
+        busy:
+          type: object
+          description: "With `overloaded`, if only this key gets too many events, or without `key` this partition. Send those more slowly, and not to another node."
+          required: [partition]
+          properties: {partition: {type: integer}, key: {type: string}}
 
     CountedEvent:
       type: object

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one batch, and what is left of it again, until each of its events has an outcome. */
@@ -26,12 +27,14 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
    */
   private static final int EAGER_ATTEMPTS = 3;
 
+  private static final int NO_NODE = -1;
+
   private final BatchProducer producer;
   private final Loop loop;
-  private final InFlightLimiter limiter;
   private final Destination wanted;
   private final byte[] run;
   private final int count;
+  private final int reservedBytes;
   private final BatchListener listener;
   private final long deadlineMicros;
   private final List<Attempt> open = new ArrayList<>(2);
@@ -41,19 +44,57 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   private boolean inLine;
   private boolean settled;
 
+  /** Set once all that is left of it is of busy keys. */
+  private BusyLines.@Nullable Line busyLine;
+
+  /** The node that it waits for in that line, until that node fails. */
+  private int busyAt = NO_NODE;
+
   /** Made only if the first attempt does not settle everything. */
   private @Nullable BatchOutcomes outcomes;
 
   BatchDelivery(
-      BatchProducer producer, Destination wanted, byte[] run, int count, BatchListener listener) {
+      BatchProducer producer,
+      Destination wanted,
+      byte[] run,
+      int count,
+      int reservedBytes,
+      long deadlineMicros,
+      BatchListener listener) {
     this.producer = producer;
     this.loop = producer.loop();
-    this.limiter = producer.limiter();
+    this.reservedBytes = reservedBytes;
     this.wanted = wanted;
     this.run = run;
     this.count = count;
     this.listener = listener;
-    this.deadlineMicros = loop.nowMicros() + producer.deadlineMicros();
+    this.deadlineMicros = deadlineMicros;
+  }
+
+  /** Takes the line that all its events belong in, if they are busy. */
+  void start(BusyLines.@Nullable Line line) {
+    if (line != null) {
+      keepApart(line, wanted.node());
+    }
+    limiter().join(this);
+  }
+
+  private void keepApart(BusyLines.Line line, int node) {
+    leaveBusyLine();
+    line.hold(reservedBytes);
+    busyLine = line;
+    busyAt = node;
+  }
+
+  private void leaveBusyLine() {
+    if (busyLine != null) {
+      busyLine.hold(-reservedBytes);
+      busyLine = null;
+    }
+  }
+
+  private InFlightLimiter limiter() {
+    return busyLine == null || busyAt == NO_NODE ? producer.limiter() : busyLine.limiterAt(busyAt);
   }
 
   @Override
@@ -61,10 +102,9 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
     return deadlineMicros;
   }
 
-  /** A first try that left no time for a second could well end in doubt. */
   @Override
   public long lastCallMicros() {
-    return newest == null ? deadlineMicros - producer.deadlineMicros() / 8 : deadlineMicros;
+    return newest == null ? producer.lastFirstTryMicros(deadlineMicros) : deadlineMicros;
   }
 
   @Override
@@ -77,6 +117,10 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   }
 
   private Optional<NodeSelector.Choice> choose() {
+    if (busyAt != NO_NODE && producer.nodeSelector().isWell(busyAt) && !isOpenAt(busyAt)) {
+      return Optional.of(new NodeSelector.Choice(busyAt, -1));
+    }
+    busyAt = NO_NODE;
     if (newest == null) {
       return producer.nodeSelector().first(wanted.node());
     }
@@ -95,7 +139,8 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   public void onTooLate(Receipt.Refused why) {
     inLine = false;
     if (!settled && outcomes().wantsResend()) {
-      outcomes().record(outcomes().toResend(), new Receipts(why, Map.of()));
+      Receipt.Refused reason = busyLine == null || busyAt == NO_NODE ? why : busyLine.refusal();
+      outcomes().record(outcomes().toResend(), new Receipts(reason, Map.of()));
       if (open.isEmpty()) {
         settle(outcomes().outcome(trouble));
       }
@@ -111,7 +156,7 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
     byte[] events = positions == null ? run : select(positions);
     newest = new Attempt(choice, producer.connectionTo(choice.node()), positions, events.length);
     open.add(newest);
-    limiter.sent(choice.node(), events.length);
+    newest.limiter.sent(choice.node(), events.length);
     newest.call = newest.connection.call(Frame.SUBMIT, events, ReceiptCodec::read, newest);
     wakeIn(TIMEOUT_MICROS << Math.max(0, open.size() - EAGER_ATTEMPTS));
   }
@@ -143,7 +188,7 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
       wakeIn(Micros.NEVER);
       if (outcomes().wantsResend() && !inLine) {
         inLine = true;
-        limiter.join(this);
+        limiter().join(this);
       }
     }
   }
@@ -165,7 +210,7 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
 
   /** A node that is only overloaded is as good as any other. */
   private void recordRefusal(Attempt attempt, Receipt.Refused why) {
-    limiter.failed(attempt.choice.node(), attempt.sentAtMicros, why);
+    attempt.limiter.failed(attempt.choice.node(), attempt.sentAtMicros, why);
     if (why.refusal() != Refusal.OVERLOADED) {
       producer.nodeSelector().failed(attempt.choice.node());
     }
@@ -181,7 +226,9 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   private void onEnd(Attempt attempt, @Nullable Receipts receipts, boolean left) {
     open.remove(attempt);
     boolean conclusive = receipts != null && isConclusive(receipts);
-    if (!conclusive) {
+    if (receipts != null && !conclusive && isOnlyBusy(receipts)) {
+      noteBusyKeys(attempt, receipts);
+    } else if (!conclusive) {
       recordRefusal(
           attempt,
           receipts != null
@@ -191,9 +238,9 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
               : unavailable(trouble));
     } else if (loop.nowMicros() < attempt.sentAtMicros + TIMEOUT_MICROS) {
       producer.nodeSelector().succeeded(attempt.choice.node());
-      limiter.saved(attempt.choice.node(), attempt.bytes);
+      attempt.limiter.saved(attempt.choice.node(), attempt.bytes);
     }
-    limiter.ended(attempt.choice.node(), attempt.bytes);
+    attempt.limiter.ended(attempt.choice.node(), attempt.bytes);
     if (left) {
       listener.onAttempt(attempt.choice.node(), attempt.positions, receipts);
     }
@@ -213,6 +260,34 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
     }
   }
 
+  /** Whether the node has taken all that it could, but for the events of busy keys. */
+  private static boolean isOnlyBusy(Receipts receipts) {
+    return allOf(receipts)
+        .allMatch(
+            one ->
+                BatchOutcomes.isConclusive(one)
+                    || (one instanceof Receipt.Refused refused && refused.busy() != null));
+  }
+
+  private static Stream<Receipt> allOf(Receipts receipts) {
+    return Stream.concat(Stream.of(receipts.usual()), receipts.exceptions().values().stream());
+  }
+
+  /** That is no fault of the node's, and must not slow what else is sent to it. */
+  private void noteBusyKeys(Attempt attempt, Receipts receipts) {
+    int node = attempt.choice.node();
+    producer.nodeSelector().succeeded(node);
+    for (Receipt receipt : allOf(receipts).distinct().toList()) {
+      if (receipt instanceof Receipt.Refused refused && refused.busy() != null) {
+        BusyLines.Line line = producer.busyLines().learn(refused, refused.busy());
+        line.limiterAt(node).failed(node, attempt.sentAtMicros, refused);
+        if (!settled) {
+          keepApart(line, node);
+        }
+      }
+    }
+  }
+
   private void review(Attempt ended) {
     if (outcomes().wantsResend()) {
       if (ended == newest) {
@@ -226,7 +301,8 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   private void settle(Receipts outcome) {
     settled = true;
     timer.cancel();
-    producer.release(run.length);
+    leaveBusyLine();
+    producer.release(reservedBytes);
     listener.onSettled(outcome);
     tellIfDone();
   }
@@ -259,6 +335,7 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
     private final NodeConnection connection;
     private final int @Nullable [] positions;
     private final int bytes;
+    private final InFlightLimiter limiter = limiter();
     private final long sentAtMicros = loop.nowMicros();
     private Cancellable call = Cancellable.NOTHING;
 

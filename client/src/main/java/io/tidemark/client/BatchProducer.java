@@ -11,6 +11,7 @@ final class BatchProducer {
   private final SendTargets targets;
   private final InFlightLimiter limiter;
   private final NodeSelector nodeSelector;
+  private final BusyLines busyLines;
   private final long deadlineMicros;
   private final int maxBytes;
   private final Semaphore room;
@@ -40,6 +41,7 @@ final class BatchProducer {
     this.deadlineMicros = config.deadline.toNanos() / 1000;
     this.maxBytes = config.maxBytesInFlight;
     this.room = room;
+    this.busyLines = new BusyLines(loop, () -> nodes.layout().partitions(), maxBytes / 2);
   }
 
   /** The largest batch that can ever be sent. */
@@ -81,9 +83,22 @@ final class BatchProducer {
     room.release(maxBytes);
   }
 
-  /** Any thread may call it, with room reserved for the run. */
-  void deliver(Destination to, byte[] run, int count, BatchListener listener) {
-    loop.execute(() -> limiter.join(new BatchDelivery(this, to, run, count, listener)));
+  /**
+   * Any thread may call it, with room reserved for the run. With {@code mayShed}, the events of
+   * busy keys are refused while their lines are full, since the caller has not waited for that.
+   */
+  void deliver(Destination to, byte[] run, int count, boolean mayShed, BatchListener listener) {
+    loop.execute(
+        () -> {
+          var batch = new PendingBatch(this, to, run, count, mayShed, listener);
+          if (!batch.startsInParts()) {
+            limiter.join(batch);
+          }
+        });
+  }
+
+  BusyLines busyLines() {
+    return busyLines;
   }
 
   Schema schema() {
@@ -104,6 +119,11 @@ final class BatchProducer {
 
   NodeConnection connectionTo(int node) {
     return targets.forSending(node).connection();
+  }
+
+  /** A first try that left no time for a second could well end in doubt. */
+  long lastFirstTryMicros(long batchDeadlineMicros) {
+    return batchDeadlineMicros - deadlineMicros / 8;
   }
 
   long deadlineMicros() {

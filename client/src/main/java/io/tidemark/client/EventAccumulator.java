@@ -6,6 +6,7 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.event.Kind;
 import io.tidemark.event.Names;
 import io.tidemark.event.Receipt;
+import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -48,6 +49,9 @@ final class EventAccumulator {
       return refuse(
           Refusal.MALFORMED, "The event's fields are too large for maxBytesInFlight. Raise that.");
     }
+    if (!producer.loop().isCurrent()) {
+      producer.busyLines().awaitRoom(event.key());
+    }
     if (!producer.reserve(mostBytes)) {
       return refuse(
           Refusal.OVERLOADED,
@@ -75,18 +79,31 @@ final class EventAccumulator {
 
   synchronized void flush() {
     if (run.count() > 0) {
-      List<CompletableFuture<Receipt>> waiting = futures;
-      producer.deliver(
-          destination,
-          run.toBytes(),
-          run.count(),
-          outcome -> {
-            for (int position = 0; position < waiting.size(); position++) {
-              waiting.get(position).complete(outcome.get(position));
-            }
-          });
+      producer.deliver(destination, run.toBytes(), run.count(), false, new Futures(futures));
       futures = new ArrayList<>();
       run.clear();
+    }
+  }
+
+  /** An event that is saved has its receipt at once, whatever the rest of its batch waits for. */
+  private record Futures(List<CompletableFuture<Receipt>> waiting) implements BatchListener {
+    @Override
+    public void onAttempt(int node, int @Nullable [] positions, @Nullable Receipts receipts) {
+      if (receipts == null || (positions == null && receipts.exceptions().isEmpty())) {
+        return;
+      }
+      for (int i = 0; i < (positions == null ? waiting.size() : positions.length); i++) {
+        if (receipts.get(i) instanceof Receipt.Saved saved) {
+          waiting.get(positions == null ? i : positions[i]).complete(saved);
+        }
+      }
+    }
+
+    @Override
+    public void onSettled(Receipts outcome) {
+      for (int position = 0; position < waiting.size(); position++) {
+        waiting.get(position).complete(outcome.get(position));
+      }
     }
   }
 

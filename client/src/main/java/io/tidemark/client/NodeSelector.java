@@ -58,6 +58,11 @@ final class NodeSelector {
     return nodes.isActive(node);
   }
 
+  /** Whether a node may be sent more, as far as its own health goes. */
+  boolean isWell(int node) {
+    return isActive(node) && !backoff.contains(node) && nodes.forSending(node).probe();
+  }
+
   /** That node, though it may be failing. Empty if it has no room, or is {@code busy}. */
   Optional<Choice> only(int node, IntPredicate busy) {
     return limiter.hasRoom(node) && !busy.test(node)

@@ -354,7 +354,9 @@ public final class TidemarkClient implements AutoCloseable {
 
   /**
    * Like {@link #send(int, Event)}, for a run that an {@link io.tidemark.event.EventWriter} has
-   * written, with {@code sent} set. The caller must not change it afterwards.
+   * written, with {@code sent} set. The caller must not change it afterwards. The events of {@link
+   * io.tidemark.event.BusyKeys busy keys} are refused while they fill half of {@code
+   * maxBytesInFlight}, and the others are sent.
    *
    * @return false, with nothing sent, if too much is in flight
    */
@@ -391,7 +393,7 @@ public final class TidemarkClient implements AutoCloseable {
     }
     boolean room = by.tryReserve(run.length);
     if (room) {
-      by.deliver(first, run, count, listener);
+      by.deliver(first, run, count, true, listener);
     }
     return room;
   }

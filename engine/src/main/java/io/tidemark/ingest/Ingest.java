@@ -19,7 +19,6 @@ import io.tidemark.host.Host;
 import io.tidemark.host.PacedHost;
 import io.tidemark.host.Permits;
 import io.tidemark.host.Permits.Action;
-import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.fenced.FencedLanes;
@@ -64,15 +63,11 @@ public final class Ingest {
   private static final Receipt.Refused SHUTTING_DOWN =
       new Receipt.Refused(Refusal.UNAVAILABLE, "This node is shutting down. Send to another node.");
 
-  private static final Congestion LANE_BACKED_UP =
-      new Congestion("The lane's disks or links can't keep up", 2 * Timing.QUEUE_MICROS);
-
   private final Host host;
   private final Clock clock;
   private final FencedLanes lanes;
   private final Lane home;
   private final Lease lease;
-  private final Supplier<Congestion> downstream;
   private final Supplier<Permits> permits;
   private final IntSupplier identity;
   private final Holds holds;
@@ -83,7 +78,7 @@ public final class Ingest {
   /** The trusted reading that has moved the frontier furthest, if any has. */
   private Clock.@Nullable Reading furthest;
 
-  private final IngestThrottle throttle;
+  private final IntakeSteering steering;
   private boolean shuttingDown;
   private LongSupplier allLanesPassed = () -> Micros.BEGINNING;
 
@@ -96,7 +91,7 @@ public final class Ingest {
       FencedLanes lanes,
       Lease lease,
       EventActivity activity,
-      Supplier<Congestion> downstream,
+      Supplier<PartitionLags> downstream,
       Supplier<Permits> permits,
       IntSupplier identity) {
     this.host = host;
@@ -104,7 +99,6 @@ public final class Ingest {
     this.lanes = lanes;
     this.lease = lease;
     this.home = requireNonNull(lanes.get(host.self()));
-    this.downstream = downstream;
     this.permits = permits;
     this.identity = identity;
     Settings settings = host.layout().settings();
@@ -127,12 +121,14 @@ public final class Ingest {
     entryBuilder = new EntryBuilder(host.layout().partitions());
     home.onLead(() -> heedsNotices = true);
     writer = new LaneWriter(host, clock, activity, home, entryBuilder, this::wantedFrontier);
-    throttle =
-        new IngestThrottle(
+    steering =
+        new IntakeSteering(
             PacedHost.of(host).loop(),
             host.layout().cluster().size(),
+            host.layout().partitions(),
             host.tuning(),
-            this::congestion);
+            downstream,
+            this::isBackedUp);
     lanes.onOpen(
         lane -> {
           if (lane != home) {
@@ -170,8 +166,8 @@ public final class Ingest {
       @Nullable Stamp ofGateway,
       ObjIntConsumer<Receipts> done) {
     Receipt.Refused blocker = blocker(now);
-    throttle.steer();
-    if (blocker == null && (isBackedUp() || !throttle.admits(events.sizeBytes()))) {
+    steering.steer();
+    if (blocker == null && (isOverfull() || !steering.beginBatch(events.sizeBytes()))) {
       // Not judged one by one: a refusal must cost far less than the work that it sheds.
       int count = count(events);
       if (count > Frame.MAX_SUBMIT_EVENTS) {
@@ -191,6 +187,9 @@ public final class Ingest {
     } catch (MalformedException broken) {
       entryBuilder.dropUnawaited();
       throw broken;
+    }
+    if (blocker == null) {
+      steering.endBatch();
     }
     // Whatever leaves this node without a stamp is also a blocker.
     Receipt outcome =
@@ -220,6 +219,9 @@ public final class Ingest {
         throw tooMany(count(events));
       }
       Receipt.Refused refused = judge(rules, event, now, stamp, frontier);
+      if (refused == null && saves) {
+        refused = steering.judge(event);
+      }
       if (refused != null) {
         submission.refuse(position, refused);
         continue;
@@ -370,6 +372,10 @@ public final class Ingest {
         : new Receipt.Refused(Refusal.UNAVAILABLE, lease.describeLack(latestMicros));
   }
 
+  private boolean isOverfull() {
+    return (writer.isOverfull() && !home.isCutOff()) || lanes.diskBackedUp();
+  }
+
   /** Entries that wait because the other holders are silent are no sign of too much load. */
   private boolean isBackedUp() {
     return (writer.isBackedUp() && !home.isCutOff()) || lanes.diskBackedUp();
@@ -406,11 +412,7 @@ public final class Ingest {
 
   /** What is short, while this node refuses some events as overloaded. */
   public Optional<String> overload() {
-    return throttle.overload();
-  }
-
-  private Congestion congestion() {
-    return downstream.get().orWorse(isBackedUp() ? LANE_BACKED_UP : Congestion.NONE);
+    return steering.overload();
   }
 
   /**

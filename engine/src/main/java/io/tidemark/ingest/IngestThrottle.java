@@ -5,15 +5,12 @@ import io.tidemark.host.Timing;
 import io.tidemark.host.Tuning;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
-import java.util.Optional;
-import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Finds the rate at which a node can take events in. There is no limit until its events wait for
- * longer than {@link Timing#QUEUE_MICROS} somewhere. From then on the limit steers that wait
- * towards this target, at which the cluster is never idle and finals are still quick.
+ * Finds the rate at which a lane can take events in, all or those of one partition. There is no
+ * limit until its events wait for longer than {@link Timing#QUEUE_MICROS} somewhere. From then on
+ * the limit steers that wait towards this target, at which the cluster is never idle and finals are
+ * still quick.
  *
  * <p>The best guess at what the cluster can take is what the node has taken lately. The limit is
  * below that while the wait is too long, and above it while it is too short, both in proportion.
@@ -21,8 +18,6 @@ import org.slf4j.LoggerFactory;
  * starve. See journal/steering-by-the-wait.md.
  */
 final class IngestThrottle {
-  private static final Logger LOG = LoggerFactory.getLogger(IngestThrottle.class);
-
   /** What "lately" means. */
   private static final long MEMORY_MICROS = 2 * Timing.REFRESH_MICROS;
 
@@ -48,99 +43,143 @@ final class IngestThrottle {
 
   private static final double MOST_FIRST_GUESS = 1.3;
 
-  /** The least share of the usual rate that is taken, however long the wait. */
+  /** The least share of the usual rate that is taken, until the wait is two seconds. */
   private static final double LEAST_SHARE = 0.25;
 
   /** While nothing waits, the limit's lead over the usual rate doubles in this time. */
   private static final long DOUBLING_MICROS = 3 * Timing.REFRESH_MICROS;
 
-  private static final long LOG_PERIOD_MICROS = Timing.GIVE_UP_MICROS;
+  /** Intake that is so many times the usual explains a queue. */
+  private static final double SURGE = 1.5;
+
+  /** Less than so many times the floor is no surge, however little there was before. */
+  private static final double LEAST_SURGE = 8;
+
+  /** Nor are a few batches that happen to come together. */
+  private static final int LEAST_SURGE_BATCHES = 6;
+
+  /** Any other queue, as after a pause or a failure, may be gone before refusing could help. */
+  private static final long PATIENCE_MICROS = Timing.RETRY_MICROS;
+
+  /** On busy machines the latest lane is often nearly this late, at loads that they can bear. */
+  private static final long BORNE_MICROS = 2 * Timing.QUEUE_MICROS;
+
   private static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
+  /** When a wait that is too long starts a limit. One that lasts always does. */
+  enum Onset {
+    IF_IT_LASTS,
+    IN_A_SURGE,
+    AT_ONCE
+  }
+
   private final Loop loop;
-  private final Supplier<Congestion> congestion;
   private final double floor;
+  private final Allowance allowance = new Allowance();
 
   /** In bytes per microsecond, as are the floor and the other rates. */
   private double limit = UNLIMITED;
 
   private double usual;
   private double recent;
-  private double allowance;
-  private long allowedAtMicros;
   private long admittedBytes;
+  private long batchBytes;
+
+  /** The wait of a moment ago. */
+  private long earlierMicros;
+
+  private long shortAtMicros;
   private long steeredAtMicros;
   private long queuedAtMicros = Micros.BEGINNING;
   private long congestedAtMicros = Micros.BEGINNING;
   private long refusedAtMicros = Micros.BEGINNING;
-  private long loggedAtMicros = Micros.BEGINNING;
 
-  IngestThrottle(Loop loop, int nodes, Tuning tuning, Supplier<Congestion> congestion) {
+  IngestThrottle(Loop loop, double floor) {
     this.loop = loop;
-    this.congestion = congestion;
-    floor =
-        (double) tuning.get(SizeLimit.MIN_INTAKE_BYTES_PER_SECOND)
-            / Math.min(nodes, 16)
-            / Micros.SECOND;
-    steeredAtMicros = loop.nowMicros();
+    this.floor = floor;
+    steeredAtMicros = shortAtMicros = loop.nowMicros();
   }
 
-  /** A batch of any size may go into debt, which later ones must wait out. */
-  boolean admits(int bytes) {
-    steer();
-    if (limit != UNLIMITED) {
-      long now = loop.nowMicros();
-      allowance = Math.min(allowance + limit * (now - allowedAtMicros), mostAllowance());
-      allowedAtMicros = now;
-      if (allowance < 0) {
-        noteRefusal(now);
-        return false;
-      }
-      allowance -= bytes;
-    }
+  /** The rate that a node of such a cluster takes however long the wait. */
+  static double floor(int nodes, Tuning tuning) {
+    return (double) tuning.get(SizeLimit.MIN_INTAKE_BYTES_PER_SECOND)
+        / Math.min(nodes, 16)
+        / Micros.SECOND;
+  }
+
+  /** Whether it takes a batch now. */
+  boolean isOpen() {
+    return !isLimiting() || allowance.isOpen(limit, loop.nowMicros());
+  }
+
+  /** So much was taken. */
+  void charge(long bytes) {
+    allowance.spend(bytes);
     admittedBytes += bytes;
-    return true;
+    batchBytes = bytes;
   }
 
-  /** A limit starts with all of it, so a brief queue under a steady load refuses nothing. */
-  private double mostAllowance() {
-    return limit * Timing.HEARTBEAT_MICROS;
+  /** It is called for each event, and so does not read the clock. */
+  void noteRefusal() {
+    refusedAtMicros = steeredAtMicros;
   }
 
-  private void noteRefusal(long nowMicros) {
-    refusedAtMicros = nowMicros;
-    if (nowMicros - loggedAtMicros > LOG_PERIOD_MICROS && congestion.get().waitMicros() > 0) {
-      loggedAtMicros = nowMicros;
-      LOG.warn(
-          "{}. Events beyond about {} KB/s are refused as overloaded.",
-          congestion.get().cause(),
-          Math.round(usual * 1000));
-    }
+  /** Ends the limit, since another has taken over. */
+  void lift() {
+    limit = UNLIMITED;
   }
 
-  /** Sets the limit anew. Call it also for a batch that is refused without asking here. */
-  void steer() {
+  boolean isLimiting() {
+    return limit != UNLIMITED;
+  }
+
+  boolean isRefusing() {
+    return refusedAtMicros > loop.nowMicros() - MEMORY_MICROS;
+  }
+
+  double limit() {
+    return limit;
+  }
+
+  /** What was taken in the last seconds. */
+  double usual() {
+    return usual;
+  }
+
+  /** What was taken in the last moments. */
+  double recent() {
+    return recent;
+  }
+
+  /** Sets the limit anew, given how long the events wait. */
+  void steer(long heardMicros, Onset onset) {
     long now = loop.nowMicros();
     long elapsed = now - steeredAtMicros;
-    if (elapsed < Timing.BATCH_MICROS) {
-      return;
-    }
-    learn(elapsed, now - queuedAtMicros);
+    learn(
+        elapsed,
+        now - queuedAtMicros,
+        heardMicros > 2 * Timing.QUEUE_MICROS && heardMicros >= earlierMicros);
     steeredAtMicros = now;
 
-    long waitMicros = congestion.get().waitMicros();
+    earlierMicros += (heardMicros - earlierMicros) * elapsed / (elapsed + UNHEARD_MICROS);
+    boolean isSurge = isSurge();
+    // News is old when it comes, so a wait that grows with the load counts as what it is by now.
+    long waitMicros =
+        heardMicros + (isSurge || isLimiting() ? Math.max(0, heardMicros - earlierMicros) : 0);
+    shortAtMicros = waitMicros >= BORNE_MICROS ? shortAtMicros : now;
     queuedAtMicros = waitMicros >= Timing.QUEUE_MICROS / 2 ? now : queuedAtMicros;
     congestedAtMicros = waitMicros > Timing.QUEUE_MICROS ? now : congestedAtMicros;
     long calmMicros = now - queuedAtMicros;
     if (limit == UNLIMITED) {
-      if (waitMicros > Timing.QUEUE_MICROS && usual > floor) {
+      boolean lasts = now - shortAtMicros > PATIENCE_MICROS && heardMicros >= earlierMicros;
+      if (waitMicros > Timing.QUEUE_MICROS
+          && usual > floor
+          && (lasts || onset == Onset.AT_ONCE || (onset == Onset.IN_A_SURGE && isSurge))) {
         limit = limitFor(waitMicros, calmMicros);
         // The news is old. What a steep rise has let in since is still to join the queue.
-        allowance =
-            mostAllowance()
-                - Math.min(
-                    Math.max(0, recent - usual) * UNHEARD_MICROS, limit * Timing.REFRESH_MICROS);
-        allowedAtMicros = now;
+        double debt =
+            Math.min(Math.max(0, recent - usual) * UNHEARD_MICROS, limit * Timing.REFRESH_MICROS);
+        allowance.reset(Allowance.mostBytes(limit) - debt, now);
         usual = Math.max(usual, Math.min(FIRST_GUESS * recent, MOST_FIRST_GUESS * usual));
       }
     } else if (now - Math.max(congestedAtMicros, refusedAtMicros) > MEMORY_MICROS) {
@@ -150,11 +189,18 @@ final class IngestThrottle {
     }
   }
 
-  private void learn(long elapsedMicros, long calmMicros) {
+  private boolean isSurge() {
+    return recent > Math.max(SURGE * usual, LEAST_SURGE * floor)
+        && (recent - usual) * Timing.QUEUE_MICROS > LEAST_SURGE_BATCHES * batchBytes;
+  }
+
+  private void learn(long elapsedMicros, long calmMicros, boolean isGrowing) {
     double bytes = admittedBytes;
     long memoryMicros = MEMORY_MICROS;
     if (limit != UNLIMITED) {
-      bytes = Math.max(bytes, LEAST_LEARNT * usual * Math.min(elapsedMicros, MEMORY_MICROS));
+      // A queue that grows all the same shows that even less drains.
+      double least = isGrowing ? 0 : LEAST_LEARNT;
+      bytes = Math.max(bytes, least * usual * Math.min(elapsedMicros, MEMORY_MICROS));
       // News of a queue would have come by now, so the cluster bears what was taken.
       memoryMicros = calmMicros > Timing.ROUND_TRIP_MICROS ? CALM_MEMORY_MICROS : MEMORY_MICROS;
     }
@@ -165,15 +211,8 @@ final class IngestThrottle {
 
   private double limitFor(long waitMicros, long calmMicros) {
     double share = 1 + (double) (Timing.QUEUE_MICROS - waitMicros) / CORRECTION_MICROS;
+    double least = waitMicros < 2 * Timing.REFRESH_MICROS ? LEAST_SHARE : 0;
     double probe = 1 + Math.pow((double) calmMicros / DOUBLING_MICROS, 2);
-    return Math.max(floor, Math.max(floor, usual) * Math.max(LEAST_SHARE, share) * probe);
-  }
-
-  /** What is short, while this node refuses events because of it. */
-  Optional<String> overload() {
-    return Optional.of(congestion.get())
-        .filter(now -> now.waitMicros() > 0)
-        .filter(now -> refusedAtMicros > loop.nowMicros() - Timing.EXPIRY_MICROS)
-        .map(Congestion::cause);
+    return Math.max(floor, Math.max(floor, usual) * Math.max(least, share) * probe);
   }
 }

@@ -88,10 +88,15 @@ final class LaneWriter {
   /** A slow disk or link with little waiting for it is no overload. */
   boolean isBackedUp() {
     long mostBytes = host.tuning().get(SizeLimit.UNCONFIRMED_BYTES);
-    return unconfirmedBytes > mostBytes
+    return isOverfull()
         || (unconfirmedBytes > mostBytes / 4 / host.layout().cluster().size()
             && host.loop().nowMicros() - unconfirmed.getFirst().appendedAtMicros()
                 > settings.paced(MAX_QUEUE_MICROS));
+  }
+
+  /** Whether so much is unconfirmed that no key's events may be added. */
+  boolean isOverfull() {
+    return unconfirmedBytes > host.tuning().get(SizeLimit.UNCONFIRMED_BYTES);
   }
 
   GatewayFrontiers gateways() {

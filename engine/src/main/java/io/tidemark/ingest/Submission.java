@@ -28,6 +28,7 @@ final class Submission {
   private final Map<Integer, Receipt> exceptions = new HashMap<>();
   private final List<Refusal> refusals = new ArrayList<>();
   private int accepted;
+  private int throttled;
 
   Submission(Host host, int identity, @Nullable Stamp ownClock, ObjIntConsumer<Receipts> done) {
     this.ownClock = ownClock;
@@ -48,6 +49,7 @@ final class Submission {
 
   void refuse(int position, Receipt.Refused refused) {
     refusals.add(refused.refusal());
+    throttled += refused.busy() == null ? 0 : 1;
     exceptions.put(position, refused);
   }
 
@@ -63,6 +65,7 @@ final class Submission {
   void finish(Receipt outcome) {
     Counters counters = host.counters();
     refusals.forEach(refusal -> counters.add(refusal, 1));
+    counters.add(Counter.EVENTS_THROTTLED, throttled);
     if (outcome instanceof Receipt.Saved) {
       counters.add(Counter.EVENTS_SAVED, accepted);
       counters.observe(Latency.RECEIPT, host.loop().nowMicros() - arrivedMicros);
@@ -74,6 +77,17 @@ final class Submission {
         counters.add(Counter.EVENTS_UNKNOWN, accepted);
       }
     }
-    done.accept(new Receipts(outcome, exceptions, ownClock), accepted);
+    Receipt usual = outcome;
+    if (accepted == 0 && throttled > 0) {
+      // A batch of one busy key is refused in a few bytes.
+      Receipt busy =
+          exceptions.values().stream()
+              .filter(one -> one instanceof Receipt.Refused refused && refused.busy() != null)
+              .findFirst()
+              .orElseThrow();
+      exceptions.values().removeIf(busy::equals);
+      usual = busy;
+    }
+    done.accept(new Receipts(usual, exceptions, ownClock), accepted);
   }
 }

@@ -1,76 +1,125 @@
 package io.tidemark.route;
 
-import io.tidemark.cluster.PartitionSet;
+import io.tidemark.cluster.Layout;
+import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
-import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
-import io.tidemark.route.stream.StreamCredit;
+import io.tidemark.ingest.PartitionLags;
+import io.tidemark.route.stream.OwnerLag;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.WireWriter;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
- * The last step of back-pressure: from each holder that feeds a lane's relays to the lane's home.
+ * What a lane's home knows of the age of its unworked entries: each holder passes on the lags of
+ * the owners that it feeds. One slow owner must not slow the producers, since the others give its
+ * finals. So a partition has the lag that most of its owners have, or that of its last one.
+ *
+ * <p>An owner's finals wait for its latest lane, and each owner may have another. So the owners are
+ * ranked by that, and this lane is charged with what it is late by at those that count.
  */
 final class BackpressureSignal {
+  /** A report that is not repeated lapses, since its withdrawal may be lost. */
+  static final long LIFE_MICROS = Timing.SILENCE_MICROS;
 
-  /** How long work waits at some owners, and when that was said. */
-  record Report(long waitMicros, long atMicros) {
-    static final Report NONE = new Report(0, Micros.BEGINNING);
+  private static final int FAR_BEHIND = 4;
 
-    /** A report that is not repeated lapses, since its withdrawal may be lost. */
-    private static final long LIFE_MICROS = Timing.RETRY_MICROS;
-
-    private static final long PERIOD_MICROS = Timing.ROUND_TRIP_MICROS / 2;
-
-    long waitAt(long nowMicros) {
-      return nowMicros - atMicros < LIFE_MICROS ? waitMicros : 0;
-    }
-
-    /** A steep rise is news at once, and a small change never. */
-    boolean isOutdatedBy(long newerMicros, long nowMicros) {
-      long rise = newerMicros - waitMicros;
-      return rise >= Timing.QUEUE_MICROS / 2
-          || (Math.abs(rise) >= Timing.QUEUE_MICROS / 5 && nowMicros - atMicros >= PERIOD_MICROS);
-    }
-
-    boolean needsRepeating(long nowMicros) {
-      return waitMicros > 0 && nowMicros - atMicros >= PERIOD_MICROS;
-    }
-  }
+  private record Report(List<OwnerLag> lags, long atMicros) {}
 
   private final Host host;
-  private final Map<Integer, Report> told = new HashMap<>();
+  private final FailureDetector failureDetector;
   private final Map<Integer, Report> heard = new HashMap<>();
+  private PartitionLags agreed = PartitionLags.NONE;
+  private long worstMicros;
+  private long agreedAtMicros = Micros.BEGINNING;
 
-  BackpressureSignal(Host host) {
+  BackpressureSignal(Host host, FailureDetector failureDetector) {
     this.host = host;
+    this.failureDetector = failureDetector;
   }
 
-  /** Tells a lane's home how long its events wait at their owners, if that is news. */
-  void pass(int home, long waitMicros) {
+  void receive(int holder, List<OwnerLag> lags) {
+    heard.put(holder, new Report(lags, host.loop().nowMicros()));
+  }
+
+  PartitionLags lags() {
     long now = host.loop().nowMicros();
-    Report last = told.getOrDefault(home, Report.NONE);
-    if (waitMicros != last.waitMicros() || last.needsRepeating(now)) {
-      told.put(home, new Report(waitMicros, now));
-      host.network().send(home, message(PartitionSet.NONE, waitMicros));
+    if (now - agreedAtMicros >= Timing.BATCH_MICROS / 2) {
+      agreedAtMicros = now;
+      heard.values().removeIf(report -> now - report.atMicros() >= LIFE_MICROS);
+      worstMicros = 0;
+      agreed = heard.isEmpty() ? PartitionLags.NONE : agree();
     }
+    return agreed;
   }
 
-  /** With partitions it is for their other owners: see {@link OverloadVotes}. */
-  static WireWriter message(PartitionSet partitions, long waitMicros) {
-    return partitions.writeTo(
-        StreamCredit.writeWait(MessageTopic.BACKPRESSURE.message(), waitMicros));
+  /** The longest lag of any partition, whichever lane it is due to. */
+  long worstMicros() {
+    lags();
+    return worstMicros;
   }
 
-  void receive(int from, long waitMicros) {
-    heard.put(from, new Report(waitMicros, host.loop().nowMicros()));
+  private PartitionLags agree() {
+    Map<Integer, Map<Integer, OwnerLag>> byPartition = new HashMap<>();
+    for (Report report : heard.values()) {
+      for (OwnerLag lag : report.lags()) {
+        for (int partition : lag.partitions().stream().toArray()) {
+          byPartition
+              .computeIfAbsent(partition, unused -> new HashMap<>())
+              .merge(lag.owner(), lag, (one, other) -> one.micros() < other.micros() ? one : other);
+        }
+      }
+    }
+    Map<Integer, Long> lags = new TreeMap<>();
+    byPartition.forEach(
+        (partition, owners) -> {
+          long micros = agreedMicros(partition, owners.values());
+          worstMicros = Math.max(worstMicros, micros);
+          long ownMicros = Math.min(micros, ownMicros(owners.values(), micros));
+          if (ownMicros >= OwnerLag.LEAST_MICROS) {
+            lags.put(partition, ownMicros);
+          }
+        });
+    return new PartitionLags(lags);
   }
 
-  /** The longest wait that any holder reports. */
-  long waitMicros() {
-    long now = host.loop().nowMicros();
-    return heard.values().stream().mapToLong(report -> report.waitAt(now)).max().orElse(0);
+  private long agreedMicros(int partition, Collection<OwnerLag> owners) {
+    return owners.stream()
+        .filter(lag -> lag.isLast() || mostLag(partition, owners, lag.worstMicros()))
+        .mapToLong(OwnerLag::worstMicros)
+        .max()
+        .orElse(0);
+  }
+
+  /** An owner that is far behind the others gives no finals, so it does not count. */
+  private static long ownMicros(Collection<OwnerLag> owners, long agreedMicros) {
+    return owners.stream()
+        .filter(lag -> lag.worstMicros() <= FAR_BEHIND * agreedMicros)
+        .mapToLong(OwnerLag::micros)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Nodes in their slow start are expected to be slow, so most of the other nodes that compute the
+   * partition must lag that much too.
+   */
+  private boolean mostLag(int partition, Collection<OwnerLag> owners, long micros) {
+    Layout layout = host.layout();
+    var slow =
+        owners.stream().filter(lag -> lag.worstMicros() >= micros).map(OwnerLag::owner).toList();
+    if (slow.size() <= layout.cluster().replicas() / 2) {
+      return false;
+    }
+    long warmAndSlow = slow.stream().filter(node -> !failureDetector.isStarting(node)).count();
+    long warmAndWell =
+        IntStream.of(layout.owners(partition, failureDetector))
+            .filter(node -> !failureDetector.isStarting(node) && !slow.contains(node))
+            .count();
+    return warmAndWell == 0 || warmAndSlow > warmAndWell;
   }
 }

@@ -14,6 +14,7 @@ import java.util.Arrays;
  *     merge's last. They are views of the messages that brought them
  * @param newest the highest frontier of any lane that is not closed
  * @param reachMicros the highest {@code earliest} in this batch and all before it
+ * @param waitedMicros how much later than usual the latest lane's events came
  */
 record FeedBatch(
     StreamMark mark,
@@ -22,7 +23,8 @@ record FeedBatch(
     Slices[] events,
     Frontier newest,
     long reachMicros,
-    long madeAtMicros) {
+    long madeAtMicros,
+    long waitedMicros) {
   /** Appends the sections that an owner of these partitions gets, and returns their size. */
   int addTo(Slices out, PartitionSet wanted) {
     int before = out.sizeBytes();

@@ -7,12 +7,12 @@ import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
-import io.tidemark.ingest.Congestion;
+import io.tidemark.ingest.PartitionLags;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.fenced.FencedLanes;
 import io.tidemark.membership.ChangeLog;
-import io.tidemark.route.stream.StreamCredit;
 import io.tidemark.route.stream.StreamMultiplexer;
 import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.route.stream.StreamSender;
@@ -42,7 +42,6 @@ public final class FeedRouting implements Feeds.Opener {
       FailureDetector failureDetector,
       EventActivity activity,
       ChangeLog changes,
-      OverloadVotes votes,
       FeedBudget budget,
       LongSupplier raisedBarrier) {}
 
@@ -71,9 +70,9 @@ public final class FeedRouting implements Feeds.Opener {
       ChangeLog changes) {
     this.changes = changes;
     this.host = host;
-    this.backpressure = new BackpressureSignal(host);
+    this.backpressure = new BackpressureSignal(host, failureDetector);
     this.streams = new StreamMultiplexer(host, failureDetector, this::serve);
-    streams.allowFor(() -> Math.max(backpressure.waitMicros(), streams.inboundWaitMicros()));
+    streams.allowFor(() -> Math.max(backpressure.worstMicros(), streams.inboundWaitMicros()));
     this.context =
         new Context(
             host,
@@ -83,7 +82,6 @@ public final class FeedRouting implements Feeds.Opener {
             failureDetector,
             activity,
             changes,
-            new OverloadVotes(host, failureDetector),
             new FeedBudget(host),
             () -> raisedBarrier);
     host.loop().every(SCAN_STEP_MICROS, this::scanForChanges);
@@ -130,12 +128,9 @@ public final class FeedRouting implements Feeds.Opener {
   }
 
   public void receiveBackpressure(int from, WireReader message) {
-    long waitMicros = StreamCredit.readWait(message);
-    PartitionSet partitions = PartitionSet.read(message, host.layout().partitions());
-    if (partitions.size() == 0) {
-      backpressure.receive(from, waitMicros);
-    } else {
-      context.votes().receive(from, partitions, waitMicros);
+    LaneFeeds lane = laneFeeds.get(message.natural());
+    if (lane != null) {
+      lane.lagExchange().receive(from, message);
     }
   }
 
@@ -155,23 +150,26 @@ public final class FeedRouting implements Feeds.Opener {
     }
   }
 
-  /** How long this node's events wait, at their owners or in the node itself. */
-  public Congestion congestion() {
-    long ownersMicros = backpressure.waitMicros();
-    // An owner would otherwise hear its own news last, and keep the largest share of the intake.
-    for (RowFeeds own : feeds) {
-      ownersMicros = Math.max(ownersMicros, own.reportedWaitMicros());
-    }
-    // While all intake is steered anyway, the busiest nodes should take the least.
-    long ownMicros =
-        ownersMicros > 0 ? streams.inboundWaitMicros() : streams.lastingInboundWaitMicros();
-    return new Congestion("Some keys' owners can't keep up", ownersMicros)
-        .orWorse(new Congestion("This node's processor or link can't keep up", ownMicros));
+  /** How late the events of this node's lane are worked through. */
+  public PartitionLags lags() {
+    return backpressure.lags();
   }
 
-  /** The relays share half of the caches. The journal has the other half. */
-  private long mostBacklogBytes() {
-    return host.memory().limitBytes(MemoryBudget.Use.CACHES) / 2 / Math.max(2, relays.size());
+  private final class BacklogRoom implements RelayBacklog.Room {
+    /** The relays share half of the caches. The journal has the other half. */
+    @Override
+    public long mostBytes() {
+      return share(host.memory().limitBytes(MemoryBudget.Use.CACHES) / 2);
+    }
+
+    @Override
+    public long spareBytes() {
+      return share(host.tuning().get(SizeLimit.SPARE_BACKLOG_BYTES));
+    }
+
+    private long share(long bytes) {
+      return bytes / Math.max(2, relays.size());
+    }
   }
 
   private Optional<StreamSender.Producer> serve(StreamRequest request, StreamSender sender) {
@@ -194,7 +192,7 @@ public final class FeedRouting implements Feeds.Opener {
                     context,
                     at,
                     request.fromMicros(),
-                    this::mostBacklogBytes,
+                    new BacklogRoom(),
                     closed -> relays.remove(at, closed)));
     return Optional.of(relay.serve(request, sender));
   }

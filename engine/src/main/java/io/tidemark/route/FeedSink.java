@@ -29,6 +29,16 @@ public interface FeedSink {
   /** The frontier as far as it has been worked through, and not only taken. */
   long workedBeforeMicros();
 
+  /** One partition's part of {@link #backlogBytes()}. */
+  default long backlogBytes(int partition) {
+    return backlogBytes();
+  }
+
+  /** As {@link #workedBeforeMicros()}, for one partition. */
+  default long workedBeforeMicros(int partition) {
+    return workedBeforeMicros();
+  }
+
   /**
    * How far beyond the frontier any lane may run. Less when memory is short, and always above 0.
    */

@@ -22,7 +22,7 @@ final class LaneFeeds {
 
   private final Host host;
   private final Lane lane;
-  private final BackpressureSignal backpressure;
+  private final LagExchange lagExchange;
   private final EventActivity activity;
   private final ReadIndex readIndex;
   private final Alarm alarm;
@@ -37,7 +37,12 @@ final class LaneFeeds {
 
   LaneFeeds(Host host, Lane lane, BackpressureSignal backpressure, EventActivity activity) {
     this.activity = activity;
-    this.backpressure = backpressure;
+    this.lagExchange =
+        new LagExchange(
+            host,
+            lane,
+            backpressure,
+            () -> laneFeeds.stream().flatMap(feed -> feed.lags().stream()).toList());
     this.host = host;
     this.lane = lane;
     this.readIndex = new ReadIndex(host, lane);
@@ -63,6 +68,7 @@ final class LaneFeeds {
   private void committed() {
     committedAtMicros = host.loop().nowMicros();
     boolean barrierWaits = readIndex.confirm();
+    lagExchange.committed();
     if (!laneFeeds.isEmpty()) {
       alarm.ringBy(
           pumpedAtMicros
@@ -97,19 +103,14 @@ final class LaneFeeds {
       laneFeed.pump();
       laneFeed.beat(pumpedAtMicros - BEAT_PERIOD_MICROS);
     }
-    passBackpressure();
     if (!laneFeeds.isEmpty()) {
       readIndex.askAgainIfDue();
       alarm.ringBy(pumpedAtMicros + 2 * Timing.HEARTBEAT_MICROS + restMicros);
     }
   }
 
-  void passBackpressure() {
-    long longest = 0;
-    for (LaneFeed laneFeed : laneFeeds) {
-      longest = Math.max(longest, laneFeed.waitMicros());
-    }
-    backpressure.pass(lane.id(), longest);
+  LagExchange lagExchange() {
+    return lagExchange;
   }
 
   /** Whether commits have stopped. A cut-off leader must not pass for a healthy one. */

@@ -10,8 +10,8 @@ import java.util.Deque;
 import java.util.function.LongSupplier;
 
 /**
- * Measures how long work waits for an owner, from when its relay has it until it is done. A
- * frontier that stands still is no wait, since nothing was fed.
+ * Measures how long work waits for an owner, from when it has arrived until it is done. A frontier
+ * that stands still is no wait, since nothing was fed.
  *
  * <p>New events come before a backlog. So a catch-up that gains on the clock reports no wait, and
  * after a stall an owner has as long again to work off what the stall has left.
@@ -27,6 +27,8 @@ final class OverloadDetector {
   /** A catch-up goes in fits and starts, so ground that was gained excuses a pause this long. */
   private static final long MAX_PAUSE_MICROS = 2 * Timing.SILENCE_MICROS;
 
+  private static final long MAX_SLACK_MICROS = Timing.FAILOVER_MICROS;
+
   private static final long MAX_EXCUSE_MICROS = 120 * Micros.SECOND;
 
   /**
@@ -41,7 +43,6 @@ final class OverloadDetector {
   private final Host host;
   private final LongSupplier workedBefore;
   private final LongSupplier backlogBytes;
-  private final LongSupplier upstreamMicros;
   private final Deque<Fed> unfinished = new ArrayDeque<>();
   private long fedMicros = Micros.BEGINNING;
   private long fedBytes;
@@ -58,15 +59,10 @@ final class OverloadDetector {
   private long offsetBeforeStallMicros;
 
   private boolean hasCaughtUp;
+  private boolean excused;
   private long waitMicros;
 
-  /** {@code upstreamMicros} is how long events wait in the relays for this owner's credit. */
-  OverloadDetector(
-      Host host,
-      LongSupplier workedBefore,
-      LongSupplier backlogBytes,
-      LongSupplier upstreamMicros) {
-    this.upstreamMicros = upstreamMicros;
+  OverloadDetector(Host host, LongSupplier workedBefore, LongSupplier backlogBytes) {
     this.host = host;
     this.workedBefore = workedBefore;
     this.backlogBytes = backlogBytes;
@@ -94,14 +90,14 @@ final class OverloadDetector {
     long elapsed = now - checkedAtMicros;
     if (elapsed >= 2 * Timing.BATCH_MICROS) {
       long newDone = workedBefore.getAsLong();
-      long measured = measure(newDone, now, elapsed) + upstreamMicros.getAsLong();
+      long measured = measure(newDone, now, elapsed);
       boolean queued = measured > Timing.QUEUE_MICROS;
       followStall(queued, now, elapsed);
       hasCaughtUp |= !queued && hasMadeUpForStall(newDone, now);
       long kept = queued ? gainMicros : Math.max(0, gainMicros - 4 * elapsed);
       long gained = newDone - doneMicros - (long) (GAINING * elapsed);
       gainMicros = Math.max(0, Math.min(CATCH_UP_GAIN_MICROS + MAX_PAUSE_MICROS, kept + gained));
-      boolean excused = gainMicros > CATCH_UP_GAIN_MICROS || (isAfterStall() && !hasCaughtUp);
+      excused = gainMicros > CATCH_UP_GAIN_MICROS || (isAfterStall() && !hasCaughtUp);
       if (queued && !excused && waitMicros <= Timing.QUEUE_MICROS) {
         host.counters().add(Counter.OWNER_OVERLOADS, 1);
       }
@@ -112,8 +108,25 @@ final class OverloadDetector {
     return waitMicros;
   }
 
+  /** Whether it works off a backlog that is no reason to slow producers. */
+  boolean isCatchingUp() {
+    return excused;
+  }
+
+  /**
+   * How late events may come without harm. In a stall no final waits for them, and afterwards any
+   * owner's backlog may fill this node's link and loop.
+   */
+  long slackMicros() {
+    if (isAfterStall()) {
+      return Micros.NEVER;
+    }
+    long usualMicros = host.layout().settings().windowMicros();
+    return Math.max(0, Math.min(MAX_SLACK_MICROS, stalledMicros - usualMicros));
+  }
+
   /** Whether owners still have time to work off what a stall has left. */
-  boolean isAfterStall() {
+  private boolean isAfterStall() {
     return host.loop().nowMicros() < excusedUntilMicros;
   }
 

@@ -6,6 +6,7 @@ import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.Frontier;
+import io.tidemark.route.stream.OwnerLag;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamCredit;
 import io.tidemark.route.stream.StreamMark;
@@ -13,6 +14,7 @@ import io.tidemark.route.stream.StreamRequest;
 import io.tidemark.route.stream.StreamSender;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Slices;
+import java.util.List;
 
 /**
  * One owner's feed from a relay: a cursor into the relay's {@link RelayBacklog}, which moves as the
@@ -53,6 +55,7 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
   private final long restMicros;
 
   private Source source;
+  private List<OwnerLag> lags = List.of();
   private Frontier sentFrontier = Frontier.UNKNOWN;
 
   /** What has been sent since a lane of the row passed the owner's limit. */
@@ -164,6 +167,7 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
       overshootBytes = isAtLimit(batch.newest()) ? overshootBytes + bytes : 0;
     } while (next < backlog.end() && out.sizeBytes() < mostBytes && !hasOvershot());
     source = new Cursor(next);
+    sender.noteWaited(host.loop().nowMicros() - batch.madeAtMicros(), batch.waitedMicros());
     StreamMark mark = batch.mark();
     StreamMark newest = backlog.get(backlog.end() - 1).mark();
     boolean current = next == backlog.end() && mark.current();
@@ -209,6 +213,15 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
         && batch.newest().hasReached(sentFrontier.micros() + leadMicros);
   }
 
+  /** The first batch that it may still read. With a merge of its own, it may come back to any. */
+  long nextBatch() {
+    return source instanceof Cursor cursor ? cursor.nextBatch() : backlog.start();
+  }
+
+  boolean hasOwnMerge() {
+    return source instanceof OwnMerge;
+  }
+
   StreamRequest request() {
     return request;
   }
@@ -221,6 +234,7 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
   public void take(FeedBatch batch) {
     Slices out = new Slices();
     batch.addTo(out, request.partitions());
+    sender.noteWaited(0, batch.waitedMicros());
     if (out.sizeBytes() > 0 || sender.maySendMessage()) {
       send(batch.mark(), out);
     }
@@ -249,14 +263,15 @@ final class OwnerFeed implements StreamSender.Producer, RowMerge.Sink {
         bytes,
         sender.credit().limitMicros(),
         Micros.BEGINNING,
-        relay.waitMicros(),
+        sender.lags(),
         relay.raisedBarrier());
   }
 
   @Override
   public void credited() {
-    if (sender.credit().waitMicros() != relay.waitMicros()) {
-      relay.waitChanged();
+    if (!sender.lags().equals(lags)) {
+      lags = sender.lags();
+      relay.lagsChanged();
     }
     barriers.ask(sender.credit().barrier());
     if (source instanceof OwnMerge own) {

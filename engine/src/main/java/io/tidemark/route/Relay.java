@@ -7,6 +7,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.Timing;
+import io.tidemark.route.stream.OwnerLag;
 import io.tidemark.route.stream.StreamConsumer;
 import io.tidemark.route.stream.StreamCredit;
 import io.tidemark.route.stream.StreamMark;
@@ -19,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,14 +54,14 @@ final class Relay implements RowMerge.Sink {
   private @Nullable Layout followed;
   private boolean isUsual;
   private long timedEndMicros;
-  private long waitMicros;
+  private List<OwnerLag> lags = List.of();
   private long raisedBarrier;
 
   Relay(
       FeedRouting.Context context,
       FeedRouting.Crossing crossing,
       long firstFromMicros,
-      LongSupplier mostBacklogBytes,
+      RelayBacklog.Room room,
       Consumer<Relay> onClose) {
     this.host = context.host();
     this.context = context;
@@ -71,9 +71,7 @@ final class Relay implements RowMerge.Sink {
     this.onClose = onClose;
     backlog =
         new RelayBacklog(
-            host.memory().open(MemoryBudget.Use.CACHES),
-            mostBacklogBytes,
-            host.random().nextLong());
+            host.memory().open(MemoryBudget.Use.CACHES), room, host.random().nextLong());
     long passed = context.clock().passedMicros();
     followLayout();
     sinceMicros = passed == Micros.BEGINNING ? Micros.NEVER : startFor(firstFromMicros, passed);
@@ -128,7 +126,11 @@ final class Relay implements RowMerge.Sink {
 
   @Override
   public void take(FeedBatch batch) {
-    backlog.add(batch);
+    long firstUnread = backlog.end();
+    for (OwnerFeed feed : feeds) {
+      firstUnread = Math.min(firstUnread, feed.nextBatch());
+    }
+    backlog.add(batch, firstUnread);
     feeds.forEach(feed -> feed.batchAdded(batch));
     if (followed != host.layout()) {
       followLayout();
@@ -137,7 +139,7 @@ final class Relay implements RowMerge.Sink {
     if (batch.madeAtMicros() - talliedAtMicros >= 2 * Timing.HEARTBEAT_MICROS) {
       talliedAtMicros = batch.madeAtMicros();
       tally();
-      waitMicros = Math.min(waitMicros, longestWaitMicros());
+      lags = sharedLags();
     }
   }
 
@@ -198,7 +200,7 @@ final class Relay implements RowMerge.Sink {
     if (readsForNobody()) {
       close();
     } else {
-      waitChanged();
+      lagsChanged();
     }
   }
 
@@ -218,22 +220,24 @@ final class Relay implements RowMerge.Sink {
     return raisedBarrier;
   }
 
-  /** The longest that work waits at one of its owners. */
-  long waitMicros() {
-    return waitMicros;
-  }
-
-  /** An owner's wait has changed. A rise goes on to the lanes at once, and a fall with the tick. */
-  void waitChanged() {
-    long before = waitMicros;
-    waitMicros = longestWaitMicros();
-    if (waitMicros > before) {
+  /** An owner's lag has changed. A rise goes on to the lanes at once, and a fall with the tick. */
+  void lagsChanged() {
+    long beforeMicros = sumMicros();
+    lags = sharedLags();
+    if (sumMicros() > beforeMicros) {
       shared.grant();
     }
   }
 
-  private long longestWaitMicros() {
-    return feeds.stream().mapToLong(feed -> feed.sender().waitMicros()).max().orElse(0);
+  private long sumMicros() {
+    return lags.stream().mapToLong(OwnerLag::worstMicros).sum();
+  }
+
+  private List<OwnerLag> sharedLags() {
+    return feeds.stream()
+        .filter(feed -> !feed.hasOwnMerge())
+        .flatMap(feed -> feed.sender().lags().stream())
+        .toList();
   }
 
   /** The shared merge never waits for an owner. What it brings pushes old batches out. */
@@ -254,6 +258,6 @@ final class Relay implements RowMerge.Sink {
 
   @Override
   public StreamCredit credit(long bytes) {
-    return new StreamCredit(bytes, Micros.NEVER, Micros.BEGINNING, waitMicros, raisedBarrier);
+    return new StreamCredit(bytes, Micros.NEVER, Micros.BEGINNING, lags, raisedBarrier);
   }
 }

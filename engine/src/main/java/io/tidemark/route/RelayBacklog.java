@@ -4,15 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.PartitionSet;
 import io.tidemark.host.MemoryBudget;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.Frontier;
 import io.tidemark.time.Micros;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 
 /**
  * The batches that a relay has made in the last {@link Feeds#BACKLOG_MICROS}, numbered like the
  * records of a log. Each owner reads them at its own pace.
+ *
+ * <p>Under heavy load it keeps only the last seconds, in which an owner may turn to this relay, and
+ * what its owners have yet to read. Memory limits those too.
  *
  * <p>The numbers start at a random place, so a number also tells which relay it is from.
  */
@@ -22,18 +25,26 @@ final class RelayBacklog {
    */
   private static final long NEAR_BATCHES = 1 << 16;
 
+  /** One relay's share of its node's memory. */
+  interface Room {
+    long mostBytes();
+
+    /** Beyond this, only batches that are recent or unread are kept. */
+    long spareBytes();
+  }
+
   private final NavigableMap<Long, FeedBatch> batches = new TreeMap<>();
   private final MemoryBudget.Account account;
-  private final LongSupplier mostBytes;
+  private final Room room;
   private long end;
   private long bytes;
   private long droppedReachMicros = Micros.BEGINNING;
   private long droppedProposalsMicros = Micros.BEGINNING;
 
-  RelayBacklog(MemoryBudget.Account account, LongSupplier mostBytes, long random) {
+  RelayBacklog(MemoryBudget.Account account, Room room, long random) {
     this.account = account;
     this.end = 1 + (random >>> 2);
-    this.mostBytes = mostBytes;
+    this.room = room;
   }
 
   static boolean areOfOneRelay(long number, long other) {
@@ -41,12 +52,10 @@ final class RelayBacklog {
   }
 
   /** The newest batch is always kept, however large it is. */
-  void add(FeedBatch batch) {
+  void add(FeedBatch batch, long firstUnread) {
     batches.put(end++, batch);
     bytes += batch.bytes();
-    while (batches.size() > 1
-        && (bytes > mostBytes.getAsLong()
-            || batch.madeAtMicros() - get(start()).madeAtMicros() > Feeds.BACKLOG_MICROS)) {
+    while (batches.size() > 1 && dropsOldest(batch.madeAtMicros(), firstUnread)) {
       FeedBatch oldest = batches.pollFirstEntry().getValue();
       bytes -= oldest.bytes();
       droppedReachMicros = oldest.reachMicros();
@@ -55,6 +64,15 @@ final class RelayBacklog {
       }
     }
     account.set(bytes);
+  }
+
+  private boolean dropsOldest(long nowMicros, long firstUnread) {
+    long ageMicros = nowMicros - get(start()).madeAtMicros();
+    return bytes > room.mostBytes()
+        || ageMicros > Feeds.BACKLOG_MICROS
+        || (bytes > room.spareBytes()
+            && ageMicros > Timing.FAILOVER_MICROS
+            && start() < firstUnread);
   }
 
   void close() {

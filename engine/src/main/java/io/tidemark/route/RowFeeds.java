@@ -57,9 +57,7 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   private final FeedPosition start;
   private final long fromMicros;
   private final FeedSink sink;
-  private final OverloadDetector overloadDetector;
-  private final OverloadVotes.Vote vote;
-  private final Surge surge;
+  private final OwnerQueues queues;
   private final FeedBudget.Share share;
   private final List<Row> rows = new ArrayList<>();
   private Frontier frontier = Frontier.UNKNOWN;
@@ -75,15 +73,11 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     this.context = context;
     this.host = context.host();
     this.changes = context.changes();
-    this.vote = context.votes().new Vote(partitions, sink::isLastOwnerOf);
     this.partitions = partitions;
     this.start = start;
     this.fromMicros = start.frontier().micros();
     this.sink = sink;
-    this.overloadDetector =
-        new OverloadDetector(
-            host, sink::workedBeforeMicros, sink::backlogBytes, this::relayWaitMicros);
-    surge = new Surge(host.tuning());
+    queues = new OwnerQueues(host, partitions, sink);
     share = context.budget().open(sink::backlogBytes);
     followRows();
   }
@@ -141,13 +135,12 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
         inService::hasRoomToStandIn);
   }
 
-  /** That of most rows, since a few may have slow relays. */
-  private long relayWaitMicros() {
+  /** How much later than usual the latest row's events come. */
+  private long waitMicros() {
     return rows.stream()
-        .mapToLong(row -> row.waitMicros)
-        .sorted()
-        .skip((rows.size() - 1) / 2)
-        .findFirst()
+        .flatMap(row -> row.consumer.stream())
+        .mapToLong(StreamConsumer::waitMicros)
+        .max()
         .orElse(0);
   }
 
@@ -167,11 +160,6 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   /** Whether there may be changes from before these feeds' start that this node has not seen. */
   boolean startsAfterKnownChanges() {
     return Math.max(fromMicros, removedBeforeMicros) > changes.knownBeforeMicros();
-  }
-
-  /** The wait that it tells its relays. */
-  long reportedWaitMicros() {
-    return closed ? 0 : vote.passedOnMicros();
   }
 
   boolean isClosed() {
@@ -259,15 +247,11 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   @Override
   public StreamCredit credit(long bytes) {
     long leadMicros = Math.max(host.layout().settings().paced(MIN_LEAD_MICROS), sink.leadMicros());
-    long ownMicros = overloadDetector.waitMicros();
-    long waitMicros = ownMicros + context.streams().inboundWaitMicros();
-    // Any owner's backlog after a stall may fill this node's link and loop.
-    long unexcusedMicros = overloadDetector.isAfterStall() ? ownMicros : waitMicros;
     return new StreamCredit(
         bytes,
         neededFromMicros() + leadMicros,
         sink.storedBeforeMicros(),
-        vote.cast(unexcusedMicros > 0 && sink.maySlowIngest() ? unexcusedMicros : 0, surge.isOn()),
+        queues.lags(frontier.micros(), this::waitMicros),
         context.raisedBarrier().getAsLong());
   }
 
@@ -305,12 +289,6 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
     private long nextBatch;
     private long barrier;
     private boolean hasBacklog;
-
-    /** The loop's time less the frontier, when the relay had last sent all that it had. */
-    private long currentLagMicros = Micros.NEVER;
-
-    /** How far the row has fallen behind since then. */
-    private long waitMicros;
 
     Row(int number, List<Integer> lanes, Optional<Row> predecessor) {
       this.number = number;
@@ -405,13 +383,12 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
       }
 
       Consumer<Proposal> onProposal = changes::add;
-      long fedBytes = 0;
       while (events.next(onProposal)) {
         if (partitions.contains(events.partition())) {
           context.activity().sawEvents();
           share.fed(events.length());
           SavedBatch batch = events.events();
-          fedBytes += batch.sizeBytes();
+          queues.fed(events.partition(), batch.sizeBytes());
           sink.events(events.partition(), batch);
         }
       }
@@ -421,31 +398,17 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
       if (mark.current()) {
         noteCurrent(mark);
       }
-      if (frontier.isKnown() && !mark.frontier().isClosed() && mark.frontier().isAfter(frontier)) {
-        surge.fed(fedBytes, mark.frontier().micros() - frontier.micros(), rows.size());
-      }
       if (mark.frontier().isClosed()) {
         finish();
       } else if (mark.frontier().isAfter(frontier)) {
         frontier = mark.frontier();
         context.progress().rowReached(number, frontier.micros());
       }
-      timeBacklog();
       if (predecessor.isPresent() && !reached().isAfter(frontier)) {
         closePredecessor();
       }
       advance();
-      overloadDetector.fed(fedBytes, RowFeeds.this.frontier.micros());
       sink.frontier(RowFeeds.this.frontier);
-    }
-
-    private void timeBacklog() {
-      waitMicros = 0;
-      if (frontier.isKnown() && !frontier.isClosed()) {
-        long lag = host.loop().nowMicros() - frontier.micros() / host.layout().settings().pace();
-        currentLagMicros = hasBacklog ? currentLagMicros : lag;
-        waitMicros = Math.max(0, lag - currentLagMicros);
-      }
     }
 
     private void noteCurrent(StreamMark mark) {

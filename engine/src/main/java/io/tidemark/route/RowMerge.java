@@ -153,7 +153,22 @@ final class RowMerge {
     alarm.ringBy(flushedAtMicros + Timing.HEARTBEAT_MICROS + mark.restMicros());
     sink.take(
         new FeedBatch(
-            mark, proposals, partitions.first(), events, newest(), reachMicros, flushedAtMicros));
+            mark,
+            proposals,
+            partitions.first(),
+            events,
+            newest(),
+            reachMicros,
+            flushedAtMicros,
+            waitedMicros()));
+  }
+
+  private long waitedMicros() {
+    long micros = 0;
+    for (Source source : sources) {
+      micros = Math.max(micros, source.consumer.waitMicros());
+    }
+    return micros;
   }
 
   /** Whether the row has reached a step. An idle node sends only those that end a window. */

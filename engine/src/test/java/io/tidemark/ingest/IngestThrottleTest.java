@@ -18,12 +18,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class IngestThrottleTest {
   private static final int CAPACITY_PER_MILLI = 10_000;
 
+  private static final double FLOOR = IngestThrottle.floor(6, Tuning.USUAL);
+
   private final World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
   private long waitMicros;
-  private final IngestThrottle throttle =
-      new IngestThrottle(
-          world.loop(), 6, Tuning.USUAL, () -> new Congestion("A queue", waitMicros));
+  private final IngestThrottle throttle = new IngestThrottle(world.loop(), FLOOR);
   private int capacity = CAPACITY_PER_MILLI;
+  private long steeredAtMicros;
   private long queued;
   private long longestQueueMillis;
   private long worked;
@@ -54,8 +55,8 @@ class IngestThrottleTest {
   void aTrickleIsTakenHoweverBusyTheClusterIs() {
     waitMicros = SECOND;
     for (int second = 0; second < 20; second++) {
-      assertThat(throttle.admits(50_000)).isTrue();
-      assertThat(throttle.admits(50_000)).isTrue();
+      assertThat(admits(throttle, 50_000)).isTrue();
+      assertThat(admits(throttle, 50_000)).isTrue();
       world.runFor(SECOND);
     }
   }
@@ -73,17 +74,46 @@ class IngestThrottleTest {
   @Test
   void aSteadyLoadsLimitStartsWithoutDebtWhateverTheLoopsClockReads() {
     Loop before = new ShiftedLoop(world.loop(), -2 * World.EPOCH_MICROS);
-    IngestThrottle shifted =
-        new IngestThrottle(before, 6, Tuning.USUAL, () -> new Congestion("A queue", waitMicros));
+    IngestThrottle shifted = new IngestThrottle(before, FLOOR);
     for (int i = 0; i < 100; i++) {
       world.runFor(100 * MILLI);
-      shifted.admits(1_000_000);
+      admits(shifted, 1_000_000);
     }
     waitMicros = SECOND;
-    world.runFor(200 * MILLI);
+    for (int i = 0; i < 6; i++) {
+      world.runFor(100 * MILLI);
+      assertThat(shifted.isLimiting()).isFalse();
+      shifted.charge(1_000_000);
+      shifted.steer(waitMicros, IngestThrottle.Onset.IN_A_SURGE);
+    }
+    assertThat(shifted.isLimiting()).isTrue();
 
-    assertThat(shifted.admits(10_000_000)).isTrue();
-    assertThat(shifted.admits(1)).isFalse();
+    assertThat(admits(shifted, 10_000_000)).isTrue();
+    assertThat(admits(shifted, 1)).isFalse();
+  }
+
+  @Test
+  void aQueueThatIsBriefOrShrinksUnderASteadyLoadRefusesNothing() {
+    for (int i = 0; i < 1_000; i++) {
+      world.runFor(20 * MILLI);
+      // After ten seconds a failure leaves two seconds of work, which take one to work off.
+      waitMicros = i < 500 ? 0 : Math.max(0, 2 * SECOND - (i - 500) * 40 * MILLI);
+      assertThat(admits(throttle, 200_000)).isTrue();
+    }
+  }
+
+  private boolean admits(IngestThrottle by, int bytes) {
+    if (world.nowMicros() - steeredAtMicros >= 20 * MILLI) {
+      steeredAtMicros = world.nowMicros();
+      by.steer(waitMicros, IngestThrottle.Onset.IN_A_SURGE);
+    }
+    boolean isOpen = by.isOpen();
+    if (isOpen) {
+      by.charge(bytes);
+    } else {
+      by.noteRefusal();
+    }
+    return isOpen;
   }
 
   private record ShiftedLoop(Loop real, long shiftMicros) implements Loop {
@@ -108,7 +138,7 @@ class IngestThrottleTest {
     worked = refused = longestQueueMillis = 0;
     int bytes = (int) (load * CAPACITY_PER_MILLI);
     for (long left = micros; left > 0; left -= MILLI) {
-      if (throttle.admits(bytes)) {
+      if (admits(throttle, bytes)) {
         queued += bytes;
       } else {
         refused += bytes;

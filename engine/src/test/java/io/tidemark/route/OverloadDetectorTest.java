@@ -22,8 +22,7 @@ class OverloadDetectorTest {
   @BeforeEach
   void start() {
     world.boot(host -> (from, message) -> {});
-    overloadDetector =
-        new OverloadDetector(world.machine(0).host(), () -> worked, () -> 0, () -> 0);
+    overloadDetector = new OverloadDetector(world.machine(0).host(), () -> worked, () -> 0);
     assertThat(isEverOverloaded(1, 1, 5 * SECOND)).isFalse();
   }
 

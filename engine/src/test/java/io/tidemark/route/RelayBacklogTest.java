@@ -15,11 +15,37 @@ import io.tidemark.wire.WireWriter;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Each batch here pushes the one before it out. */
 class RelayBacklogTest {
   private static final PartitionSet OWNED = PartitionSet.of(IntStream.of(0));
 
-  private final RelayBacklog backlog = new RelayBacklog(account(), () -> 0, 0);
+  private record Room(long mostBytes, long spareBytes) implements RelayBacklog.Room {}
+
+  /** Without room, each batch pushes the one before it out. */
+  private RelayBacklog backlog = new RelayBacklog(account(), new Room(0, 0), 0);
+
+  private long nowMicros;
+  private long firstUnread = Long.MAX_VALUE;
+
+  @Test
+  void beyondItsSpareRoomItKeepsTheLastSecondsAndWhatIsUnreadAsFarAsMemoryAllows() {
+    backlog = new RelayBacklog(account(), new Room(10, 1), 0);
+    addEachSecond(6);
+    assertThat(backlog.end() - backlog.start()).isEqualTo(3);
+
+    firstUnread = backlog.start();
+    addEachSecond(6);
+    assertThat(backlog.start()).isEqualTo(firstUnread);
+
+    addEachSecond(6);
+    assertThat(backlog.end() - backlog.start()).isEqualTo(10);
+  }
+
+  private void addEachSecond(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      nowMicros += Micros.SECOND;
+      add(nowMicros, false);
+    }
+  }
 
   @Test
   void droppedEventsAreMissedOnlyByOwners() {
@@ -48,7 +74,15 @@ class RelayBacklogTest {
     Slices[] events = {section};
     backlog.add(
         new FeedBatch(
-            StreamMark.NOTHING_YET, proposals, 0, events, Frontier.UNKNOWN, reachMicros, 0));
+            StreamMark.NOTHING_YET,
+            proposals,
+            0,
+            events,
+            Frontier.UNKNOWN,
+            reachMicros,
+            nowMicros,
+            0),
+        firstUnread);
   }
 
   private static MemoryBudget.Account account() {

@@ -84,14 +84,7 @@ final class RouteFixture {
           routingOf[host.self()] = routing;
           ingests[host.self()] =
               new Ingest(
-                  host,
-                  clock,
-                  lanes,
-                  lease,
-                  activity,
-                  routing::congestion,
-                  () -> Permits.ALL,
-                  () -> 0);
+                  host, clock, lanes, lease, activity, routing::lags, () -> Permits.ALL, () -> 0);
           open(host.self(), Micros.BEGINNING);
           return (from, message) -> {
             WireReader in = new WireReader(message);
@@ -121,16 +114,12 @@ final class RouteFixture {
   }
 
   static boolean isSlowed(FeedRouting routing) {
-    return routing.congestion().waitMicros() > Timing.QUEUE_MICROS && hearsOfOwners(routing);
+    return routing.lags().micros().values().stream().anyMatch(lag -> lag > Timing.QUEUE_MICROS);
   }
 
-  /** No owner reports a wait, and the node's own is too short to limit its intake. */
+  /** No partition has a lag. */
   static boolean isFree(FeedRouting routing) {
-    return routing.congestion().waitMicros() <= Timing.QUEUE_MICROS && !hearsOfOwners(routing);
-  }
-
-  private static boolean hearsOfOwners(FeedRouting routing) {
-    return routing.congestion().waitMicros() > 0 && routing.congestion().cause().contains("owners");
+    return routing.lags().micros().isEmpty();
   }
 
   /** Replaces a node's sink with an empty one, which is owed all events from that time on. */

@@ -119,7 +119,6 @@ class RowFeedsTest {
             failureDetector,
             new EventActivity(host),
             changes,
-            new OverloadVotes(host, null),
             new FeedBudget(host),
             () -> BARRIER);
     FeedPosition start = FeedPosition.at(fromMicros);

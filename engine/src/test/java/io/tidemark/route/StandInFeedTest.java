@@ -126,7 +126,7 @@ class StandInFeedTest {
 
     @Override
     public StreamCredit credit(long bytes) {
-      return new StreamCredit(bytes, Micros.NEVER, Micros.BEGINNING, 0, 0);
+      return new StreamCredit(bytes, Micros.NEVER, Micros.BEGINNING, List.of(), 0);
     }
 
     @Override

@@ -148,7 +148,7 @@ class StandInRelayTest {
 
     @Override
     public StreamCredit credit(long bytes) {
-      return new StreamCredit(bytes, Micros.NEVER, Micros.BEGINNING, 0, 0);
+      return new StreamCredit(bytes, Micros.NEVER, Micros.BEGINNING, List.of(), 0);
     }
 
     @Override

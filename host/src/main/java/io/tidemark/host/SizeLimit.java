@@ -20,7 +20,9 @@ public enum SizeLimit {
   /** The highest ceiling of {@link MemoryBudget.Use#FEEDS}. */
   FEED_MEMORY_BYTES(128 << 20, 32 << 10),
   /** The highest ceiling of {@link MemoryBudget.Use#CACHES}. */
-  CACHE_MEMORY_BYTES(64 << 20, 1),
+  CACHE_MEMORY_BYTES(1 << 30, 1),
+  /** A node's relays keep so much that no owner still needs. More would burden the collector. */
+  SPARE_BACKLOG_BYTES(32 << 20, 1),
 
   /** More of the lanes' recent entries would only make work for the collector. */
   JOURNAL_CACHE_BYTES(32 << 20, 1),

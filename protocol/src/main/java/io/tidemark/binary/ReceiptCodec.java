@@ -1,5 +1,6 @@
 package io.tidemark.binary;
 
+import io.tidemark.event.BusyKeys;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
@@ -7,8 +8,13 @@ import io.tidemark.time.Stamp;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Receipts as bytes. */
 public final class ReceiptCodec {
@@ -24,11 +30,38 @@ public final class ReceiptCodec {
         receipts.exceptions().entrySet(),
         (to, each) -> write(to.varint(each.getKey()), each.getValue()));
     Stamp clock = receipts.ownClock();
-    return (clock == null ? out.bool(false) : writeStamp(out.bool(true), clock))
+    (clock == null ? out.bool(false) : writeStamp(out.bool(true), clock))
         .int32(identityIn(receipts));
+    return writeBusyKeys(out, receipts);
   }
 
-  /** One node's receipts all have the same. It comes last, where earlier clients don't look. */
+  /** Each is named once, with the places of its receipts. Place 0 is the usual one. */
+  private static WireWriter writeBusyKeys(WireWriter out, Receipts receipts) {
+    Map<BusyKeys, List<Integer>> places = new LinkedHashMap<>();
+    notePlace(places, 0, receipts.usual());
+    receipts.exceptions().forEach((position, receipt) -> notePlace(places, position + 1, receipt));
+    return out.list(
+        places.entrySet(),
+        (to, each) ->
+            to.varint(each.getKey().partition())
+                .string(Objects.requireNonNullElse(each.getKey().key(), ""))
+                .list(each.getValue(), (list, place) -> list.varint(place)));
+  }
+
+  private static void notePlace(Map<BusyKeys, List<Integer>> places, int place, Receipt receipt) {
+    if (receipt instanceof Receipt.Refused refused && refused.busy() != null) {
+      places.computeIfAbsent(refused.busy(), unused -> new ArrayList<>()).add(place);
+    }
+  }
+
+  private static Receipt naming(BusyKeys busy, @Nullable Receipt receipt) {
+    if (receipt instanceof Receipt.Refused refused && refused.refusal() == Refusal.OVERLOADED) {
+      return new Receipt.Refused(refused.refusal(), refused.detail(), busy);
+    }
+    throw new MalformedException("Busy keys are named for an event that was not refused for them.");
+  }
+
+  /** One node's receipts all have the same. It comes late, where earlier clients don't look. */
   private static int identityIn(Receipts receipts) {
     if (receipts.usual() instanceof Receipt.Saved saved) {
       return saved.identity();
@@ -49,6 +82,18 @@ public final class ReceiptCodec {
     }
     Stamp ownClock = in.bool() ? readStamp(in) : null;
     int identity = in.int32();
+    for (int left = in.count(); left > 0; left--) {
+      int partition = in.natural();
+      String key = in.string();
+      BusyKeys busy = new BusyKeys(partition, key.isEmpty() ? null : key);
+      for (int place : in.list(WireReader::natural)) {
+        if (place == 0) {
+          usual = naming(busy, usual);
+        } else {
+          exceptions.put(place - 1, naming(busy, exceptions.get(place - 1)));
+        }
+      }
+    }
     exceptions.replaceAll((position, receipt) -> with(identity, receipt));
     return new Receipts(with(identity, usual), exceptions, ownClock);
   }

@@ -27,7 +27,16 @@ public sealed interface Receipt {
     }
   }
 
-  record Refused(Refusal refusal, String detail) implements Receipt {}
+  /**
+   * It was not saved.
+   *
+   * @param busy whose events are too many, if it is refused as overloaded while others are taken
+   */
+  record Refused(Refusal refusal, String detail, @Nullable BusyKeys busy) implements Receipt {
+    public Refused(Refusal refusal, String detail) {
+      this(refusal, detail, null);
+    }
+  }
 
   /**
    * It may or may not have been saved. Sending it again with the same {@code sent} is always safe.

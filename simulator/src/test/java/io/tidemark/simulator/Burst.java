@@ -33,6 +33,7 @@ import java.util.stream.LongStream;
  * Rates are in real events a second, for the whole cluster.
  */
 final class Burst {
+  static final String HOT_KEY = "the hot merchant";
   private static final int EVENT_WEIGHT = 2_000;
 
   /** What some seconds came to. The lags are those of each window's totals, at the last region. */
@@ -44,6 +45,9 @@ final class Burst {
   private final List<String> keys;
   private final List<SimulatedSubscriber> subscribers = new ArrayList<>();
   private double rate;
+  private double hotRate;
+  private double hotOwed;
+  private long hotSaved;
   private double owed;
   private long sent;
   private long saved;
@@ -111,6 +115,16 @@ final class Burst {
         LongStream.range(-1, seconds - 1).mapToObj(i -> lagMillis(start + i * SECOND)).toList());
   }
 
+  /** From now on {@link #HOT_KEY} gets this rate as well. It counts in no {@link Outcome}. */
+  void offerHotKey(double newRate) {
+    hotRate = newRate;
+  }
+
+  /** How many of that key's events have been saved. */
+  long hotSaved() {
+    return hotSaved * EVENT_WEIGHT;
+  }
+
   /** The nodes that have refused an event. */
   Set<Integer> refusers() {
     return refusers.keySet();
@@ -156,6 +170,12 @@ final class Burst {
   }
 
   private void send() {
+    for (hotOwed += hotRate / EVENT_WEIGHT / 1_000; hotOwed >= 1; hotOwed--) {
+      send(
+          world.random().nextInt(nodes.size()),
+          HOT_KEY,
+          receipt -> hotSaved += receipt instanceof Receipt.Saved ? 1 : 0);
+    }
     for (owed += rate / EVENT_WEIGHT / 1_000; owed >= 1; owed--) {
       int node = (int) ((sent + 1) % nodes.size());
       send(

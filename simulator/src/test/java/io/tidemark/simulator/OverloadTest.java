@@ -7,6 +7,7 @@ import io.tidemark.event.Receipt;
 import io.tidemark.host.Counter;
 import io.tidemark.route.Feeds;
 import io.tidemark.testkit.KnownBug;
+import io.tidemark.testkit.world.LinkLimit;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,9 +78,40 @@ class OverloadTest {
     assertThat(burst.offer(3 * CAPACITY, 3).refused()).isPositive();
 
     assertThat(receipts).isNotEmpty();
+    assertThat(receipts).allMatch(Receipt.Saved.class::isInstance);
+  }
+
+  @Test
+  void oneKeyAtTwiceWhatItsOwnersTakeIsTheOnlyOneRefused() {
+    Burst burst = new Burst(1, 12, false);
+    burst.offer(300_000, 4);
+
+    burst.offerHotKey(2 * CAPACITY);
+    Burst.Outcome others = burst.offer(300_000, 8);
+
+    assertThat(others.refused()).isZero();
+    assertThat(others.lagsMillis()).allMatch(lag -> lag < 1_000);
+    assertThat(burst.hotSaved() / 8).isBetween(CAPACITY * 3 / 4, CAPACITY);
+  }
+
+  /** Commits need no far follower, so only the age of entries at the owners shows this queue. */
+  @Test
+  void farLinksThatCarryTooLittleSlowTheIntakeAndAskFewStandIns() {
+    Burst burst = new Burst(1, 12, false);
+    burst.world.network().limitFarLinks(new LinkLimit(1_000_000_000, 200_000));
+    burst.offer(100_000, 4);
+
+    Burst.Outcome flood = burst.offer(900_000, 12);
+    assertThat(flood.savedPerSecond()).isGreaterThan(300_000);
+    assertThat(flood.lagsMillis().subList(6, 12)).allMatch(lag -> lag < 2_000);
     KnownBug.expectFailure(
-        "one-busy-key-throttles-all",
-        () -> assertThat(receipts).allMatch(Receipt.Saved.class::isInstance));
+        "narrow-links-delay-finals-in-a-flood",
+        () -> assertThat(flood.lagsMillis()).allMatch(lag -> lag < 1_000));
+    assertThat(flood.failovers()).isLessThan(100);
+
+    burst.offer(100_000, 3);
+    assertThat(burst.offer(100_000, 2).refused()).isZero();
+    burst.checkResults();
   }
 
   @Test

@@ -26,8 +26,6 @@ final class InboundWait {
   private long leastArrivalMicros;
   private long ticksSinceArrival;
   private long longSinceMicros = Micros.NEVER;
-  private long lastedAtMicros = Micros.BEGINNING;
-  private boolean hasLasted;
   private long routeMicros;
   private long micros;
 
@@ -51,20 +49,9 @@ final class InboundWait {
     micros = queued + Math.min(queued, SURCHARGE_MICROS);
     longSinceMicros =
         micros > Timing.QUEUE_MICROS ? Math.min(longSinceMicros, nowMicros) : Micros.NEVER;
-    lastedAtMicros =
-        longSinceMicros <= nowMicros - Timing.REFRESH_MICROS ? nowMicros : lastedAtMicros;
-    hasLasted = lastedAtMicros > nowMicros - Timing.EXPIRY_MICROS;
   }
 
   long micros() {
     return micros;
-  }
-
-  /**
-   * The same, but 0 unless it has lately been too long for a second. A shorter queue, as when a
-   * peer has failed, is gone before refusing events could help.
-   */
-  long lastingMicros() {
-    return hasLasted ? micros : 0;
   }
 }

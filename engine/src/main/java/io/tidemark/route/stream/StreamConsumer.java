@@ -110,8 +110,8 @@ public final class StreamConsumer {
   final StreamMultiplexer streams;
   final Listener listener;
   final FlowControl flow;
+  final StreamRequest.Source kind;
 
-  private final StreamRequest.Source kind;
   private final Alarm overdue;
 
   /** In order of preference. A server's place in this list is its rank. */
@@ -178,6 +178,17 @@ public final class StreamConsumer {
     return Optional.ofNullable(furthest);
   }
 
+  /** How much later than usual the source's events come, all the way from their lanes' homes. */
+  public long waitMicros() {
+    long now = host.loop().nowMicros();
+    StreamReceiver furthest = receivers.size() == 1 ? receivers.get(0) : furthest(now).orElse(null);
+    return furthest == null ? 0 : furthest.waitMicros(now, true);
+  }
+
+  boolean isFurthest(StreamReceiver receiver, long nowMicros) {
+    return receivers.size() == 1 || furthest(nowMicros).orElse(null) == receiver;
+  }
+
   private Stream<StreamReceiver> answering(long nowMicros) {
     return receivers.stream().filter(receiver -> answers(receiver, nowMicros));
   }
@@ -240,7 +251,10 @@ public final class StreamConsumer {
     }
     long overdueAt = Micros.BEGINNING;
     for (StreamReceiver receiver : receivers) {
-      if (!isServerLate(receiver, nowMicros) && (receiver.isHeard() || !receiver.isRetry())) {
+      if (streams.isOverloaded() && receiver.isBusy(nowMicros)) {
+        overdueAt = Math.max(overdueAt, nowMicros + TIMEOUT_MICROS);
+      } else if (!isServerLate(receiver, nowMicros)
+          && (receiver.isHeard() || !receiver.isRetry())) {
         overdueAt = Math.max(overdueAt, receiver.overdueAt(nowMicros) + streams.ownDelayMicros());
       }
       if (receiver.silenceMicros(nowMicros) > SILENT_AFTER_MICROS) {
@@ -360,10 +374,12 @@ public final class StreamConsumer {
 
   /**
    * Leaves out the time that messages queue at this node's own end. A stand-in's messages would
-   * wait there just as long, and make the queue longer.
+   * wait there just as long, and make the queue longer. Nor is a busy stream late while most owners
+   * lag: a stand-in would send all its events once more, through a network that is full.
    */
   private boolean isServerLate(StreamReceiver receiver, long nowMicros) {
-    return isLate(receiver, nowMicros - streams.ownDelayMicros());
+    return !(streams.isOverloaded() && receiver.isBusy(nowMicros))
+        && isLate(receiver, nowMicros - streams.ownDelayMicros());
   }
 
   private boolean isLate(StreamReceiver receiver, long nowMicros) {

@@ -103,11 +103,16 @@ public final class StreamMultiplexer {
     }
     Served known = served.get(stream);
     if (known == null && type == FOLLOW) {
-      open(from, stream, StreamRequest.read(in, host.layout()), StreamCredit.read(in), in.varint());
+      open(
+          from,
+          stream,
+          StreamRequest.read(in, host.layout()),
+          StreamCredit.read(in, host.layout()),
+          in.varint());
     } else if (known == null && type == CREDIT) {
       host.network().send(from, message(GONE, stream));
     } else if (known != null && type == CREDIT) {
-      known.sender().take(StreamCredit.read(in), in.varint());
+      known.sender().take(StreamCredit.read(in, host.layout()), in.varint());
       known.producer().credited();
     } else if (known != null && type == CLOSE) {
       served.remove(stream).producer().closed();
@@ -146,6 +151,11 @@ public final class StreamMultiplexer {
     this.congestion = congestion;
   }
 
+  /** Whether intake is being steered, or was a moment ago. */
+  boolean isOverloaded() {
+    return overloadMicros > 2 * Timing.QUEUE_MICROS;
+  }
+
   void noteArrival(long waitMicros) {
     failureDetector.noteArrival(waitMicros);
   }
@@ -157,11 +167,6 @@ public final class StreamMultiplexer {
   /** As {@link InboundWait}. */
   public long inboundWaitMicros() {
     return inbound.micros();
-  }
-
-  /** As {@link InboundWait#lastingMicros}. */
-  public long lastingInboundWaitMicros() {
-    return inbound.lastingMicros();
   }
 
   InboundWait inbound() {

@@ -11,6 +11,8 @@ import io.tidemark.time.SilenceLimit;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The receiving end of a stream. It passes messages on only in an unbroken sequence, which is what
@@ -26,6 +28,12 @@ final class StreamReceiver {
 
   /** A stream's window doubles so many times before it is the most that any stream gets. */
   private static final int WINDOW_DOUBLINGS = 4;
+
+  /**
+   * A queue in a link or a node's loop also delays commits, and answers on their way out. So it
+   * must be kept shorter than an owner's, and this much of it counts twice.
+   */
+  private static final long SURCHARGE_MICROS = Timing.QUEUE_MICROS / 2;
 
   /** From best to worst. A stream never goes back: its consumer opens a new one. */
   private enum State {
@@ -49,6 +57,15 @@ final class StreamReceiver {
 
   private final SilenceLimit silenceLimit = new SilenceLimit(Timing.HEARTBEAT_MICROS);
 
+  private final TransitWait transit = new TransitWait();
+
+  /** How much later than usual the newest message was read. */
+  private long waitMicros;
+
+  /** From a relay: how long its latest lane had waited before that. */
+  private long sourcesMicros;
+
+  private long eventsAtMicros = Micros.BEGINNING;
   private int opening;
   private long expected;
   private State state = State.OPEN;
@@ -95,7 +112,7 @@ final class StreamReceiver {
         freshAtMicros =
             soundAtMicros = openedAt + host.layout().cluster().roundTripMicros(host.self(), server);
     grantedWindowBytes = windowBytes();
-    credit = consumer.flow.credit(grantedWindowBytes);
+    credit = consumer.flow.credit(grantedWindowBytes).withLags(List.of());
     WireWriter out = StreamMultiplexer.message(StreamMultiplexer.FOLLOW, stream);
     consumer.listener.request().writeTo(out);
     sendCredit(out);
@@ -135,6 +152,8 @@ final class StreamReceiver {
     int itsOpening = in.int32();
     long number = in.varint();
     long sentAt = in.varint() * Micros.MILLI;
+    long waited = in.natural() * Micros.MILLI;
+    long sourcesWaited = in.natural() * Micros.MILLI;
     StreamMark newer = StreamMark.read(in, host.layout().cluster().size());
     if (number < expected || state == State.DECLINED) {
       return;
@@ -162,6 +181,10 @@ final class StreamReceiver {
     expected++;
     receivedBytes += in.remaining();
     time(sentAt, newer, in.remaining() > 0);
+    long transitMicros = transit.arrived(sentAt, heardAtMicros);
+    waitMicros = waited + transitMicros + Math.min(transitMicros, SURCHARGE_MICROS);
+    sourcesMicros = sourcesWaited;
+    eventsAtMicros = in.remaining() > 0 ? heardAtMicros : eventsAtMicros;
     mark = newer;
     try {
       consumer.listener.take(
@@ -210,6 +233,7 @@ final class StreamReceiver {
     long windowBytes = windowBytes();
     boolean raises = windowBytes > onTheWayBytes;
     StreamCredit next = consumer.flow.credit(raises ? receivedBytes + windowBytes : credit.bytes());
+    next = next.withLags(withOwnWait(next.lags(), now));
     if (now - creditedAtMicros
             >= (silenceMicros(now) > PROBE_PERIOD_MICROS
                 ? PROBE_PERIOD_MICROS
@@ -219,7 +243,7 @@ final class StreamReceiver {
         || (next.limitMicros() > credit.limitMicros()
             && mark.frontier().micros()
                 > credit.limitMicros() - host.layout().settings().paced(NEAR_LIMIT_MICROS))
-        || next.waitMicros() != credit.waitMicros()
+        || (!next.lags().equals(credit.lags()) && now - creditedAtMicros >= Timing.BATCH_MICROS)
         || next.barrier() != credit.barrier()) {
       MessageTopic topic =
           next.barrier() != credit.barrier() ? MessageTopic.BARRIER : MessageTopic.ROUTE;
@@ -228,6 +252,36 @@ final class StreamReceiver {
       creditedAtMicros = now;
       sendCredit(topic.message().varint(StreamMultiplexer.CREDIT).int64(stream));
     }
+  }
+
+  /** Only the stream that is furthest on speaks for the owners. */
+  private List<OwnerLag> withOwnWait(List<OwnerLag> lags, long nowMicros) {
+    if (lags.isEmpty() || !consumer.isFurthest(this, nowMicros)) {
+      return List.of();
+    }
+    List<OwnerLag> sums = new ArrayList<>();
+    for (OwnerLag lag : lags) {
+      // A relay must know all of its owners, since it adds each lane's wait to theirs.
+      if (consumer.kind == StreamRequest.Source.ROW || lag.worstMicros() >= OwnerLag.LEAST_MICROS) {
+        sums.add(lag.plus(waitMicros(nowMicros, false)));
+      }
+    }
+    return sums;
+  }
+
+  /**
+   * How much later than usual its events are read here. Silence is no wait: it means a failure,
+   * which refusing events would not mend.
+   */
+  long waitMicros(long nowMicros, boolean withSources) {
+    return silenceMicros(nowMicros) > Timing.SILENCE_MICROS
+        ? 0
+        : waitMicros + (withSources ? sourcesMicros : 0);
+  }
+
+  /** Whether events keep coming, however late. */
+  boolean isBusy(long nowMicros) {
+    return state == State.OPEN && nowMicros - eventsAtMicros < Timing.SILENCE_MICROS;
   }
 
   void close() {

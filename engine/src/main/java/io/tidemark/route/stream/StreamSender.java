@@ -8,6 +8,7 @@ import io.tidemark.lane.FrontierSteps;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireWriter;
+import java.util.List;
 
 /** The sending end of a stream. It numbers its messages, so that the consumer can see any gap. */
 public final class StreamSender {
@@ -34,6 +35,8 @@ public final class StreamSender {
   private long sentBytes;
   private long windowBytes;
   private long number;
+  private long waitedMicros;
+  private long sourcesMicros;
   private boolean ended;
 
   StreamSender(
@@ -49,6 +52,15 @@ public final class StreamSender {
     this.creditedAtMicros = openedAtMicros;
   }
 
+  /**
+   * What is sent from now on has waited so much longer than usual: for this stream, and if it is a
+   * relay's, in the latest of its lanes.
+   */
+  public void noteWaited(long micros, long inSourcesMicros) {
+    waitedMicros = micros;
+    sourcesMicros = inSourcesMicros;
+  }
+
   /** Sends sections of events, and the mark that holds once they have arrived. */
   public void send(StreamMark mark, Slices sections) {
     sentAtMicros = host.loop().nowMicros();
@@ -56,7 +68,9 @@ public final class StreamSender {
         StreamMultiplexer.message(StreamMultiplexer.FEED, stream)
             .int32(opening)
             .varint(number++)
-            .varint((sentAtMicros - openedAtMicros) / Micros.MILLI);
+            .varint((sentAtMicros - openedAtMicros) / Micros.MILLI)
+            .varint(waitedMicros / Micros.MILLI)
+            .varint(sourcesMicros / Micros.MILLI);
     mark.writeTo(head);
     sentBytes += sections.sizeBytes();
     if (sections.sizeBytes() > 0 && creditBytes() <= 0) {
@@ -116,12 +130,11 @@ public final class StreamSender {
     return credit;
   }
 
-  /** As {@link StreamCredit#waitMicros}. A consumer that has fallen silent slows nobody. */
-  public long waitMicros() {
-    return credit.waitMicros() == 0
-            || host.loop().nowMicros() - creditedAtMicros > Timing.SILENCE_MICROS
-        ? 0
-        : credit.waitMicros();
+  /** As {@link StreamCredit#lags}. A consumer that has fallen silent slows nobody. */
+  public List<OwnerLag> lags() {
+    return host.loop().nowMicros() - creditedAtMicros > Timing.SILENCE_MICROS
+        ? List.of()
+        : credit.lags();
   }
 
   public int consumerNode() {

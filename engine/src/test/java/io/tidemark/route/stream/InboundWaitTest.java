@@ -26,16 +26,6 @@ class InboundWaitTest {
   }
 
   @Test
-  void onlyAQueueThatHasStoodForASecondSlowsTheNodesOwnProducers() {
-    receive(900 * MILLI, 300 * MILLI);
-    assertThat(wait.lastingMicros()).isZero();
-    receive(300 * MILLI, 300 * MILLI);
-    assertThat(wait.lastingMicros()).isGreaterThan(Timing.QUEUE_MICROS);
-    receive(SECOND, 50 * MILLI);
-    assertThat(wait.lastingMicros()).isEqualTo(wait.micros()).isPositive();
-  }
-
-  @Test
   void aDelayThatNeverShrinksIsTakenForTheRouteAndHidesNoLaterQueue() {
     receive(9 * SECOND, 300 * MILLI);
     assertThat(wait.micros()).isGreaterThan(Timing.QUEUE_MICROS);

@@ -81,7 +81,8 @@ public final class IngestCalls {
                   ofRun -> {
                     receipts.add(ofRun);
                     if (ofRun.usual() instanceof Receipt.Refused refused
-                        && refused.refusal() == Refusal.OVERLOADED) {
+                        && refused.refusal() == Refusal.OVERLOADED
+                        && refused.busy() == null) {
                       refusals.spend(bodyBytes / batch.runs().size());
                     }
                   });

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.cluster.Settings;
+import io.tidemark.event.BusyKeys;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.server.http.call.Json;
@@ -94,6 +95,9 @@ public final class ReceiptJson {
       out.writeStringField("status", "refused");
       out.writeStringField("code", refused.refusal().code());
       out.writeStringField("detail", refused.detail());
+      if (refused.busy() != null) {
+        writeBusyKeys(out, refused.busy());
+      }
     } else {
       var unknown = (Receipt.Unknown) receipt;
       out.writeStringField("status", "unknown");
@@ -101,6 +105,15 @@ public final class ReceiptJson {
         out.writeNumberField("sent", unknown.sent());
       }
       out.writeStringField("detail", unknown.detail());
+    }
+    out.writeEndObject();
+  }
+
+  private static void writeBusyKeys(JsonGenerator out, BusyKeys busy) throws IOException {
+    out.writeObjectFieldStart("busy");
+    out.writeNumberField("partition", busy.partition());
+    if (busy.key() != null) {
+      out.writeStringField("key", busy.key());
     }
     out.writeEndObject();
   }

@@ -1,0 +1,94 @@
+# Steering intake by the age of unworked events
+
+Back-pressure must see every queue between a lane's home and its owners, and slow only what causes one. This replaces the signal of [steering by the wait](steering-by-the-wait.md), and keeps its controller.
+
+**In the simulator, a flood of three times the capacity has no window over 1 s, on 12 nodes or 48. A busy key alone is refused. Far links that are too narrow now cost up to 2.8 s in place of over 10, which still misses the bar of 1 s.**
+On real processes the bars were not shown: see [below](#real-processes).
+
+## The problem
+
+- On 18 machines at 10 million events a second, finals fell 43 s behind, and intake did not slow. The queue was in the links from homes to far followers, which commits don't need.
+  The old signal began at the relay. A follower that is behind sends all that it has, and so looked current.
+- Each late stream was asked for again from a stand-in, over links that were full already.
+- A home heard only the longest wait of any partition, so [one busy key got all keys refused](bugs/one-busy-key-throttles-all.md).
+
+## The signal
+
+| Option | Why not, or why |
+|---|---|
+| The lag of finals | It grows under a hold |
+| Owners report entry numbers, and the home ages them on its clock | Its usual value needs reports on every stream in calm, and changes whenever a stand-in changes the path. A report that stops would age too, so a cut link would refuse events. Not built |
+| Relays compare an entry's time of writing with their own clock | A home's clock that steps or widens would look like a queue. Not built |
+| **Each hop measures its own wait, and the sum goes back** | Each stream learns its own usual delay, from monotonic clocks. Silence is no wait. In calm only the home's note of its commits is sent, ten times a second to each holder |
+
+The hops are: home to holder (`CommitTimes`), holder to relay and relay to owner (`TransitWait`, and the age of the relay's batch), and the partition's queue (`OverloadDetector`).
+The home counts the owners itself, so `OverloadVotes`, `Surge` and the relays' wait are gone. A node's own inbound queue no longer limits its intake.
+
+**A wrong first design: the second-best owner for each lane.** Behind narrow links, each lane was late at one owner only, but each at another. So all finals were late, and no home saw two slow owners.
+Now an owner also reports its latest lane. That ranks the owners, and a lane is charged with its own lateness at those that count.
+
+## Steps in the simulator
+
+Twelve nodes of `Burst`, seed 1. *Flood* is 3.9 million events a second on all partitions. *Links* is 900,000 a second, where a far connection has 200 KB on its way.
+*Busy key* is 2.6 million on one key, beside 300,000 on others, whose refusals in 12 s are given. Rates and refusals are in thousands. Each row includes those above it.
+
+| Step | Flood: saved | Slowest totals, ms | Links: slowest totals, ms | Stand-ins asked | Busy key: others refused |
+|---|---|---|---|---|---|
+| The old signal | 1,200 | 701 | over 10,000 | 831 | 1,906 |
+| Waits by hop, second-best for each lane, limits by partition | 1,586 | 1,061 | over 9,000 | 642 | 850 |
+| Owners ranked by their latest lane; a growing wait counts as what it is by now; no stand-in for a busy stream under overload | 1,575 | 1,064 | 2,000 or more | 18 | 874 |
+| Not kept: twice that foresight | 1,566 | 1,036 | 1,712 | 22 | 840 |
+| Without a surge, a wait must last 0.5 s | 1,573 | 1,014 | 1,828 | 18 | 914 |
+| Up to 100 ms of a link's wait count twice | 1,572 | 877 | 2,000 or more | 18 | 368 |
+| A lane whose commits are behind refuses its hot partition first | | | 1,828 | 18 | 130 |
+| Heat is judged over 2 s, and a hot partition takes the blame for twice its lag | 1,582 | 875 | 1,587 | 23 | 8 |
+| Light keys get 2 s of grace | | | 1,578 | 25 | 2 |
+| A deep queue that still grows lowers the usual rate at once | 1,581 | 965 | 1,554 | 28 | |
+| **A general overload limits only the lane** | 1,477 | 947 | 1,467 | 30 | 0 |
+
+The third row has three changes, which were not measured apart. With the flood on one partition, 1,395 are saved within 925 ms, against 1,215 within 718. The onset is slower than with `Surge`, and the steady flood quicker.
+Forty-eight nodes with one full partition took 851 ms at the eighth row, where the old journal has 1,267 to 2,149.
+
+**A wrong guess:** that limits by partition could serve in a general overload too. The simulator liked them, and saved 7% more. But partitions lag in turn, so nearly every batch was refused in part, and split in the client.
+Real processes then saved 161,000 a second, and the generator took 1.27 cores. With whole batches refused again, they saved 313,000, and it took 0.77.
+
+## Whom to refuse
+
+1. A partition is *hot* if it lags and has three times the others' mean. It is limited first. Its events also queue in what the others share, so they are excused twice its lag, unless they have risen too.
+2. If over three quarters of the partitions have lately lagged, the lane is limited, and whole batches are refused unread.
+3. Otherwise each partition that lags is limited. Keys with a sixth of its events get what the others leave.
+
+A limit begins at once in a surge, and otherwise when the lag has been 400 ms for half a second without falling. In calm, one event in about 1 KB is hashed to learn these rates. A hard limit on a lane's memory still refuses all keys.
+
+The client splits a batch by the refusals that it has seen. Busy events have their own window for each node, and half of the client's room.
+Beyond that, something must give. `send` blocks, because files and Kafka need back-pressure and not refusals. `trySend` can't block, and refuses the busy events.
+
+## Relays' backlogs
+
+They had 32 MB on a node, which is half a second at 10 million events a second. An owner that fell out of that got a merge of its own, and the holders read everything again.
+Now they also keep the last 2 s, and what an owner has not read, within 6% of the budget. To keep all 15 s would make the collector copy them in calm. This was not measured under load.
+
+## Real processes
+
+Six nodes ran in one process with `--wan`, and shared three cores with the generator. The machine's load average was 100 to 220, and other work took a varying part of those cores.
+Each figure is one run, and no answer was wrong. **They show no gain over 0.3.0, and meet no bar.** The cores were full, so a busy key took the others' processor time too.
+
+| Run | Build | Result |
+|---|---|---|
+| `overload.py flood`, 750,000 a second | 0.3.0 | 358,000 saved; slowest window 2,294 ms |
+| | This | 313,000 saved; 2,276 ms |
+| `overload.py merchant`, 480,000 a second beside 60,000 | This | The merchant got 4.5 million refusals, and the others 5,083. Their receipts took 120 ms at the median and 1,826 at p99, against 87 and 155 |
+| The same load twice more, where the cores could not bear even the 60,000 | This | The whole lane was limited, and the others got about 190,000 refusals |
+| 60,000 a second, just after the start | 0.3.0 | 4,620 refusals; totals 701 ms at p99 |
+| | This | 150,464 refusals; 1,065 ms |
+
+The last pair showed that a sum of waits, taken at the latest lane, is over 200 ms on a starved machine much sooner than the old signal was. So without a surge, a limit now begins only at 400 ms.
+And a lane that is limited now lets the other keys pass if its hot partition can yield enough. Both changes came after the steps above.
+
+## What is left
+
+- Behind narrow links, the limit swings with a period of about 7 s, probably since the reports wait in the same links. Once far links could be widened, [the onset took 2.4 s, and now takes 2.8](bugs/narrow-links-delay-finals-in-a-flood.md).
+- Where a busy key fills a link or a node's loop, other partitions' windows wait too: about 500 ms against 150 in the simulator.
+- One slow owner is now reported to every home, and not only to the other owners. What those messages cost on 400 nodes was not measured.
+- The excuses of a stall remain: for as long again, lateness upstream is not reported. We did not try without them.
+- [A catch-up that fills links](bugs/catch-up-refuses-events.md) still makes lanes refuse events, when their own commits fall behind.
