@@ -62,8 +62,12 @@ Seconds until readers that began a minute behind were current, at 40,000 events 
 With 24 readers the cores were full, and live windows took up to 3.3 s before, and 2.3 to 9.6 s after.
 In that profile, reading the archive was a fifth of the node's samples, and over half of that was the scan of hashes for each reader.
 
+One more run had both compilers, and 50,000 events a second. One reader took 2.0 s, and six 3.4 s. **Of 24, one was not current after the 7 s that are allowed,** and a live window took 5.5 s.
+The bar is for 100,000 events a second on six cores, and has not been measured there.
+
 ## What is left
 
+- Each reader scans all of a window's hashes. A `BlockIndex` would cost only by the keys that it wants, and is the next thing to try.
 - The cache helps only readers that are near each other. Readers at many positions would need finals that are stored in chunks by hash.
 - A lone reader of all keys pays for an index that it does not use.
 - Finals in parts are not cached. They are not packed, but each reader parses them.
