@@ -102,7 +102,9 @@ public final class ChangeChecker {
     for (LossRecord record : records.values()) {
       int kept = keptOf(layout, record);
       if (kept < layout.version()
+          && !record.participants().containsKey(node)
           && !recordsByNode.getOrDefault(node, Set.of()).contains(record.id())) {
+        requireOnlyStatementsLost(layout, kept, record);
         lost.add(new Lost(layout, kept, record));
         return true;
       }
@@ -137,12 +139,7 @@ public final class ChangeChecker {
     Layout before = world.layout();
     int kept = keptOf(before, record);
     if (kept < before.version()) {
-      List<Proposal> history = before.history();
-      Promise.MEMBERS_AGREE.require(
-          history.stream().skip(kept).allMatch(one -> mayFollowLostStatement(one, record)),
-          "a change to the members was lost: only %d of %s are kept",
-          kept,
-          history);
+      requireOnlyStatementsLost(before, kept, record);
       giveUp(new Lost(before, kept, record));
     }
     if (kept == record.changes().accepted().size() + 1 && ofFirstToStart.version() < kept) {
@@ -150,6 +147,15 @@ public final class ChangeChecker {
         perhapsLost = Optional.of(new Lost(world.layout(), kept - 1, record));
       }
     }
+  }
+
+  private static void requireOnlyStatementsLost(Layout layout, int kept, LossRecord record) {
+    List<Proposal> history = layout.history();
+    Promise.MEMBERS_AGREE.require(
+        history.stream().skip(kept).allMatch(one -> mayFollowLostStatement(one, record)),
+        "a change to the members was lost: only %d of %s are kept",
+        kept,
+        history);
   }
 
   static boolean mayFollowLostStatement(Proposal proposal, LossRecord record) {
