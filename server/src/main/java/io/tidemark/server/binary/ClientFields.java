@@ -13,23 +13,23 @@ import java.util.List;
  * The fields that one client means by the positions in its events. They contradict the cluster's
  * only if an accepted loss took an ALTER TABLE away, and another field has got that position.
  */
-record ClientFields(List<Field> meant) {
-  static final ClientFields NONE = new ClientFields(List.of());
+public record ClientFields(List<Field> meant) {
+  public static final ClientFields NONE = new ClientFields(List.of());
 
-  static final String OUTDATED =
+  public static final String OUTDATED =
       "This client knows of a field that the cluster has lost, and another has its place. Make a new client, and get its fields again.";
 
   private static final int MAX_BYTES = 128 * AddedFields.MAX_FIELDS;
   private static final int NO_CONFLICT = -1;
 
-  static ClientFields read(WireReader in) {
+  public static ClientFields read(WireReader in) {
     if (in.remaining() > MAX_BYTES) {
       throw new MalformedException("No cluster has so many fields.");
     }
     return new ClientFields(in.list(Field::read));
   }
 
-  boolean wouldMisname(EventBatch events, List<Field> actual) {
+  public boolean wouldMisname(EventBatch events, List<Field> actual) {
     int conflict = firstConflict(actual);
     if (conflict != NO_CONFLICT) {
       for (EventCursor event = events.cursor(); event.next(); ) {

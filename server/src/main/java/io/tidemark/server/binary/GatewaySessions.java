@@ -105,13 +105,11 @@ record GatewaySessions(GatewayContext gateway, ClientChannel client) implements 
         client.sendError(
             call, Frame.ErrorCode.FORBIDDEN, "SUBMIT needs a token with the right to send.");
         finish.run();
-      } else if (fields.wouldMisname(events, gateway.layout().schema().fields())) {
-        client.sendError(call, Frame.ErrorCode.FORBIDDEN, ClientFields.OUTDATED);
-        finish.run();
       } else {
         gateway.submit(
             events,
             token,
+            fields.meant(),
             new BatchReply() {
               @Override
               public void receipts(Receipts receipts) {

@@ -9,6 +9,7 @@ import io.tidemark.cluster.Member;
 import io.tidemark.event.EventBatch;
 import io.tidemark.gateway.GatewayLink;
 import io.tidemark.gateway.ProducerGuard;
+import io.tidemark.server.binary.ClientFields;
 import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
@@ -21,7 +22,6 @@ import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +54,8 @@ final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGua
 
   /** The last that was admitted under {@link #toldNews}, which saves hashing it again. */
   private byte @Nullable [] knownCredential;
+
+  private ClientFields knownFields = ClientFields.NONE;
 
   AcceptedLink(GatewayPort port, NodeContext node, Tls tls, Channel channel) {
     super(MAX_MESSAGE_BYTES);
@@ -148,9 +150,8 @@ final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGua
   @Override
   public Verdict admit(byte[] credential, EventBatch events) {
     if (!Arrays.equals(credential, knownCredential)) {
-      Caller caller =
-          node.caller(
-              credential.length == 0 ? null : new String(credential, StandardCharsets.UTF_8));
+      Producer producer = Producer.decode(credential);
+      Caller caller = node.caller(producer.token());
       if (!caller.may(Permission.SEND)) {
         node.accessLog().denied(caller, ClientConnection.of(channel), "events through " + name);
         return new Rejected(
@@ -158,8 +159,11 @@ final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGua
             "The node does not know a token with the right to send as this one.");
       }
       knownCredential = credential;
+      knownFields = producer.fields();
     }
-    return ADMITTED;
+    return knownFields.wouldMisname(events, node.layout().schema().fields())
+        ? new Rejected(Frame.ErrorCode.FORBIDDEN, ClientFields.OUTDATED)
+        : ADMITTED;
   }
 
   @Override

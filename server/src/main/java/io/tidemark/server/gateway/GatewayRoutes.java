@@ -117,7 +117,7 @@ public final class GatewayRoutes implements EventIntake, HttpRouter.Fallback {
 
   /** A rejection becomes receipts, since another run of the same body may have been saved. */
   @Override
-  public CompletableFuture<Receipts> submit(EventWriter run, HttpCall call) {
+  public CompletableFuture<Receipts> submit(EventWriter run, Schema readBy, HttpCall call) {
     var done = new CompletableFuture<Receipts>();
     BatchReply reply =
         new BatchReply() {
@@ -132,7 +132,7 @@ public final class GatewayRoutes implements EventIntake, HttpRouter.Fallback {
           }
         };
     String token = call.token();
-    gateway.loop().execute(() -> gateway.submit(run.batch(), token, reply));
+    gateway.loop().execute(() -> gateway.submit(run.batch(), token, readBy.fields(), reply));
     return done;
   }
 }

@@ -8,6 +8,7 @@ import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Schema;
 import io.tidemark.event.EventBatch;
+import io.tidemark.event.Field;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
@@ -17,6 +18,7 @@ import io.tidemark.gateway.GatewayHost;
 import io.tidemark.gateway.GatewayLink;
 import io.tidemark.host.ClockSource;
 import io.tidemark.host.Counters;
+import io.tidemark.server.binary.ClientFields;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.GatewayContext;
@@ -25,8 +27,8 @@ import io.tidemark.server.security.AccessLog;
 import io.tidemark.server.security.NodeCredentials;
 import io.tidemark.server.security.Tokens;
 import io.tidemark.time.Loop;
-import io.tidemark.wire.WireWriter;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -43,8 +45,6 @@ import org.jspecify.annotations.Nullable;
  * told of the layout, and the links beneath it.
  */
 public final class GatewayService implements GatewayContext, NodeLinks.Observer {
-  private static final byte[] NO_TOKEN = {};
-
   private final ClusterFile file;
   private final GatewayEntry entry;
   private final Loop loop;
@@ -128,14 +128,13 @@ public final class GatewayService implements GatewayContext, NodeLinks.Observer 
   }
 
   @Override
-  public void submit(EventBatch events, @Nullable String token, BatchReply reply) {
+  public void submit(
+      EventBatch events, @Nullable String token, List<Field> meant, BatchReply reply) {
     if (gateway == null) {
       reply.receipts(new Receipts(requireNonNull(blocker()), Map.of()));
     } else {
-      gateway.submit(
-          token == null || file.security() == null ? NO_TOKEN : WireWriter.utf8(token),
-          events,
-          reply);
+      var producer = new Producer(file.security() == null ? null : token, new ClientFields(meant));
+      gateway.submit(producer.encode(), events, reply);
     }
   }
 

@@ -144,7 +144,7 @@ public final class EngineGateway implements EventIntake {
   }
 
   @Override
-  public CompletableFuture<Receipts> submit(EventWriter run, HttpCall call) {
+  public CompletableFuture<Receipts> submit(EventWriter run, Schema readBy, HttpCall call) {
     return await((service, done) -> service.submit(run.batch(), done));
   }
 

@@ -13,7 +13,8 @@ public interface EventIntake {
 
   Counters counters();
 
-  CompletableFuture<Receipts> submit(EventWriter run, HttpCall call);
+  /** {@code readBy} has given the events' added fields their positions. */
+  CompletableFuture<Receipts> submit(EventWriter run, Schema readBy, HttpCall call);
 
   /** Whether that schema surely has every statement that has been answered. */
   CompletableFuture<Boolean> confirmNewest(Schema schema);

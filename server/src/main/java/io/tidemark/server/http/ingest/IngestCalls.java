@@ -1,5 +1,6 @@
 package io.tidemark.server.http.ingest;
 
+import io.tidemark.cluster.Schema;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
@@ -76,7 +77,7 @@ public final class IngestCalls {
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
     for (EventWriter run : batch.runs()) {
       done =
-          done.thenCompose(previous -> submitUnlessOver(run, call))
+          done.thenCompose(previous -> submitUnlessOver(run, batch.schema(), call))
               .thenAccept(
                   ofRun -> {
                     receipts.add(ofRun);
@@ -91,7 +92,8 @@ public final class IngestCalls {
   }
 
   /** A producer that has gone gets no receipts, so it must send the whole batch again anyway. */
-  private CompletableFuture<Receipts> submitUnlessOver(EventWriter run, HttpCall call) {
-    return call.isOver() ? new CompletableFuture<>() : engine.submit(run, call);
+  private CompletableFuture<Receipts> submitUnlessOver(
+      EventWriter run, Schema readBy, HttpCall call) {
+    return call.isOver() ? new CompletableFuture<>() : engine.submit(run, readBy, call);
   }
 }
