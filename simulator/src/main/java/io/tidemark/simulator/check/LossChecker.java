@@ -5,6 +5,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.history.Ranges;
 import io.tidemark.lane.store.JournalReader;
+import io.tidemark.membership.Lease;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
@@ -112,12 +113,14 @@ public final class LossChecker {
   public void accepted(List<Inventory> survivors, Collection<Event> alsoSurvived) {
     Settings settings = world.layout().settings();
     long neighboursMicros = 2 * settings.maxUncertaintyMicros() + settings.withinMicros();
+    // The windows must outlast the lease of a node that was given up.
+    long aheadMicros = AHEAD_MICROS + Lease.beyondHorizonsMicros(settings);
     mayBeIncomplete =
         mayBeIncomplete.with(
             Math.max(
                 Micros.BEGINNING,
                 settings.windowOf(provenUntilMicros(survivors) - neighboursMicros)),
-            world.nowMicros() + AHEAD_MICROS + settings.recomputeMicros());
+            world.nowMicros() + aheadMicros + settings.recomputeMicros());
     long searchedUntilMicros =
         leastOfTheBest(countedLanes(), survivors, Inventory::loggedUntilMicros);
     for (Inventory one : survivors) {
