@@ -61,6 +61,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [copying-history.md](copying-history.md) | How does a new holder vote at once, and get a lane's past afterwards? |
 | [lost-history.md](lost-history.md) | How does `--gone` know what it would lose, and what becomes of history that no disk has? |
 | [one-record-for-a-loss.md](one-record-for-a-loss.md) | How does a cluster go on without saved events, so that no two finals differ? |
+| [reading-losses-again.md](reading-losses-again.md) | Do the last fixes of losses hold on real processes, and are their changed checks as strict? |
 | [one-recovery-state.md](one-recovery-state.md) | What decides what a node may do, and how was it shown that nothing changed? |
 | [one-command-to-recover.md](one-command-to-recover.md) | How does an operator choose a way to recover, and what does its code stand for? |
 | [honest-reads.md](honest-reads.md) | How does a reader learn that a list goes on, that an answer is stale, or that a stream is whole? |

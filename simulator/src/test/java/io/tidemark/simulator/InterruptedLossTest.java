@@ -4,6 +4,7 @@ import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.event.Event;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.node.NodeService;
 import io.tidemark.recovery.loss.DiskLoss;
@@ -158,6 +159,45 @@ class InterruptedLossTest {
         .allSatisfy(
             one ->
                 assertThat(one.disk().paths()).noneMatch(path -> path.startsWith("losses/owned/")));
+  }
+
+  /** With no room, the record waits for some. With a little, it does without the files. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 20_000})
+  void survivorsWithFullDisksStillGiveWhatTheyHaveOnlyInMemory(long freeBytes) {
+    var story = new LossStory(5, "1s");
+    List<Integer> lost = story.holders(0);
+    String key = story.keyWhoseOwners(owners -> !lost.containsAll(owners));
+    story.beginWindow();
+    long window = story.save(0, "payment", key, 1200);
+    List<Event> more =
+        IntStream.range(0, 800)
+            .mapToObj(
+                n ->
+                    Event.authorization("x".repeat(40) + n, key, 1)
+                        .withSent(story.world.nowMicros()))
+            .toList();
+    story.nodes.submit(0, more, receipts -> {});
+    story.world.runFor(300 * MILLI);
+    story.empty(lost);
+    List<Integer> survivors =
+        story.owners(key).stream().filter(one -> !lost.contains(one)).toList();
+    assertThat(story.read(survivors.get(0), key, window)).isEqualTo("PROVISIONAL 2000");
+    List<SimulatedDisk> full =
+        survivors.stream().map(one -> story.world.machine(one).disk()).toList();
+    full.forEach(disk -> disk.fill(freeBytes));
+
+    GoneCommand command = story.beginToAccept(lost);
+    story.world.runFor(5 * SECOND);
+    assertThat(full)
+        .allSatisfy(
+            disk -> assertThat(disk.paths()).noneMatch(path -> path.startsWith("losses/owned/")));
+    full.forEach(SimulatedDisk::repair);
+    story.finish(command);
+    story.awaitWhole();
+
+    assertThat(story.readOnAllOwners(key, window)).containsOnly("INCOMPLETE 2000");
+    story.end();
   }
 
   @ParameterizedTest

@@ -42,7 +42,7 @@ public final class GoneCommand implements Cancellable {
   }
 
   /** The same, for an operator who can't reach some of the named nodes, though they run. */
-  GoneCommand(
+  public GoneCommand(
       SimulatedCluster nodes,
       Set<Integer> named,
       DiskLoss.Declaration word,
