@@ -372,9 +372,6 @@ final class FreshAnswers {
     for (Placed one : parts) {
       results.add(count.get().result(one.part().wanted(), one.place()));
     }
-    if (batch.kept() != null) {
-      batch.kept().charge(batch.tails().keys);
-    }
     return () -> {
       long frontier = batch.tails().frontier();
       for (int i = 0; i < parts.size(); i++) {

@@ -33,7 +33,6 @@ final class FreshCount {
   private final KeyReader reader;
   private final long presentMicros;
   private final @Nullable KeptKeys kept;
-  private final long keptKeyBytes;
   private @Nullable EntryWriter writer;
 
   private FreshCount(
@@ -49,7 +48,6 @@ final class FreshCount {
     this.tails = tails;
     this.stored = stored;
     this.kept = kept;
-    keptKeyBytes = kept == null ? 0 : kept.keyBytes();
     reader =
         new KeyReader(
             kept == null ? stored.runs() : kept.withIndexes(stored.runs()), store.scratch());
@@ -92,16 +90,9 @@ final class FreshCount {
     tail.get().forEach(piece -> Partial.check(new WireReader(piece.partial()), plan.view));
     ViewKey key = wanted.key();
     int hash = context.order.of(key);
-    KeptKey known = kept == null ? null : kept.find(key, hash);
+    List<TailPiece> unstored = Stream.concat(tail.get().stream(), inHand.stream()).toList();
     ViewResult result =
-        known == null
-            ? null
-            : known.result(
-                plan,
-                stored,
-                lastStep,
-                Stream.concat(tail.get().stream(), inHand.stream()).toList(),
-                keptKeyBytes);
+        kept == null ? null : kept.result(plan, stored, key, hash, lastStep, unstored);
     if (result == null) {
       ViewTotals totals =
           reader.count(plan, hash, key, lastStep, inHand, tail.get(), context.memory.keyBytes());

@@ -80,10 +80,11 @@ final class KeptKey {
     heapBytes = OWN_BYTES;
     if (window == null || closed - closedStep >= Math.min(MOST_SLIDES, plan.stepsInWindow())) {
       window = load(plan, closed, mostBytes);
-    } else if (!slide(plan, window, closed)) {
+    } else if (!slide(plan, window, closed, mostBytes)) {
       window = null;
     }
-    if (window == null || !readEdges(plan, stored, lastStep)) {
+    if (window == null || !readEdges(plan, stored, lastStep, mostBytes) || isTooLarge) {
+      moveTo(plan, closed);
       return null;
     }
     totals = window;
@@ -121,16 +122,20 @@ final class KeptKey {
             first,
             closed,
             (step, partial) -> {
-              if (window.heapBytes() <= mostBytes) {
+              if (fits(window.heapBytes(), mostBytes)) {
                 window.include(partial, step == first, step == closed);
-              } else {
-                isTooLarge = true;
               }
             });
     return isKept && !isTooLarge ? window : null;
   }
 
-  private boolean slide(ViewPlan plan, ViewTotals window, long closed) throws IOException {
+  private boolean fits(long bytes, long mostBytes) {
+    isTooLarge |= bytes > mostBytes;
+    return !isTooLarge;
+  }
+
+  private boolean slide(ViewPlan plan, ViewTotals window, long closed, long mostBytes)
+      throws IOException {
     if (closed == closedStep) {
       return true;
     }
@@ -138,7 +143,15 @@ final class KeptKey {
     long size = plan.stepsInWindow();
     moveTo(plan, closed);
     return read(
-            store.covering(next, closed), next, closed, (step, partial) -> window.enter(partial))
+            store.covering(next, closed),
+            next,
+            closed,
+            (step, partial) -> {
+              if (fits(window.heapBytes(), mostBytes)) {
+                window.enter(partial);
+              }
+            })
+        && !isTooLarge
         && read(
             store.covering(next - size, closed - size),
             next - size,
@@ -148,14 +161,15 @@ final class KeptKey {
 
   private void moveTo(ViewPlan plan, long closed) {
     closedStep = closed;
+    entering = List.of();
     enteredAt = null;
     leaving = List.of();
     lastLeavingStep = closed - plan.stepsInWindow();
   }
 
   @SuppressWarnings("ReferenceEquality") // A store publishes a new object for each of its states.
-  private boolean readEdges(ViewPlan plan, StepStore.Published stored, long lastStep)
-      throws IOException {
+  private boolean readEdges(
+      ViewPlan plan, StepStore.Published stored, long lastStep, long mostBytes) throws IOException {
     if (enteredAt != stored.positions()) {
       long open = closedStep + 1;
       entering =
@@ -163,7 +177,8 @@ final class KeptKey {
               plan,
               stored.runs().stream().filter(run -> run.lastMicros() >= open).toList(),
               open,
-              Long.MAX_VALUE);
+              Long.MAX_VALUE,
+              mostBytes);
       enteredAt = stored.positions();
     }
     long first = closedStep - plan.stepsInWindow() + 1;
@@ -173,21 +188,30 @@ final class KeptKey {
       if (runs.isEmpty()) {
         return false;
       }
-      leaving = piecesOf(plan, runs.get(), first, last);
+      leaving = piecesOf(plan, runs.get(), first, last, mostBytes);
       lastLeavingStep = last;
     }
     return true;
   }
 
-  /** One for each step that has any entries. */
-  private List<TailPiece> piecesOf(ViewPlan plan, List<Run> runs, long firstStep, long lastStep)
+  /** One for each step that has any entries. They are of no use if the key proves too large. */
+  private List<TailPiece> piecesOf(
+      ViewPlan plan, List<Run> runs, long firstStep, long lastStep, long mostBytes)
       throws IOException {
     Map<Long, Partial> byStep = new TreeMap<>();
+    long[] bytes = {0};
     read(
         Optional.of(runs),
         firstStep,
         lastStep,
-        (step, partial) -> byStep.computeIfAbsent(step, unused -> new Partial()).merge(partial));
+        (step, partial) -> {
+          if (fits(bytes[0], mostBytes)) {
+            Partial sum = byStep.computeIfAbsent(step, unused -> new Partial());
+            bytes[0] -= sum.heapBytes();
+            sum.merge(partial);
+            bytes[0] += sum.heapBytes();
+          }
+        });
     return byStep.entrySet().stream()
         .map(one -> TailPiece.of(plan.startOf(one.getKey()), one.getValue()))
         .toList();

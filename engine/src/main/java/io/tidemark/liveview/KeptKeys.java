@@ -3,6 +3,8 @@ package io.tidemark.liveview;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.Run;
 import io.tidemark.result.ViewKey;
+import io.tidemark.result.ViewResult;
+import java.io.IOException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,18 +46,36 @@ final class KeptKeys {
     holding = memory.open();
   }
 
-  /** What one key may take. */
-  long keyBytes() {
-    return holding.limitBytes() / 4;
-  }
-
   /** As {@link KeptIndexes#of}, for the keys that it does not keep. */
   List<Run> withIndexes(List<Run> runs) throws DamagedException {
-    return indexes.of(runs, holding.limitBytes() / 2);
+    List<Run> indexed = indexes.of(runs, holding.limitBytes() / 2);
+    makeRoom();
+    return indexed;
+  }
+
+  /**
+   * As {@link KeptKey#result}, and null too for a key that it does not keep. One key may take a
+   * quarter of its memory, so each is charged before the next is read.
+   */
+  @Nullable ViewResult result(
+      ViewPlan plan,
+      StepStore.Published stored,
+      ViewKey key,
+      int hash,
+      long lastStep,
+      List<TailPiece> unstored)
+      throws IOException {
+    KeptKey known = find(key, hash);
+    if (known == null) {
+      return null;
+    }
+    ViewResult result = known.result(plan, stored, lastStep, unstored, holding.limitBytes() / 4);
+    charge(key);
+    return result;
   }
 
   /** Null if the key has not been read lately. */
-  synchronized @Nullable KeptKey find(ViewKey key, int hash) {
+  private synchronized @Nullable KeptKey find(ViewKey key, int hash) {
     Slot slot = slots.get(key);
     if (slot == null && recentHashes[hash % RECENT_HASHES] == hash) {
       slot = new Slot(new KeptKey(key, hash, store));
@@ -65,16 +85,18 @@ final class KeptKeys {
     return slot == null ? null : slot.key;
   }
 
-  /** Takes note of what those keys now take, and forgets others until all fit. */
-  synchronized void charge(List<ViewKey> read) {
-    for (ViewKey key : read) {
-      Slot slot = slots.get(key);
-      if (slot != null) {
-        long bytes = key.bytes().length + slot.key.heapBytes();
-        heapBytes += bytes - slot.chargedBytes;
-        slot.chargedBytes = bytes;
-      }
+  private synchronized void charge(ViewKey key) {
+    Slot slot = slots.get(key);
+    if (slot != null) {
+      long bytes = key.bytes().length + slot.key.heapBytes();
+      heapBytes += bytes - slot.chargedBytes;
+      slot.chargedBytes = bytes;
     }
+    makeRoom();
+  }
+
+  /** Forgets keys until all fit beside the indexes. */
+  private synchronized void makeRoom() {
     long indexBytes = indexes.heapBytes();
     long limitBytes = holding.limitBytes() - indexBytes;
     for (Iterator<Slot> oldest = slots.values().iterator();
