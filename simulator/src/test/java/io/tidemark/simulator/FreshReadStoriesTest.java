@@ -223,6 +223,24 @@ class FreshReadStoriesTest {
   }
 
   @Test
+  void aViewWithASubqueryIsRefusedByNameAndOthersAreStillRead() {
+    ViewOutline plain = create("plain", 1, 60, KEY);
+    var noSignal =
+        new ModelView.Exists(true, -MILLI, MILLI, "s.id = a.id", (a, s) -> a.id().equals(s.id()));
+    ViewOutline lonely = create(model("lonely", 1, 60, KEY).with(noSignal));
+
+    FreshRead alone = begin(0, null, "m", lonely);
+    FreshRead mixed = begin(0, payment("m", "d"), "m", plain, lonely);
+    FreshRead good = begin(0, payment("m", "d"), "m", plain);
+    world.runFor(SECOND);
+
+    assertThat(alone.failure()).isInstanceOf(Answer.Invalid.class).isEqualTo(mixed.failure());
+    assertThat(String.valueOf(alone.failure())).contains("lonely has an EXISTS");
+    assertThat(count(good.results().get(0))).isEqualTo(1);
+    end(1);
+  }
+
+  @Test
   void viewsCostNothingMoreOnceNobodyReadsThemFresh() {
     ViewOutline view = create("idle", 1, 60, DEVICE);
     long[] messages = {0};
@@ -292,22 +310,29 @@ class FreshReadStoriesTest {
     return readers.computeIfAbsent(node, unused -> new FreshReader(nodes.reads(node, false)));
   }
 
-  /** It has distinct ids and a count, and raises a key with more than three. */
   private ViewOutline create(String name, int stepSeconds, int seconds, ModelView.Column group) {
+    return create(model(name, stepSeconds, seconds, group));
+  }
+
+  /** It has distinct ids and a count, and raises a key with more than three. */
+  private static ModelView model(
+      String name, int stepSeconds, int seconds, ModelView.Column group) {
     ModelView.Sum distinct = new ModelView.Sum(ID, true, null);
-    ModelView view =
-        new ModelView(
-            name,
-            stepSeconds * SECOND,
-            seconds * SECOND,
-            0,
-            new ModelView.Filter("amount > 0", event -> event.amount() > 0),
-            List.of(group),
-            List.of(distinct, new ModelView.Sum(null, false, null)),
-            List.of(List.of(new ModelView.Limit(distinct, true, 3))));
+    return new ModelView(
+        name,
+        stepSeconds * SECOND,
+        seconds * SECOND,
+        0,
+        new ModelView.Filter("amount > 0", event -> event.amount() > 0),
+        List.of(group),
+        List.of(distinct, new ModelView.Sum(null, false, null)),
+        List.of(List.of(new ModelView.Limit(distinct, true, 3))));
+  }
+
+  private ViewOutline create(ModelView view) {
     nodes.views().proposed(view);
     run(view.sql());
-    ViewOutline outline = ViewOutline.find(world.layout().schema(), name).orElseThrow();
+    ViewOutline outline = ViewOutline.find(world.layout().schema(), view.name()).orElseThrow();
     nodes.views().opened(outline, view.sql());
     return outline;
   }
