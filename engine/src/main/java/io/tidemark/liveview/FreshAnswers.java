@@ -280,7 +280,9 @@ final class FreshAnswers {
         || view.partitionOf(wanted.key(), host.layout().partitions()) != shard.partition) {
       return "That is no key of the view in partition " + shard.partition + ".";
     } else if (shard.plan().hasSubqueries) {
-      return "The view %s has an EXISTS, whose signals may still come. It can't be read fresh."
+      return (shard.plan().live.newest().subqueries().isEmpty()
+              ? "The view %s had an EXISTS in an earlier HAVING. To read it fresh, drop it and create it again."
+              : "The view %s has an EXISTS, whose signals may still come. It can't be read fresh.")
           .formatted(view.name());
     } else if (event == null) {
       return null;

@@ -241,6 +241,29 @@ class FreshReadStoriesTest {
   }
 
   @Test
+  void aViewWhoseEarlierHavingHadASubquerySaysHowToBeReadFreshAgain() {
+    String view =
+        """
+        CREATE OR REPLACE VIEW once AS SELECT COUNT(*) AS a1
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)) AS a
+        WHERE a.kind = 'authorization' GROUP BY key, window_start, window_end HAVING a1 > 3""";
+    run(
+        view
+            + " OR COUNT(*) FILTER (WHERE EXISTS (SELECT 1 FROM events s WHERE s.kind = 'signal' AND"
+            + " s.key = a.key AND s.event_time BETWEEN a.event_time AND a.event_time)) > 0");
+    run(view);
+    FreshRead refused =
+        begin(0, null, "m", ViewOutline.find(world.layout().schema(), "once").orElseThrow());
+    world.runFor(SECOND);
+    assertThat(String.valueOf(refused.failure())).contains("drop it and create it again");
+
+    run("DROP VIEW once; " + view);
+
+    ViewOutline again = ViewOutline.find(world.layout().schema(), "once").orElseThrow();
+    assertThat(count(read(0, payment("m", "d"), "m", again).get(0))).isEqualTo(1);
+  }
+
+  @Test
   void viewsCostNothingMoreOnceNobodyReadsThemFresh() {
     ViewOutline view = create("idle", 1, 60, DEVICE);
     long[] messages = {0};
