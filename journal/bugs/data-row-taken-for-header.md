@@ -11,4 +11,7 @@
 **It came back** when any name in a cell that is read began to end the reading: with the columns `id` and `country`, the first payment from Indonesia, `ID`, did. Our own generated events showed it. Added fields now count like ignored cells.
 Taking a row with a number for an event was rejected, since a header may be `Shop;2024`.
 
-**Test.** `EventReaderTest.aRowWithAColumnsNameEndsAPipeIfThatIsReadOrTheRowIsNoEvent` and `anAddedFieldMayHoldAColumnsName`.
+**That went too far.** With `--value kind=signal`, the header `ref,shop,country` below `id,key,country` was saved as an event, since none of its cells had to be more than text.
+So an added field is excused only beside a column of kinds, amounts or times, and never for its own name.
+
+**Test.** `EventReaderTest.aRowWithAColumnsNameEndsAPipeIfThatIsReadOrTheRowIsNoEvent`, `anAddedFieldMayHoldAColumnsName` and `aHeaderThatSharesOnlyAddedFieldsNamesIsNoEvent`.

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +114,12 @@ final class ColumnMap {
   /** Whether the cell gives a member that every event has, and not only an added field. */
   boolean isBuiltIn(int cell) {
     return cell >= 0 && Arrays.stream(cellByMember, 0, FIRST_FIELD).anyMatch(own -> own == cell);
+  }
+
+  /** Whether the input has a column of kinds, amounts or times, which no mere name is valid in. */
+  boolean hasTypedColumn() {
+    return IntStream.of(members.indexOf("kind"), members.indexOf("amount"), TIME)
+        .anyMatch(member -> cellByMember[member] >= 0 && seen[cellByMember[member]]);
   }
 
   private int cellFor(String header) {

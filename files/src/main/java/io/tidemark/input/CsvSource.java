@@ -99,8 +99,8 @@ final class CsvSource implements RawRow.Source {
     private boolean blank;
     private boolean repeatsHeader;
 
-    /** A cell that has a column's name: one of a built-in member, and of a pipe any other. */
-    private @Nullable String builtInName;
+    /** A cell that has a column's name: one that ends the reading, and of a pipe any other. */
+    private @Nullable String tellingName;
 
     private @Nullable String otherName;
 
@@ -117,7 +117,7 @@ final class CsvSource implements RawRow.Source {
       fault = null;
       blank = true;
       repeatsHeader = true;
-      builtInName = null;
+      tellingName = null;
       otherName = null;
       spacedQuoteCell = 0;
     }
@@ -140,7 +140,7 @@ final class CsvSource implements RawRow.Source {
         if (startsWithQuote && (cell >= 0 || value.chars().filter(c -> c == '"').count() % 2 > 0)) {
           spacedQuoteCell = column + 1;
         } else if (!value.isEmpty()) {
-          take(cell, value);
+          take(column, cell, value);
         }
       }
       blank &= from == to;
@@ -149,18 +149,22 @@ final class CsvSource implements RawRow.Source {
       }
     }
 
-    private void take(int cell, String value) {
+    private void take(int column, int cell, String value) {
       // A column may well be called Authorization.
       boolean isName = header.has(value) && !isKind.test(value);
       if (cell >= 0) {
         cells[cell] = value;
       }
-      // An added field holds free text, such as the country ID.
-      if (isName && columns.isBuiltIn(cell)) {
-        builtInName = value;
+      if (isName && cell >= 0 && !isFreeText(column, cell, value)) {
+        tellingName = value;
       } else if (isName && live) {
         otherName = value;
       }
+    }
+
+    /** Such as the country ID, where some other cell would make a header malformed. */
+    private boolean isFreeText(int column, int cell, String value) {
+      return !columns.isBuiltIn(cell) && columns.hasTypedColumn() && !header.hasAt(column, value);
     }
 
     @Override
@@ -168,8 +172,8 @@ final class CsvSource implements RawRow.Source {
       boolean fits = getFieldCount() == cellByColumn.length;
       if (blank || (repeatsHeader && fits)) {
         return null;
-      } else if (builtInName != null) {
-        fault = stopAtHeader(builtInName);
+      } else if (tellingName != null) {
+        fault = stopAtHeader(tellingName);
       } else if (spacedQuoteCell > 0) {
         fault =
             stop(

@@ -378,6 +378,26 @@ class EventReaderTest {
   }
 
   @Test
+  void aHeaderThatSharesOnlyAddedFieldsNamesIsNoEvent() throws IOException {
+    fields = List.of(new Field("country", Field.Type.STRING), new Field("city", Field.Type.STRING));
+    mapping = allOfKind("signal");
+
+    read("id,key,country,city\na,m,US,Reno\nref,shop,city,country\nb,m,Reno,US\n");
+
+    assertLines("2: a", "3: .*other columns");
+  }
+
+  @Test
+  void anAddedFieldWithItsOwnNameShowsAHeaderDespiteANumber() throws IOException {
+    fields = List.of(new Field("country", Field.Type.STRING));
+    mapping = allOfKind("authorization");
+
+    read("id,key,amount,country\na,m,5,ID\nref,shop,2024,country\nb,m,5,US\n");
+
+    assertLines("2: a", "3: .*other columns");
+  }
+
+  @Test
   void aColumnOfRowNumbersHasNoNameToCount() throws IOException {
     modes.add(Mode.LIVE);
     Map<String, String> read = Map.of("key", "Shop", "amount", "Total");
@@ -414,6 +434,10 @@ class EventReaderTest {
     read("id,key,kind,amount,fee\na,m,authorization,12.50,2.00\nb,m,authorization,12.50,200.0\n");
 
     assertLines("2: 'fee' is '2.00'.*only 'amount'", "3: b");
+  }
+
+  private static InputMapping allOfKind(String kind) {
+    return new InputMapping(null, null, 0, Map.of(), Map.of("kind", kind), null, null, Set.of());
   }
 
   private void assertLines(String... starts) {
