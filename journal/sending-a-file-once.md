@@ -43,7 +43,8 @@ At first any entry's count of saved events was believed. So a token that may sen
 | **Believe one's own counts, and take others' claims as places to look** | A repeat with another token looks up every event, and needs the right to read |
 
 Two more ways to lie had to be closed. A run stays in its own token's newest round, so nobody can open a new one for it. And since ids are used again, a claim can point at the events of another file or round. So `send` stops at a copy that differs from its row, or is older than the round.
-A false round can still make a *third* token count a file again, which the liar could do by sending the events itself.
+A false round could still make a *third* token count a file again. So a token that is new to the file sends only in a round that every earlier sender has joined, and otherwise only looks up.
+Taking the oldest round instead was rejected: it would finish a run that the user had given up for `--again`.
 
 ## What was measured
 

@@ -1,5 +1,7 @@
 package io.tidemark.cli.use;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.server.http.ingest.FileProgress;
@@ -7,6 +9,7 @@ import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -50,6 +53,19 @@ record FileHistory(long nowMicros, long losses, String token, List<Entry> entrie
 
   private static long newestRound(Stream<Entry> among) {
     return among.mapToLong(entry -> entry.progress().round()).max().orElse(-1);
+  }
+
+  /**
+   * An entry of a token that has sent the file, but not in this round, which the reader has not
+   * joined either. The round may then be a false one, and to send in it would count the file again.
+   */
+  Optional<Entry> outsideOf(SentFile file, long round) {
+    Set<String> joined = of(file, round).stream().map(Entry::token).collect(toSet());
+    return joined.isEmpty() || joined.contains(token)
+        ? Optional.empty()
+        : where(one -> one.events() == file.events())
+            .filter(other -> !joined.contains(other.token()))
+            .findFirst();
   }
 
   boolean isOwn(Entry entry) {

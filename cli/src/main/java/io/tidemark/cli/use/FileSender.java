@@ -219,6 +219,7 @@ final class FileSender {
       if (found.size() == part.size()) {
         return context.sent();
       }
+      requireTrustedRound();
       FileProgress own = progress(from, to, nextSent());
       if (own.sent() > clusterMicros() + context.settings().horizonMicros()) {
         // Later runs could rule its copies out only once that time has come.
@@ -303,6 +304,15 @@ final class FileSender {
       throw stopped(
           "was sent %s, with options that made other events of it. Those stay. To count these as well, add --again."
               .formatted(when(other.get())));
+    }
+  }
+
+  private void requireTrustedRound() throws Stopped {
+    Optional<Entry> outside = history.outsideOf(file, round);
+    if (outside.isPresent() && !context.again()) {
+      throw stopped(
+          "was sent %s, and is said to have been begun again %s. Only that token can finish its run, so no more of it is sent. To count it once more, add --again."
+              .formatted(when(outside.get()), when(history.of(file, round).get(0))));
     }
   }
 

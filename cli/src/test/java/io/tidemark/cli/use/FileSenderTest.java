@@ -74,6 +74,21 @@ class FileSenderTest {
     assertThat(send(claim, false, new Receipt.Unknown("?"))).contains("An earlier run had saved");
   }
 
+  @Test
+  void aRoundThatAnEarlierSenderHasNotJoinedIsOnlyLookedUp() throws IOException {
+    long time = 100 * Micros.SECOND;
+    var first = new Entry(1, "first", new FileProgress(1, 2, 0, 0, 1, 1, 1, 0));
+    var next = new FileProgress(1, 2, 1, 0, 1, time, 0, 0);
+    var opened = List.of(first, new Entry(time, "other", next));
+    var unknown = new Receipt.Unknown("?");
+
+    assertThat(send(opened, false, unknown)).contains("'first'", "'other'", "no more of it");
+    assertThat(send(List.of(first, new Entry(time, "first", next)), false, unknown))
+        .contains("It is full.");
+    copy = Optional.of(Event.signal("s", "m").withStamp(new Stamp(time, time)));
+    assertThat(send(opened, false, unknown)).contains("An earlier run had saved");
+  }
+
   /** Returns all that it prints. */
   private String send(List<Entry> entries, boolean again, Receipt receipt) throws IOException {
     var said = new StringWriter();
