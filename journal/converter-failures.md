@@ -33,4 +33,11 @@ Such a task polls on, for a record that it can read. A converter with no address
 This wait ends once a record is `tidemark.max.pause.ms` old, which the horizon covers. A longer one would turn all records behind a bad one into letters.
 One trial stands for a second, so an outage's first second can still make a letter of a record that was never sent.
 
+## What a second reading found
+
+- A connector now names its converter itself, so the first one after an upgrade may be wrong. It waited at the backlog of 0.3.0, and meanwhile committed its mapping. The right one was then refused, as a change over records that may have been sent.
+  Now a task notes a first mapping over such a backlog only when it is about to send.
+- No order of rebalances and resets was found, by reading, in which a record is sent before both groups say so.
+- An offset without any note, and without a copy, counts as one from which nothing was sent. Waiting there would stop every new intake whose start was set by hand at its first bad record.
+
 The tests are in `ConverterOutageTest`.

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param offset each record before it counts, or has its letter
  * @param judgedBefore the same for the records before this, but a letter may be missing. Only 0.3.0
  *     sets it, which wrote letters ahead of its offset
- * @param mappingHash the {@link EventRecords#mappingHash} of the last task
+ * @param mappingHash the {@link EventRecords#mappingHash} of the last task, if one has noted it
  * @param sentBefore no task has sent a record from this offset on. It is known only if the last one
  *     gave the partition up in order, or has a converter
  * @param unconverted {@link OffsetRuns} of records that no task's converter has read, and that so

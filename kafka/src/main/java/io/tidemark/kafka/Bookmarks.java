@@ -55,6 +55,9 @@ final class Bookmarks {
     /** Records that no task's converter has read. */
     final NavigableSet<Long> unconverted = new TreeSet<>();
 
+    /** No task has noted a mapping, as after 0.3.0. One that only waits must not bind the next. */
+    boolean isMappingUnknown;
+
     /** As Kafka has it. */
     @Nullable SendLimit limit;
 
@@ -133,7 +136,7 @@ final class Bookmarks {
       Bookmark own,
       Bookmark copy,
       CompletableFuture<Long> end) {
-    boolean hasCopy = copy.mappingHash() != null;
+    boolean hasCopy = copy.mappingHash() != null || copy.limit() != null;
     boolean isMovedBack = hasCopy && own.offset() < copy.offset();
     if (isMovedBack) {
       LOG.warn(
@@ -157,6 +160,7 @@ final class Bookmarks {
       place.inheritedBefore = end;
     }
     Long lastMapping = last.mappingHash();
+    place.isMappingUnknown = lastMapping == null && last.limit() != null;
     if (lastMapping != null
         && lastMapping != mappingHash
         && place.offset < place.inheritedBefore.join()) {
@@ -256,6 +260,7 @@ final class Bookmarks {
     long nowMicros = MovingHold.monotonicMicros();
     for (TopicPartition partition : partitions) {
       Place place = place(partition);
+      place.isMappingUnknown = false;
       SendLimit noted = place.limit;
       // The offsets may have expired, so the lack of a limit does not mean that none was sent.
       SendLimit before =
@@ -328,7 +333,7 @@ final class Bookmarks {
         place.topic,
         limit,
         place.judgedBefore,
-        mappingHash,
+        place.isMappingUnknown ? null : mappingHash,
         isLast || hasConverter ? place.allSentBefore() : null,
         OffsetRuns.format(place.unconverted.tailSet(offset)));
   }

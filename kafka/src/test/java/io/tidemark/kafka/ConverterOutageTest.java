@@ -10,7 +10,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.errors.RetriableException;
@@ -110,6 +112,40 @@ class ConverterOutageTest extends TaskFixture {
     assertThat(deadLettersOnceCommitted(next))
         .map(letter -> letter.contains("may have counted"))
         .containsExactly(true, false);
+  }
+
+  @Test
+  void onlyTheBacklogOfAnEarlierReleaseMayHaveCounted() throws Exception {
+    committed.put(partition(0), new OffsetAndMetadata(0, "tidemark sent 1 2 0"));
+    kafka.highWatermark = CompletableFuture.completedFuture(1L);
+    var all = List.of(of("gone"), of("gone"), of("a"));
+    Task first = typed(Map.of());
+    assertWaits(first, all, "may count already");
+    first.handOver(List.of(partition(0)));
+    committed.put(partition(0), new OffsetAndMetadata(0));
+    assertWaits(typed(Map.of()), all, "may count already");
+
+    Task next = typed(Map.of("tidemark.unsure.letters", "true"));
+    put(next, all);
+
+    assertThat(deadLettersOnceCommitted(next))
+        .map(letter -> letter.contains("may have counted"))
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void aWrongConverterThatHasOnlyWaitedAtSuchABacklogCanBeReplaced() throws Exception {
+    committed.put(partition(0), new OffsetAndMetadata(0, "tidemark sent 1 2 0"));
+    var backlog = List.of(plain(0, now()));
+    Task wrong = typed(Map.of());
+    assertWaits(wrong, backlog, "may count already");
+    wrong.handOver(List.of(partition(0)));
+
+    Task right = sink(Map.of(), 0);
+    put(right, backlog);
+
+    assertThat(isSaved(eventOf(backlog.get(0), List.of()))).isTrue();
+    assertThatThrownBy(() -> typed(Map.of())).hasMessageContaining("count twice");
   }
 
   @Test
