@@ -71,6 +71,24 @@ We guessed that the optimising compiler would not pay at so light a load. It doe
 A warm gateway wakes 225 times a second, and its profile is flat. So the cost follows batches and slots, and hardly events. 400 such gateways would take 18 cores, or 9 CPU s per million at 2 million a second.
 That is more than the whole cluster's aim, so on separate machines **the aim of 8 is unlikely to be met** without fewer wake-ups. Gateways that shared processes on the idle machine took 1.2% each, without TLS.
 
+## A second reading
+
+**One wrong answer.** Events name added fields by position, and a gateway judged those by its own layout, which lags its node's. We emptied a cluster that had the column `card`, kept sending cards, and added `country`.
+Eight events that were on their way were saved as countries. An accepted loss can take a column away too. Now each batch carries the fields that its writer meant, and the node judges them in the turn in which it takes the batch. `GatewayFieldsTest` failed before.
+
+Nothing else was wrong in these runs. All had TLS, and a very busy machine.
+
+| Tried | Result |
+|---|---|
+| `grace` and own stamps, while one gateway was paused for over a horizon and another's clock jumped twice. Nodes were paused, stopped, and then all killed | Of 3,047 saved events none was lost or counted twice, and each stamp met its call |
+| `send --time` and `tail` through a gateway whose node was killed | 400 of 400, and each window once |
+| Skewed keys at four times what three cores take, with a node and two gateways paused | No wrong answer in 11 million events. Most were shed or had no receipt in time. A process of three gateways took at most 193 MB |
+| A client of 0.3.0, and a gateway with another cluster's id | Each is refused, and told why |
+
+Forty further seeds with five gateways each passed. Power was cut only in the simulation, where a gateway's receipts are held against logs. The node gives them from the same callback as a client's, which are held against synced disks.
+
+One suspicion was not tried. A node ends a link that has 16 MB unread, and a refusal takes over 100 bytes. So a large backlog of expired events might make other producers' batches `unknown`, and cost them a resend.
+
 ## Questions that only separate machines can answer
 
 On one machine, 18 nodes, 400 gateways and the generator take 20 of 32 cores at half of the target's load. Gateways share threads there, and distance is added above TCP.
