@@ -66,3 +66,8 @@ Pushed partials would have spared the second crossing. In a cluster with hubs al
 
 The simulator's seeds with views read fresh six times a second under all their faults. `FreshChecker` tries every set of copies that the owners can have had, and requires the result to equal one, bounds and grade included.
 `check/` does the same on real processes with `reference/fresh.py`. Those accept a read that lacks unsettled events, so `FreshReadStoriesTest` and clause 147 require exact counts.
+
+A second reading scored payments on four processes through kills, an emptied disk, a pause and two changes of `HAVING`, once with `memory_mb = 1`. In all 2,694 answers the payment counted once, and a busy key had all that lay before `complete_before`. It found two faults:
+
+- **Kept keys could outgrow their memory.** A key was measured only when its window was first loaded, so an open step of an hour could take any amount. And a batch of 512 keys, each allowed a quarter of the whole, was charged after its last. `KeptKeyTest` covers the fix, whose cost was not measured.
+- **A view stays refused once any of its `HAVING`s has had an `EXISTS`,** since one state serves them all. The refusal now says so. To lift it, tails would have to leave out the aggregates that the newest version has dropped.

@@ -36,6 +36,14 @@ So the bounds hold, but may be wider than any assignment of true times gives. Th
 | The alerts that subscribers got | `ViewAuditTest` |
 | Pairs that are tried one by one | `bench`, for a sample of keys |
 
+A second reading found no wrong answer, by a brute force that shares no code for subqueries with the others:
+
+- Four processes got signals at the range's edges to the microsecond, across windows' edges and up to 800 ms late. One was killed, one emptied, one paused, and then all were killed. In two runs, one with `memory_mb = 1`, all 2,753 finals that were read had the right values, bounds and grade.
+- One node with a heap of 384 MB got 800,000 events of one merchant within 1.05 s of stamps, and gave the right count and sum.
+- `replay` of 454,968 events of `pair-rule.json` gave exactly the right rows, with times in microseconds and in whole milliseconds as Flink has them. So the difference below is not in `replay`'s counting.
+
+The wider `incomplete` after a loss, and the audit's margins, were only read.
+
 ## Not done
 
 **Fresh reads** of such a view are refused. A payment whose signal is still on its way would read as `certain` to have none.

@@ -58,6 +58,9 @@ The first is "Join a page by its runs of one stamp". It mispredicts three ends o
 **Long keys.** A key of over 15 bytes was always looked for alone. Now the rest of its bytes is fetched with its neighbours'. With `padding=30`, taking events in cost 353, 409 and 354 ns, against 409, 440 and 460.
 Unchanged stages were up to 13% quicker in the same runs, so the gain is between 0 and 12%.
 
+A second reading sent the same 70,000 stamped events to one node of 0.3.0 and one of this code, with runs of 1 to 1,500, repeats, and keys and devices that differ only after 15 bytes.
+It did so three times: with `match_device` on and off under `memory_mb = 1`, and on with the default. All 450 results were equal, digests included.
+
 ## The table of ids: no change
 
 The roofline is one cache line for an id: 15 ns when reads overlap, and 33 for the three lines that the table fetches. The table takes about 100 on that machine.
