@@ -117,7 +117,7 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   }
 
   private Optional<NodeSelector.Choice> choose() {
-    if (busyAt != NO_NODE && producer.nodeSelector().isWell(busyAt) && !isOpenAt(busyAt)) {
+    if (staysInBusyLine()) {
       return Optional.of(new NodeSelector.Choice(busyAt, -1));
     }
     busyAt = NO_NODE;
@@ -130,6 +130,13 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
     return producer.nodeSelector().next(newest.choice, this::isOpenAt);
   }
 
+  private boolean staysInBusyLine() {
+    return busyAt != NO_NODE
+        && producer.nodeSelector().isWell(busyAt)
+        && !isOpenAt(busyAt)
+        && (busyAt == wanted.node() || outcomes == null || !outcomes.anyNeedsChosenNode());
+  }
+
   /** If so, no other node's frontier says that an event is too late. */
   private boolean mayHaveHold() {
     return wanted.isChosen() && producer.nodeSelector().isActive(wanted.node());
@@ -139,8 +146,12 @@ final class BatchDelivery implements InFlightLimiter.Waiter {
   public void onTooLate(Receipt.Refused why) {
     inLine = false;
     if (!settled && outcomes().wantsResend()) {
-      Receipt.Refused reason = busyLine == null || busyAt == NO_NODE ? why : busyLine.refusal();
-      outcomes().record(outcomes().toResend(), new Receipts(reason, Map.of()));
+      if (busyLine == null || busyAt == NO_NODE) {
+        outcomes().record(outcomes().toResend(), new Receipts(why, Map.of()));
+      } else if (newest == null) {
+        // One that was tried keeps its events' own refusals, which may name several keys.
+        outcomes().record(null, new Receipts(busyLine.refusal(), Map.of()));
+      }
       if (open.isEmpty()) {
         settle(outcomes().outcome(trouble));
       }

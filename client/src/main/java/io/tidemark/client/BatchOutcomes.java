@@ -83,6 +83,11 @@ final class BatchOutcomes {
     return wanted.stream().allMatch(passedElsewhere::get);
   }
 
+  /** Whether only the chosen node may still take some of them. */
+  boolean anyNeedsChosenNode() {
+    return wanted.intersects(passedElsewhere);
+  }
+
   /** The events to send again; null for all. */
   int @Nullable [] toResend() {
     return wanted.cardinality() == count ? null : wanted.stream().toArray();

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * room. It belongs to the loop, except for {@link #awaitRoom}.
  */
 final class BusyLines {
-  /** An empty line is kept for this long after its last refusal. */
+  /** A line takes new events for this long after its last refusal. */
   private static final long KEPT_MICROS = 5 * Micros.SECOND;
 
   private final Loop loop;
@@ -47,11 +47,11 @@ final class BusyLines {
     return line;
   }
 
-  /** Forgets the lines that are no longer needed, and says whether any is left. */
+  /** Forgets the lines whose keys are no longer refused, and says whether any is left. */
   boolean any() {
     if (!lines.isEmpty()) {
       long now = loop.nowMicros();
-      lines.removeIf(line -> line.bytes == 0 && now - line.refusedAtMicros > KEPT_MICROS);
+      lines.removeIf(line -> now - line.refusedAtMicros > KEPT_MICROS);
     }
     return !lines.isEmpty();
   }
@@ -110,7 +110,6 @@ final class BusyLines {
     private final Receipt.Refused refusal;
     private final Map<Integer, InFlightLimiter> limiters = new HashMap<>();
     private long refusedAtMicros;
-    private long bytes;
 
     private Line(BusyKeys busy, Receipt.Refused refusal) {
       this.busy = busy;
@@ -120,7 +119,7 @@ final class BusyLines {
 
     /** All nodes refuse these events alike, so each waits for the one that it was sent to. */
     InFlightLimiter limiterAt(int node) {
-      return limiters.computeIfAbsent(node, only -> new InFlightLimiter(new int[] {only}, loop));
+      return limiters.computeIfAbsent(node, only -> InFlightLimiter.ofOneNode(only, loop));
     }
 
     Receipt.Refused refusal() {
@@ -129,7 +128,6 @@ final class BusyLines {
 
     /** So many bytes have joined it or, if this is negative, have left. */
     void hold(long moreBytes) {
-      bytes += moreBytes;
       BusyLines.this.hold(moreBytes);
     }
   }

@@ -26,7 +26,7 @@ final class InFlightLimiter {
     /** When it is no longer worth sending. */
     long lastCallMicros();
 
-    /** Some node has room. */
+    /** Some node has room, or the only one is silent. */
     void onTurn();
 
     void onTooLate(Receipt.Refused why);
@@ -43,6 +43,11 @@ final class InFlightLimiter {
 
   /** If a batch was saved this recently, the cluster works and is only too slow. */
   private static final long RECENTLY_MICROS = 2 * Micros.SECOND;
+
+  /**
+   * A line for one node is let go when that node has owed receipts, and given none, for so long.
+   */
+  private static final long SILENCE_MICROS = Micros.SECOND;
 
   private static final Receipt.Refused OVERLOADED =
       new Receipt.Refused(
@@ -68,6 +73,11 @@ final class InFlightLimiter {
   /** The nodes that have saved something since their last cut. */
   private final BitSet hasSaved = new BitSet();
 
+  private boolean isOfOneNode;
+
+  /** When an attempt last ended, or left for a node that owed nothing. */
+  private long movedAtMicros;
+
   private long joined;
   private long savedAtMicros = Micros.BEGINNING;
   private Receipt.Refused lastRefusal = OVERLOADED;
@@ -76,6 +86,13 @@ final class InFlightLimiter {
     this.loop = loop;
     alarm = new Alarm(loop, this::callNext);
     setTargets(targets);
+  }
+
+  /** While that node is silent, each waiter has its turn, so that it can look for another. */
+  static InFlightLimiter ofOneNode(int node, Loop loop) {
+    InFlightLimiter limiter = new InFlightLimiter(new int[] {node}, loop);
+    limiter.isOfOneNode = true;
+    return limiter;
   }
 
   /** Names the nodes that take events, in ascending order. */
@@ -99,7 +116,7 @@ final class InFlightLimiter {
 
   /** Gives the waiter its turn, at once if it can. */
   void join(Waiter waiter) {
-    if (line.isEmpty() && anyHasRoom()) {
+    if (line.isEmpty() && givesTurn()) {
       waiter.onTurn();
     } else {
       line.add(new NodeLimit(waiter.deadlineMicros(), joined++, waiter));
@@ -108,11 +125,13 @@ final class InFlightLimiter {
   }
 
   void sent(int node, int bytes) {
+    movedAtMicros = owed[node] == 0 ? loop.nowMicros() : movedAtMicros;
     owed[node] += bytes;
   }
 
   /** An attempt is over, however it went. */
   void ended(int node, int bytes) {
+    movedAtMicros = loop.nowMicros();
     owed[node] -= bytes;
     if (!line.isEmpty()) {
       alarm.ringBy(loop.nowMicros());
@@ -148,7 +167,7 @@ final class InFlightLimiter {
             .waiter()
             .onTooLate(
                 loop.nowMicros() - savedAtMicros < RECENTLY_MICROS ? OVERLOADED : lastRefusal);
-      } else if (anyHasRoom()) {
+      } else if (givesTurn()) {
         line.remove().waiter().onTurn();
       } else {
         alarm.ringBy(loop.nowMicros() + REST_MICROS / 3);
@@ -157,7 +176,10 @@ final class InFlightLimiter {
     }
   }
 
-  private boolean anyHasRoom() {
-    return IntStream.of(targets).anyMatch(this::hasRoom);
+  private boolean givesTurn() {
+    return IntStream.of(targets).anyMatch(this::hasRoom)
+        || (isOfOneNode
+            && owed[targets[0]] > 0
+            && loop.nowMicros() - movedAtMicros > SILENCE_MICROS);
   }
 }

@@ -25,7 +25,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,11 +54,23 @@ class BusyKeysTest {
       new Receipt.Refused(
           Refusal.OVERLOADED, "Busy.", new BusyKeys(new Layout(CLUSTER).partitionOf(HOT), HOT));
 
+  private static final String SECOND_HOT = "second";
+  private static final Receipt SECOND_BUSY =
+      new Receipt.Refused(
+          Refusal.OVERLOADED,
+          "Busy.",
+          new BusyKeys(new Layout(CLUSTER).partitionOf(SECOND_HOT), SECOND_HOT));
+
+  /** Only node 0 has a hold for this key's events. */
+  private static final String HELD = "held";
+
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<ServerSocket> nodes = new ArrayList<>();
   private final Set<Integer> offeredHot = ConcurrentHashMap.newKeySet();
   private final List<String> saved = new CopyOnWriteArrayList<>();
   private volatile boolean isBusy = true;
+  private volatile int silentNode = -1;
+  private volatile int unavailableNode = -1;
   private TidemarkClient client;
 
   @BeforeEach
@@ -128,6 +143,68 @@ class BusyKeysTest {
     assertThat(hot.join()).isEqualTo(SAVED);
   }
 
+  @Test
+  void aBusyKeyLeavesANodeThatFallsSilentBeforeItsDeadline() throws IOException {
+    reconnect(Duration.ofSeconds(10));
+    CompletableFuture<Receipt> first = client.send(1, Event.authorization("hot", HOT, 1));
+    client.send(1, Event.authorization("other", "other", 1)).join();
+
+    silentNode = 1;
+    isBusy = false;
+    String[] keys = Collections.nCopies(2_000, HOT).toArray(String[]::new);
+    var batches = List.of(trySend(1, "a", keys), trySend(1, "b", keys), trySend(1, "c", keys));
+
+    assertThat(first.join()).isEqualTo(SAVED);
+    assertThat(batches).map(CompletableFuture::join).containsOnly(new Receipts(SAVED, Map.of()));
+  }
+
+  @Test
+  void anEventThatRunsOutOfTimeIsNeverRefusedInAnotherKeysName() throws IOException {
+    reconnect(Duration.ofSeconds(3));
+    String[] keys = new String[400];
+    Arrays.setAll(keys, i -> i % 2 == 0 ? HOT : SECOND_HOT);
+    // They leave before the first refusal, and so are not split.
+    var batches = IntStream.range(0, 40).mapToObj(i -> trySend(0, i + "-", keys)).toList();
+
+    assertThat(batches)
+        .allSatisfy(
+            batch ->
+                assertThat(List.of(0, 1))
+                    .map(batch.join()::get)
+                    .containsExactly(BUSY, SECOND_BUSY));
+  }
+
+  @Test
+  void aHeldEventReturnsToItsNodeFromOneThatRefusedABusyKeyOfItsBatch() throws IOException {
+    reconnect(Duration.ofSeconds(10));
+    unavailableNode = 0;
+    CompletableFuture<Receipts> batch = trySend(0, "a", HOT, HELD);
+    while (offeredHot.isEmpty()) {
+      Thread.onSpinWait();
+    }
+    client.send(offeredHot.iterator().next(), Event.authorization("other", "other", 1)).join();
+
+    isBusy = false;
+    unavailableNode = -1;
+
+    assertThat(List.of(0, 1)).map(batch.join()::get).containsOnly(SAVED);
+  }
+
+  private void reconnect(Duration deadline) throws IOException {
+    client.close();
+    client = TidemarkClient.connect(new ClientConfig(addresses().subList(0, 1)).deadline(deadline));
+  }
+
+  private CompletableFuture<Receipts> trySend(int node, String idPrefix, String... keys) {
+    EventWriter run = new EventWriter(1024);
+    for (String key : keys) {
+      run.add(Event.authorization(idPrefix + run.count(), key, 1).withSent(1));
+    }
+    CompletableFuture<Receipts> outcome = new CompletableFuture<>();
+    assertThat(client.trySend(node, run.toBytes(), run.count(), outcome::complete)).isTrue();
+    return outcome;
+  }
+
   private List<String> addresses() {
     return nodes.stream().map(node -> "http://127.0.0.1:" + node.getLocalPort()).toList();
   }
@@ -167,8 +244,10 @@ class BusyKeysTest {
                   call,
                   new ClusterDirectory(CLUSTER, List.of(), addresses()).write(body));
           case SUBMIT -> {
-            Receipts receipts = judge(node, EventBatch.read(frame, frame.remaining()));
-            reply(socket, Frame.RECEIPTS, call, ReceiptCodec.write(body, receipts));
+            if (node != silentNode) {
+              Receipts receipts = judge(node, EventBatch.read(frame, frame.remaining()));
+              reply(socket, Frame.RECEIPTS, call, ReceiptCodec.write(body, receipts));
+            }
           }
           default -> {}
         }
@@ -186,6 +265,9 @@ class BusyKeysTest {
   }
 
   private Receipts judge(int node, EventBatch events) {
+    if (node == unavailableNode) {
+      return new Receipts(new Receipt.Refused(Refusal.UNAVAILABLE, "Not now."), Map.of());
+    }
     Map<Integer, Receipt> refused = new HashMap<>();
     EventCursor cursor = events.cursor();
     for (int position = 0; cursor.next(); position++) {
@@ -195,6 +277,10 @@ class BusyKeysTest {
       }
       if (event.key().equals(HOT) && isBusy) {
         refused.put(position, BUSY);
+      } else if (event.key().equals(SECOND_HOT) && isBusy) {
+        refused.put(position, SECOND_BUSY);
+      } else if (event.key().equals(HELD) && node != 0) {
+        refused.put(position, new Receipt.Refused(Refusal.FRONTIER_PASSED, "Too late."));
       } else {
         saved.add(event.id());
       }

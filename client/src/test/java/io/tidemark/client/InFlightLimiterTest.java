@@ -120,7 +120,7 @@ class InFlightLimiterTest {
     }
   }
 
-  private static final class ManualLoop implements Loop {
+  static final class ManualLoop implements Loop {
     /** The low bits of a key keep tasks of one moment in order. */
     private static final int ORDER_BITS = 24;
 
