@@ -876,6 +876,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [status-calls-lost-entries-harmless](bugs/status-calls-lost-entries-harmless.md): Status said that no saved event was at risk when both copies of one were gone
 - [status-names-only-one-awaited-lane](bugs/status-names-only-one-awaited-lane.md): `status` named only one of the lanes whose entries finals waited for
 - [status-overlooks-the-only-history](bugs/status-overlooks-the-only-history.md): Status said "Nothing is lost" of the only disk with a lane's history
+- [store-folder-made-again-in-a-write](bugs/store-folder-made-again-in-a-write.md): A cold store's folder that went away during a write was made again
 - [status-promises-survival-in-a-stall](bugs/status-promises-survival-in-a-stall.md): Status said `survives: two-nodes` while a lane had no majority
 - [status-shows-equal-clocks-apart](bugs/status-shows-equal-clocks-apart.md): `status` showed equal clocks 44 ms apart
 - [status-shows-far-clock-ahead](bugs/status-shows-far-clock-ahead.md): `status` showed a right clock in a far region 288 ms ahead

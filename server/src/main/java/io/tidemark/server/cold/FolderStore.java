@@ -61,7 +61,7 @@ final class FolderStore implements ObjectStore {
           Path draft = incoming().resolve(UUID.randomUUID().toString());
           try {
             write(draft, content, length);
-            Files.createDirectories(file.getParent());
+            makeBelowRoot(requireNonNull(file.getParent()));
             boolean isNew = link(file, draft);
             // Whoever made the file or its folders may have died before it synced them.
             for (Path folder = file.getParent();
@@ -74,6 +74,21 @@ final class FolderStore implements ObjectStore {
             Files.deleteIfExists(draft);
           }
         });
+  }
+
+  /** Never makes the root, which may have been taken away since the call began. */
+  private Path makeBelowRoot(Path folder) throws IOException {
+    if (!folder.equals(root) && !Files.isDirectory(folder)) {
+      makeBelowRoot(requireNonNull(folder.getParent()));
+      try {
+        Files.createDirectory(folder);
+      } catch (FileAlreadyExistsException madeMeanwhile) {
+        if (!Files.isDirectory(folder)) {
+          throw madeMeanwhile;
+        }
+      }
+    }
+    return folder;
   }
 
   private static boolean link(Path file, Path draft) throws IOException {
@@ -97,7 +112,7 @@ final class FolderStore implements ObjectStore {
 
   /** A root that it has to make is private, as a data folder is. */
   private Path incoming() throws IOException {
-    if (!Files.isDirectory(root)) {
+    if (id().isEmpty() && !Files.isDirectory(root)) {
       Path parent = Files.createDirectories(requireNonNull(root.getParent()));
       Files.createDirectories(
           root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
@@ -108,7 +123,7 @@ final class FolderStore implements ObjectStore {
       sync(root.resolve(IDS));
       requireSameFolder();
     }
-    Path folder = Files.createDirectories(root.resolve(INCOMING));
+    Path folder = makeBelowRoot(root.resolve(INCOMING));
     if (!isTidy) {
       Instant before = Instant.now().minus(ABANDONED);
       for (Path left : children(folder)) {
@@ -194,7 +209,9 @@ final class FolderStore implements ObjectStore {
   private <T> T call(Call<T> call) {
     try {
       requireSameFolder();
-      return call.make();
+      T result = call.make();
+      requireSameFolder();
+      return result;
     } catch (ColdStoreException explained) {
       throw explained;
     } catch (IOException | UncheckedIOException | UnsupportedOperationException e) {
