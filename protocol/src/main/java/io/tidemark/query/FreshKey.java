@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One key of a fresh read.
  *
- * @param view as {@link ViewOutline#id}
+ * @param view as {@link io.tidemark.result.ViewOutline#id}
  * @param inHand an event that is to count once, whether or not a copy of it has been saved
  */
 public record FreshKey(long view, ViewKey key, @Nullable Event inHand) {

@@ -108,6 +108,9 @@ public final class FreshChecker {
       open.add(Oracle.Identity.of(inHand));
     }
     List<List<List<Event>>> options = new ArrayList<>();
+    // The search recurses, so it gets only the events that leave a choice.
+    List<List<List<Event>>> choosable = new ArrayList<>();
+    List<Event> certain = new ArrayList<>(owed);
     double choices = 1;
     for (Oracle.Identity identity : open) {
       List<List<Event>> own =
@@ -115,13 +118,18 @@ public final class FreshChecker {
               .map(events -> events.stream().filter(event -> truth.takes(event, key)).toList())
               .distinct()
               .toList();
+      if (own.size() == 1) {
+        certain.addAll(own.get(0));
+      } else {
+        choosable.add(own);
+      }
       options.add(own);
       choices *= own.size();
     }
     if (choices <= MOST_CHOICES) {
       exactResults++;
       Promise.RIGHT_ANSWERS.require(
-          anyChoice(options, owed, events -> truth.mayGive(got, events)),
+          anyChoice(choosable, certain, events -> truth.mayGive(got, events)),
           "%s: no choice of events gives %s. It owes %s, and may have %s",
           one.what(),
           one.got(),
