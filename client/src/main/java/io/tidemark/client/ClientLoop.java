@@ -7,6 +7,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +18,8 @@ final class ClientLoop implements Loop {
 
   /** Sockets and timers get a turn after tasks have run this long. Netty's default is a second. */
   private static final long TASK_TURN_MILLIS = 1;
+
+  private static final long PATIENCE_SECONDS = 5;
 
   // A lone loop has no group, whose shutdown would start a thread that delays the JVM's exit.
   private final EventLoop eventLoop =
@@ -55,6 +58,21 @@ final class ClientLoop implements Loop {
 
   EventLoop eventLoop() {
     return eventLoop;
+  }
+
+  /** Any other thread may call it. It gives up on a callback that blocks. */
+  void awaitPresentTask() {
+    CountDownLatch ended = new CountDownLatch(1);
+    try {
+      eventLoop.execute(ended::countDown);
+      if (!ended.await(PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+        LOG.log(System.Logger.Level.WARNING, "A callback blocks the client's thread.");
+      }
+    } catch (RejectedExecutionException stopped) {
+      // It has been closed before.
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Closes the sockets and ends the thread, after the tasks given so far. */

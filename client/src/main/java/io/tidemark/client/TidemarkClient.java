@@ -689,6 +689,8 @@ public final class TidemarkClient implements AutoCloseable {
     }
     usualProducer.drain();
     producer.drain();
+    // A batch frees its room before it gives its receipts.
+    loop.awaitPresentTask();
     loop.execute(
         () -> {
           nodes.close(CLOSED);

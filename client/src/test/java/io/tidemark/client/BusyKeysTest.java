@@ -190,6 +190,27 @@ class BusyKeysTest {
     assertThat(List.of(0, 1)).map(batch.join()::get).containsOnly(SAVED);
   }
 
+  @Test
+  void closingWaitsUntilTheLastReceiptsHaveBeenGiven() throws InterruptedException {
+    EventWriter run = new EventWriter(1024);
+    run.add(Event.authorization("last", "other", 1).withSent(1));
+    Thread closer = new Thread(client::close);
+    CompletableFuture<Thread.State> closerMeanwhile = new CompletableFuture<>();
+    BatchListener listener =
+        outcome -> {
+          closer.start();
+          while (closer.getState() == Thread.State.RUNNABLE) {
+            Thread.onSpinWait();
+          }
+          closerMeanwhile.complete(closer.getState());
+        };
+
+    assertThat(client.trySend(0, run.toBytes(), 1, listener)).isTrue();
+
+    assertThat(closerMeanwhile.join()).isNotEqualTo(Thread.State.TERMINATED);
+    closer.join();
+  }
+
   private void reconnect(Duration deadline) throws IOException {
     client.close();
     client = TidemarkClient.connect(new ClientConfig(addresses().subList(0, 1)).deadline(deadline));

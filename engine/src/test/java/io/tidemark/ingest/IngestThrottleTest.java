@@ -20,6 +20,9 @@ class IngestThrottleTest {
 
   private static final double FLOOR = IngestThrottle.floor(6, Tuning.USUAL);
 
+  /** It starts a limit only in a surge. */
+  private static final long SHORT_WAIT_MICROS = 300 * MILLI;
+
   private final World world = new World(1, Cluster.standard(1, Settings.DEFAULTS));
   private long waitMicros;
   private final IngestThrottle throttle = new IngestThrottle(world.loop(), FLOOR);
@@ -100,6 +103,42 @@ class IngestThrottleTest {
       waitMicros = i < 500 ? 0 : Math.max(0, 2 * SECOND - (i - 500) * 40 * MILLI);
       assertThat(admits(throttle, 200_000)).isTrue();
     }
+  }
+
+  @Test
+  void aSteepRiseIsASurgeUntilItHasBecomeUsual() {
+    feed(10, 10_000, 0);
+    feed(40, 5_000, 0);
+    assertThat(feed(40, 1_000, SHORT_WAIT_MICROS)).isFalse();
+    feed(40, 1_000, 0);
+    assertThat(feed(160, 200, SHORT_WAIT_MICROS)).isTrue();
+  }
+
+  @Test
+  void fewEventsAndASlowRiseAreNoSurge() {
+    assertThat(feed(1, 10_000, SHORT_WAIT_MICROS)).isFalse();
+    feed(30, 10_000, 0);
+    for (int rate = 30; rate < 100; rate += 3) {
+      assertThat(feed(rate, 1_000, SHORT_WAIT_MICROS)).isFalse();
+    }
+  }
+
+  @Test
+  void aFloodIntoAnIdleClusterIsASurge() {
+    feed(0, 1_000, 0);
+    assertThat(feed(30, 200, SHORT_WAIT_MICROS)).isTrue();
+  }
+
+  /** Says whether there was a limit at any time. */
+  private boolean feed(int megabytesPerSecond, int millis, long heardMicros) {
+    boolean wasLimiting = false;
+    waitMicros = heardMicros;
+    for (int left = millis; left > 0; left--) {
+      world.runFor(MILLI);
+      admits(throttle, megabytesPerSecond * 1_000);
+      wasLimiting |= throttle.isLimiting();
+    }
+    return wasLimiting;
   }
 
   private boolean admits(IngestThrottle by, int bytes) {

@@ -103,6 +103,7 @@ class OverloadTest {
 
     Burst.Outcome flood = burst.offer(900_000, 12);
     assertThat(flood.savedPerSecond()).isGreaterThan(300_000);
+    assertThat(flood.lagsMillis()).allMatch(lag -> lag < 3_000);
     assertThat(flood.lagsMillis().subList(6, 12)).allMatch(lag -> lag < 2_000);
     KnownBug.expectFailure(
         "narrow-links-delay-finals-in-a-flood",
