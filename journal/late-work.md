@@ -65,6 +65,16 @@ In that profile, reading the archive was a fifth of the node's samples, and over
 One more run had both compilers, and 50,000 events a second. One reader took 2.0 s, and six 3.4 s. **Of 24, one was not current after the 7 s that are allowed,** and a live window took 5.5 s.
 The bar is for 100,000 events a second on six cores, and has not been measured there.
 
+## A second reading
+
+It found no wrong answer. Three nodes took events with mixed ids, devices and fields, and parts of each batch again 4 to 20 s later, while one node was killed and one paused.
+In a run with room and one with `memory_mb=2`, each key counted just its saved ids, 120,748 and 125,365 in all, and the audit passed. `keep`, repairs and accepted losses were checked only by reading.
+
+Two things may slow live windows. Both come from reading, and neither was measured.
+
+- An answer for a small share used to need a claim, which made readers take turns. Now it needs none, and scans up to eight times as much, so late readers can fill all cores.
+- A reader counts as live while its window is in memory. So while resends have made windows stay, a late reader shares the queue of its token's live streams, and is answered on the shard's loop.
+
 ## What is left
 
 - Each reader scans all of a window's hashes. A `BlockIndex` would cost only by the keys that it wants, and is the next thing to try.
