@@ -202,11 +202,13 @@ public final class SelfCheck {
         && hasRoomWithout(node -> detector.isAway(node) || detector.isImpaired(node));
   }
 
-  /** The thread that writes is short of cores too, so a busy node's disk may look slow. */
+  /**
+   * The thread that writes is short of cores too, so a busy node's disk may look slow. Heavy
+   * partitions also fill its link, and would fill a stand-in's.
+   */
   private Trouble causeOf(Trouble symptom) {
     boolean mayBeLoad =
         symptom != Trouble.DISK_FULL
-            && symptom != Trouble.SLOW_LINK
             && (symptom != Trouble.SLOW_DISK || loop.levelFor(REPORTED_SHARE) > 0);
     return mayBeLoad && strain.hasHeavyPartitions(impairment == Trouble.BUSY)
         ? Trouble.BUSY
