@@ -66,13 +66,16 @@ final class ChunkStream {
             host.memory().ceilingBytes(MemoryBudget.Use.LINKS) / 2));
   }
 
-  /** A node that has a queue takes one chunk at a time, since its lanes need it more. */
+  /** A node that has a queue keeps the first window, in bytes, since its lanes need it more. */
   void giveCredit(boolean isQueued) {
     long roomBytes = shareBytes() - shard.backlogBytes();
     if (hasEnded || roomBytes < 0 || shard.isBehindWithSpills()) {
       return;
     }
-    long most = isQueued ? 1 : Math.min(MAX_CHUNKS_ON_THE_WAY, FIRST_CHUNKS + passed);
+    long most =
+        isQueued
+            ? (FIRST_CHUNKS * (long) chunkBytes + largestBytes - 1) / largestBytes
+            : Math.min(MAX_CHUNKS_ON_THE_WAY, FIRST_CHUNKS + passed);
     long wanted = passed + Math.max(1, Math.min(most, roomBytes / largestBytes));
     if (wanted <= allowed) {
       return;

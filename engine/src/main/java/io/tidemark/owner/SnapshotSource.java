@@ -18,6 +18,7 @@ import io.tidemark.owner.state.Snapshot;
 import io.tidemark.owner.state.SnapshotChunk;
 import io.tidemark.owner.state.SnapshotCursor;
 import io.tidemark.route.FeedPosition;
+import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,14 @@ final class SnapshotSource {
   /** A shard that has so much left to count is late with its finals. */
   private static final long LATE_MICROS = 2 * Timing.REFRESH_MICROS;
 
+  /**
+   * What a node with a queue sends in a second, to all receivers together: 16 MB with the usual
+   * chunks. Less would make a copy outlast its two horizons.
+   */
+  private static final int QUEUED_CHUNKS_PER_SECOND = 64;
+
+  private static final int QUEUED_CHUNKS_IN_JOB = 4;
+
   private record Receiver(int node, int partition) {}
 
   /** What one job has made. */
@@ -51,6 +60,9 @@ final class SnapshotSource {
 
   /** The group that computes a partition here, if it has all that its feeds have passed. */
   private final IntFunction<Optional<PartitionGroup>> fedGroupOf;
+
+  /** When all that was sent beside a queue has been made up for by rests. */
+  private long restedAtMicros = Micros.BEGINNING;
 
   SnapshotSource(Host host, IntFunction<Optional<PartitionGroup>> groupOf) {
     this.host = host;
@@ -105,6 +117,22 @@ final class SnapshotSource {
             () -> reply.accept(Optional.empty()));
   }
 
+  /** The streams take turns, so that the rate does not grow with their number. */
+  private long restAfter(long bytes) {
+    long now = host.loop().nowMicros();
+    long bytesPerSecond =
+        QUEUED_CHUNKS_PER_SECOND * Math.max(1L, SnapshotMessages.chunkBytes(host));
+    long restMicros = Math.min(Timing.RETRY_MICROS, bytes * Micros.SECOND / bytesPerSecond);
+    // A receiver gives a silent source up.
+    restedAtMicros =
+        Math.min(Math.max(restedAtMicros, now) + restMicros, now + Timing.SILENCE_MICROS);
+    return restedAtMicros - now;
+  }
+
+  private static long bytesOf(List<byte[]> messages) {
+    return messages.stream().mapToLong(message -> message.length).sum();
+  }
+
   private final class Stream {
     private final Receiver receiver;
     private final ChunkRequest request;
@@ -132,7 +160,7 @@ final class SnapshotSource {
       if (group.isEmpty()) {
         refuse();
       } else if (host.network().bulkBacklogBytes(receiver.node()) > host.busyLinkBytes()) {
-        pause();
+        pause(Timing.QUEUE_MICROS);
       } else {
         startJob(group.get());
       }
@@ -140,7 +168,7 @@ final class SnapshotSource {
 
     /**
      * New events and finals come first. So a node that has a queue, or a stall's backlog to count,
-     * sends one chunk at a time, and rests after each.
+     * makes few chunks at a time, and rests after those.
      */
     private void startJob(PartitionGroup group) {
       boolean isQueued =
@@ -150,7 +178,8 @@ final class SnapshotSource {
                   .hasReached(
                       group.workedBeforeMicros() + host.layout().settings().paced(LATE_MICROS));
       long fitting = Math.max(1, host.memory().reserveBytes(MemoryBudget.Use.LINKS) / chunkBytes);
-      long chunks = Math.min(Math.min(allowed - sent, fitting), isQueued ? 1 : MAX_CHUNKS_IN_JOB);
+      long chunks = Math.min(Math.min(allowed - sent, fitting), MAX_CHUNKS_IN_JOB);
+      long mostBytes = isQueued ? (long) QUEUED_CHUNKS_IN_JOB * chunkBytes : Long.MAX_VALUE;
       ShardHandle shard = group.flush(receiver.partition());
       boolean gaveSeam = shard.incarnation == request.incarnation();
       SnapshotCursor from = cursor;
@@ -159,13 +188,18 @@ final class SnapshotSource {
           ShardJobs.Line.SNAPSHOT,
           new Snapshot.Extent(from.completeBeforeMicros(), request.untilMicros(), MAX_PAGES_IN_JOB),
           Snapshot.bytesToMake(chunkBytes) + (chunks - 1) * chunkBytes,
-          (snapshot, archive) -> make(snapshot, archive, from, chunks, gaveSeam),
+          (snapshot, archive) -> make(snapshot, archive, from, chunks, mostBytes, gaveSeam),
           made -> made.ifPresentOrElse(found -> send(found, isQueued), this::refuse));
     }
 
     /** Runs in the job. */
     private Optional<Made> make(
-        Snapshot snapshot, Archive archive, SnapshotCursor from, long chunks, boolean gaveSeam)
+        Snapshot snapshot,
+        Archive archive,
+        SnapshotCursor from,
+        long chunks,
+        long mostBytes,
+        boolean gaveSeam)
         throws DamagedException {
       List<byte[]> messages = new ArrayList<>();
       for (SnapshotCursor at = from; ; ) {
@@ -177,7 +211,8 @@ final class SnapshotSource {
         messages.add(
             new ChunkReply(request.id(), chunk, at).toMessage(receiver.partition()).toBytes());
         at = chunk.get().next();
-        if (chunk.get().isLast() || messages.size() == chunks || snapshot.endsAt(at)) {
+        boolean isEnough = messages.size() == chunks || bytesOf(messages) >= mostBytes;
+        if (chunk.get().isLast() || isEnough || snapshot.endsAt(at)) {
           return Optional.of(new Made(messages, at, chunk.get().isLast()));
         }
       }
@@ -193,15 +228,15 @@ final class SnapshotSource {
       if (made.isLast()) {
         streams.remove(receiver);
       } else if (pauses) {
-        pause();
+        pause(restAfter(bytesOf(made.messages())));
       } else {
         resume();
       }
     }
 
-    private void pause() {
+    private void pause(long micros) {
       isWaiting = true;
-      host.loop().schedule(Timing.QUEUE_MICROS, this::resume);
+      host.loop().schedule(micros, this::resume);
     }
 
     private void resume() {
