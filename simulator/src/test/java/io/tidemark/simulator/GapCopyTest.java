@@ -210,6 +210,92 @@ class GapCopyTest {
     end(victim, first);
   }
 
+  /** Its feeds start at the present, far beyond the cluster's frontier. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStandInThatListensUnderAHoldMovesNoFrontier(boolean isNeededSooner) {
+    world.runFor(3 * SECOND);
+    Cancellable hold = holdBy(9 * SECOND, owners.get(1), world.nowMicros() + SECOND / 2);
+    int standIn = awaitStandIn();
+    long first = world.layout().settings().windowOf(world.nowMicros()) - 9 * SECOND;
+    long rereads = nodes.count(all -> all.get(Counter.FEED_REREADS));
+    for (int tenth = 0; tenth < 100; tenth++) {
+      world.runFor(100 * MILLI);
+      assertThat(nodes.status(standIn).frontier()).isLessThan(world.nowMicros() - 8 * SECOND);
+    }
+    assertThat(givesTotals(standIn)).isFalse();
+    assertThat(nodes.count(all -> all.get(Counter.FEED_REREADS))).isEqualTo(rereads);
+
+    if (isNeededSooner) {
+      world.machine(owners.get(2)).crash();
+      world.runFor(8 * SECOND);
+      assertThat(givesTotals(standIn)).isTrue();
+      world.machine(owners.get(2)).start();
+    }
+    world.runFor(5 * SECOND);
+    hold.cancel();
+    world.runFor(25 * SECOND);
+    assertThat(givesTotals(standIn)).isTrue();
+    world.machine(victim).start();
+    end(victim, first);
+  }
+
+  /** Each may be ready before it has the backlog, and its source may go next. */
+  @Test
+  void allOwnersMayRestartUnderAHoldAsSoonAsTheLastIsReady() {
+    world.runFor(3 * SECOND);
+    long first = world.layout().settings().windowOf(world.nowMicros());
+    Cancellable hold = holdBy(9 * SECOND, other(), world.nowMicros() + SECOND / 2);
+    world.runFor(10 * SECOND);
+    assertThat(nodes.status(victim).frontier()).isLessThan(world.nowMicros() - 8 * SECOND);
+    for (int owner : owners) {
+      world.machine(owner).crash();
+      world
+          .machine(owner)
+          .setTuning(size -> size == SizeLimit.SNAPSHOT_CHUNK_BYTES ? 4 : size.usual());
+      world.machine(owner).start();
+      world.runFor(100 * MILLI);
+      assertThat(world.runUntil(() -> nodes.status(owner).ready(), 20 * SECOND)).isTrue();
+    }
+    world.runFor(15 * SECOND);
+    assertThat(owners).allMatch(this::givesTotals);
+    hold.cancel();
+    end(victim, first);
+  }
+
+  @Test
+  void allOwnersMayCrashWhileAStandInListens() {
+    int standIn = awaitStandIn();
+    world.runFor(15 * SECOND);
+    owners.forEach(owner -> world.machine(owner).crash());
+    world.runFor(20 * SECOND);
+    world.machine(standIn).crash();
+    world.machine(standIn).start();
+    owners.forEach(owner -> world.machine(owner).start());
+    story.awaitWhole();
+    world.runFor(3 * SECOND);
+    end(victim, world.layout().settings().windowOf(world.nowMicros()) - SECOND);
+  }
+
+  @Test
+  void aLossIsAcceptedWhileAStandInListens() {
+    awaitStandIn();
+    world.runFor(5 * SECOND);
+    traffic.cancel();
+    List<Integer> lost = story.holders(victim).stream().filter(n -> n != victim).limit(1).toList();
+    List<Integer> both = List.of(victim, lost.get(0));
+    story.empty(both);
+    story.acceptLoss(both);
+    story.end();
+  }
+
+  private int other() {
+    return IntStream.range(0, nodes.size())
+        .filter(n -> !owners.contains(n))
+        .findFirst()
+        .orElseThrow();
+  }
+
   /** Each stream of that node's next start brings one small chunk, and then falls silent. */
   static Cancellable copySlowly(World world, int node) {
     world
@@ -260,8 +346,10 @@ class GapCopyTest {
 
   /** Keeps the frontier so far behind, once that time has passed. */
   private Cancellable holdBy(long micros) {
-    long from = world.nowMicros();
-    int holder = owners.get(1);
+    return holdBy(micros, owners.get(1), world.nowMicros());
+  }
+
+  private Cancellable holdBy(long micros, int holder, long from) {
     Runnable hold =
         () ->
             nodes.call(
