@@ -61,6 +61,25 @@ In both stalls the lanes lost their leaders for want of processor time once the 
 - The first window of a stream counted each chunk as 4 KB at least. With scaled limits only one was then on its way. It now follows the chunks that have come.
 - We expected the stall's known issue to need a second state. It needed only a weaker meaning of *ready*: all finals that exist. The backlog is still copied, afterwards.
 - Shifted timing showed that a read which is queued just before its shard begins to wait for a full disk stayed there. It now overtakes, like one that comes later.
-- Both ends slow a copy to one chunk at a time while they have a queue, and a source also while its finals are late. That follows from the starved runs, and its gain was not measured by itself.
+- Both ends first slowed a copy to one chunk at a time while they had a queue, and a source also while its finals were late. That was too little for one far stream, and too much for many: see below.
 - The archive is read before the copy begins. The two could overlap, if chunks could wait on the disk.
 - A restart with little processor time to spare [still costs events](bugs/catch-up-refuses-events.md).
+
+## A second reading
+
+It found no loss and no wrong answer, and two faults of speed.
+
+| Fault | Change | By itself, simulated |
+|---|---|---|
+| A source's limit was for each stream. With three far streams that is about 4 MB a second, and on 18 machines three of six restarts took 72 to 82 s beside a starved source. With many near streams it filled the source's link, which then gave up its lane | A source with a queue sends 16 MB a second to all receivers together. A receiver with one keeps 1 MB on its way for each partition | Two nodes return after a stall. The others refuse 34,000 events in place of 468,000, and 26,000 on a second seed. All are current after 15 s, as before |
+| An owner whose own partitions filled its link called that link slow. One stand-in after another took the same load on | It is `busy`, and keeps its keys | The stand-ins of an owner that is three times too slow copy nothing, in place of 356 KB of scaled events. It did not change the first row |
+
+We first blamed the new catch-up for the second, which had landed in the same minutes. The floor of 16 MB was reasoned, and has not been timed on far machines.
+
+On six real processes, with a horizon of 5 s and a build in which every stand-in listens, a dead region, a long pause and kills during a catch-up broke no promise of `check/`. Eight groups listened, and three of them to the end.
+`GapCopyTest` now also has a listener under a hold, in a crash of all owners and in an accepted loss, and restarts all owners under a hold as soon as each is ready.
+
+Seen in the code, and left:
+
+- A stand-in chooses once two owners have answered. If one of those is the impaired owner that it replaces, it copies, where it could have listened.
+- A node that loses its source under a hold follows another owner's frontier, and is not whole until that has passed the seam.
