@@ -77,6 +77,8 @@ It found no loss and no wrong answer, and two faults of speed.
 We first blamed the new catch-up for the second, which had landed in the same minutes. The floor of 16 MB was reasoned, and has not been timed on far machines.
 
 On six real processes, with a horizon of 5 s and a build in which every stand-in listens, a dead region, a long pause and kills during a catch-up broke no promise of `check/`. Eight groups listened, and three of them to the end.
+A second run, with restarts under a hold and repeats after a snapshot, gave no wrong answer, but broke promise 94 once: a node with an old disk was not ready in time.
+Its copy had ended 6 s after it began to serve. It then found itself starved, and gave up its own lane. The six shared three cores, at a load of about 130 on the machine. That run was not repeated.
 `GapCopyTest` now also has a listener under a hold, in a crash of all owners and in an accepted loss, and restarts all owners under a hold as soon as each is ready.
 
 Seen in the code, and left:
