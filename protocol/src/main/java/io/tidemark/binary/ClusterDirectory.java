@@ -2,6 +2,7 @@ package io.tidemark.binary;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.ClusterCodec;
+import io.tidemark.cluster.CopyRate;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
@@ -10,6 +11,7 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What a node tells a client of its cluster.
@@ -44,7 +46,10 @@ public record ClusterDirectory(Cluster founding, List<Proposal> history, List<St
   }
 
   public WireWriter write(WireWriter out) {
-    return ClusterCodec.write(out, founding, founding.settings().toMap())
+    Map<String, String> settings = founding.settings().toMap();
+    // Clients of 0.3.0 and before take only a number there. Newer ones read its absence as auto.
+    settings.remove("copy_mb_per_s", CopyRate.AUTO.text());
+    return ClusterCodec.write(out, founding, settings)
         .list(history, (to, change) -> change.writeTo(to))
         .list(addresses, WireWriter::string);
   }
