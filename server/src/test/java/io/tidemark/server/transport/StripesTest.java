@@ -5,6 +5,10 @@ import static io.tidemark.server.transport.PeerFixture.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.util.ReferenceCountUtil;
 import io.tidemark.host.Counter;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.SecurityConfig;
@@ -44,6 +48,10 @@ class StripesTest {
   private Channel main;
   private volatile TcpState ofMain = ROOMY;
   private volatile TcpState ofStripes = ROOMY;
+  private volatile boolean hasSwallowed;
+
+  /** A piece is written as its head and its bytes. */
+  private int buffersToSwallow = 2;
 
   @BeforeEach
   void start(@TempDir Path folder) throws Exception {
@@ -171,6 +179,62 @@ class StripesTest {
     assertThat(b.next()).isEqualTo("0:" + text(1, 100_000));
     assertThat(main.isOpen()).isTrue();
     assertThat(b.counters.get(Counter.MALFORMED_MESSAGES)).isZero();
+  }
+
+  @Test
+  void nothingPassesAPieceThatALiveStripeHasSwallowed() throws Exception {
+    widen();
+    a.send(1, "before");
+    assertThat(b.next()).isEqualTo("0:before");
+    swallowOnePiece();
+    a.send(1, "swallowed");
+    until(() -> hasSwallowed);
+    a.send(1, "behind the gap");
+
+    until(
+        () -> {
+          b.send(0, "ping");
+          return !main.isOpen();
+        });
+    ofStripes = TcpState.UNKNOWN;
+    a.send(1, "on the next connection");
+    assertThat(b.next()).isEqualTo("0:on the next connection");
+  }
+
+  @Test
+  void bulkGoesOnAfterAStripeHasSwallowedAPiece() throws Exception {
+    sendBulk(text(0, 100_000));
+    assertThat(b.next()).hasSize(100_002);
+    until(() -> a.network.connections() == 3 && stripes.size() == 2);
+    swallowOnePiece();
+    sendBulk(text(1, 100_000));
+
+    // Live messages pass meanwhile, so only the gap can end the connection.
+    until(
+        () -> {
+          a.send(1, "ping");
+          b.send(0, "ping");
+          return !main.isOpen();
+        });
+    ofStripes = TcpState.UNKNOWN;
+    sendBulk(text(2, 100_000));
+    assertThat(b.next()).isEqualTo("0:" + text(2, 100_000));
+  }
+
+  /** The next piece on any stripe is lost with no sign to its sender, as in a faulty proxy. */
+  private void swallowOnePiece() {
+    class Swallower extends ChannelOutboundHandlerAdapter {
+      @Override
+      public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+        if (buffersToSwallow-- > 0) {
+          ReferenceCountUtil.release(bytes);
+          hasSwallowed = true;
+        } else {
+          context.write(bytes, promise);
+        }
+      }
+    }
+    on(a, () -> stripes.forEach(channel -> channel.pipeline().addLast(new Swallower())));
   }
 
   @Test
