@@ -37,7 +37,7 @@ It gets only what its congestion window and its buffer let out at once, since a 
 **Live.** A far connection widens when half of a send buffer is on its way, or when messages have waited for two seconds. It sends a switch, and the reader follows the switches, so order is kept.
 A link that needs nothing costs one comparison for each flush. If a stripe breaks, so does the main connection, and the reader has a prefix, as with TCP alone.
 
-**Bulk** has stripes of its own. One that breaks loses some bulk, and nothing else. If none can be dialled for 1.5 s, the main connection takes what would not wait on it.
+**Bulk** has stripes of its own. One that breaks loses some bulk. If that leaves a gap and no more bulk follows within 5 s, the reader ends the main connection too. If none can be dialled for 1.5 s, the main connection takes what would not wait on it.
 The budget begins at 32 MB a second, and stays between a quarter of one and 256. It rises by an eighth each 100 ms, and falls when round trips are 25 ms longer than their shortest, both on a stripe and on some live connection.
 Live connections alone would not do, since their round trips include delayed acknowledgements.
 
