@@ -68,6 +68,26 @@ In `flood` the links now carry the whole load, where 21% of it was never saved b
 We expected `shaped` to show what pacing gains, and it did not: the old copy did no harm there either, and ended sooner. So the budget's gain rests on `BulkRateTest`'s model of a router, and it may cost a copy some time.
 The gain of widening alone is the row of `flood`, which has no bulk. `narrow` has both changes. Neither 400 nodes nor real machines were measured.
 
+## A second reading
+
+**It found that no client of 0.3.0 could connect** to a cluster with the default settings. The directory carried `copy_mb_per_s = auto`, where that client takes only a number. The directory now leaves the default out (`ClusterDirectoryTest`), and 0.3.0's `send` works again.
+No test runs an older client's own code, so a new kind of value for any old setting would do the same unnoticed.
+
+No message was lost unnoticed, or came out of order. `StripesTest` now has stripes that swallow a piece. These runs had real processes, on three cores of a machine with a load average of about 140, and no answer was wrong.
+
+| Run | Result |
+|---|---|
+| 12 nodes with TLS, offered five times what they could take, with a kill and a restart | Both victims became whole. Five verdicts of `starved`, and none of `slow-link`. Most events got no receipt. Four peers' connections ended with an `SSLProtocolException`, whose cause we did not find |
+| 6 nodes. One sends 300 ms late, and later five do | The one stepped aside once, and came back. None of the five did. 1,515 events were refused as `unavailable`, and all were saved in the end |
+| 18 nodes with TLS in one busy process. One sends 300 ms late, and later 17 do | No verdict of `slow-link`, not even for the one. One node was `sluggish` for 3 s |
+| 48 nodes at 1,000 events a second, with no fault | 48 connections for each node, where 0.3.0 had 49 |
+
+These were only read.
+
+- A path that acknowledges and drops all of a near peer's only stripe of bulk leaves no gap. Copies then wait until the reader closes that stripe as idle, after about a minute, and the sender learns of it.
+- Answers of 8 MB are not charged to their receiver. It asks for them only with a budget of over 530 MB, for at most four archives and each of its lanes.
+- A stand-in that only listens counts as catching up, so it mirrors nothing for up to 75 s. If all mirrors of a hub do, their readers ask the far owners.
+
 ## What is left
 
 - The budget sees the sender's paths. Many sources that copy to one node each back off by themselves, and don't share a number.
