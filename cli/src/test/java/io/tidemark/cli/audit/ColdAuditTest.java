@@ -275,6 +275,9 @@ class ColdAuditTest {
     harmed.acceptLoss(Set.of());
     harmed.await(harmed::allAreWhole);
     harmed.world.runFor(30 * SECOND);
+    // An export refuses disks that were copied with an event on its way.
+    harmed.idle.addAll(Set.of(0, 1, 2));
+    harmed.world.runFor(SECOND);
     harmed.exportStore(cold);
     Path records = dir.resolve("records");
     AuditReport report =
