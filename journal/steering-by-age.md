@@ -92,3 +92,35 @@ And a lane that is limited now lets the other keys pass if its hot partition can
 - One slow owner is now reported to every home, and not only to the other owners. What those messages cost on 400 nodes was not measured.
 - The excuses of a stall remain: for as long again, lateness upstream is not reported. We did not try without them.
 - [A catch-up that fills links](bugs/catch-up-refuses-events.md) still makes lanes refuse events, when their own commits fall behind.
+
+## A second reading
+
+Five faults were found in the client, none of which miscounted an event. Each has a test in `BusyKeysTest` or `BusyLinesTest` that failed before its fix.
+
+- A line ended only when it was empty. So one refusal made a client split that key's batches for as long as the key kept sending.
+- A line waited for its node's receipts, even from a paused node. Its events ran out of time while other nodes were well.
+- Held events that shared a batch with a busy key stayed at a node without the hold.
+- A batch with two busy keys that ran out of time was refused in the name of one of them.
+- `close` returned before the last batch had its receipts, as in 0.3.0.
+
+Three real nodes were flooded on one key by this client, by it through a gateway, by 0.3.0's and by `send`, while one node was paused for 7 s.
+The finals of 5.7 million events matched the receipts, but for the last batches, whose receipts came after `close`. That is how the fifth fault was found. The Kafka intake was only read: it retries any `overloaded`.
+
+| Simulated | Result |
+|---|---|
+| A hold, at 500,000 a second | Nothing is refused |
+| A flooded owner is killed and removed | Refusals end within 6 s of the flood's end |
+| All six nodes keep pausing for up to 300 ms, three seeds | Nothing is throttled, with this change or without |
+| One owner of twelve resumes after 6 s, three seeds | The others throttle 78, 14 and 26 thousand events, against 0, 0 and 52 before. All refusals fall from about 810 to 600 thousand |
+| One slow owner among 48 nodes | A node sends 19 messages of back-pressure a second, against 8. Credits were not counted, and 400 nodes were not run |
+
+The run at 60,000 a second was repeated in alternation, on three cores of a machine with a load average of 45 to 180. Figures are in thousands, and no answer was wrong.
+
+| Build | Saved a second | Refusals |
+|---|---|---|
+| This | 28, 66, 64, 38, 12 | 227, 209, 99, 121, 102 |
+| 0.3.0 | 66, 66, 66, 58, 19 | 234, 243, 123, 338, 219 |
+| This, later | 28, 44, 52 | 71, 277, 157 |
+| The commit before this change | 40, 17, 27 | 238, 160, 207 |
+
+It refused no more than 0.3.0, but saved much less in three pairs of five. The commit before it was no better, so steering is probably not the cause. The cores were too starved to show whether a healthy cluster gets false limits.
