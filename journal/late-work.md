@@ -63,7 +63,12 @@ With 24 readers the cores were full, and live windows took up to 3.3 s before, a
 In that profile, reading the archive was a fifth of the node's samples, and over half of that was the scan of hashes for each reader.
 
 One more run had both compilers, and 50,000 events a second. One reader took 2.0 s, and six 3.4 s. **Of 24, one was not current after the 7 s that are allowed,** and a live window took 5.5 s.
-The bar is for 100,000 events a second on six cores, and has not been measured there.
+
+On an idle machine with no stolen time, the nodes had six cores and the probe eight others. Each figure is a single run, with no control.
+
+- **Late readers meet their bar of 7 s** at 100,000 events a second. From a minute behind, one was current after 1.0 s, six after 1.3 s and 24 after 2.0 s. The slowest live window took 500 ms, and every count was right.
+- **The storm's bar was not shown.** `RATE=750000 CAPACITY=1000000 bench/probes/late-work wait:15 resends:3:600` had printed no result when we stopped it after 60 s.
+  Its start and phases take about 40 s, so it was probably still waiting for calm, which should come within 5 s. We did not check that capacity on these cores.
 
 ## A second reading
 

@@ -3,7 +3,7 @@
 Back-pressure must see every queue between a lane's home and its owners, and slow only what causes one. This replaces the signal of [steering by the wait](steering-by-the-wait.md), and keeps its controller.
 
 **In the simulator, a flood of three times the capacity has no window over 1 s, on 12 nodes or 48. A busy key alone is refused. Far links that are too narrow now cost up to 2.8 s in place of over 10, which still misses the bar of 1 s.**
-On real processes the bars were not shown: see [below](#real-processes).
+On real processes the bars were not shown, and [on an idle machine a flood misses them, and looks worse than before](#on-an-idle-machine).
 
 ## The problem
 
@@ -84,6 +84,36 @@ Each figure is one run, and no answer was wrong. **They show no gain over 0.3.0,
 
 The last pair showed that a sum of waits, taken at the latest lane, is over 200 ms on a starved machine much sooner than the old signal was. So without a surge, a limit now begins only at 400 ms.
 And a lane that is limited now lets the other keys pass if its hot partition can yield enough. Both changes came after the steps above.
+
+## On an idle machine
+
+It had 32 cores, which the nodes shared with the generator, and `--wan`. Each figure is a single run. Stolen time was 1.2% in the old flood, and at most 0.2% otherwise.
+*Before* is 31231f04. *After* has this change, the new catch-up, bulk connections and cheaper late work, which were not measured apart. It has none of the later fixes, except where a row says so.
+
+**Calm waits are no worse, and CPU is 3 to 5% higher in all three pairs.** Every answer in this table was right. Times are in ms, median and p99.
+
+| Nodes, and events a second | Build | Refused as overloaded | Receipts | Totals | CPU, s per million |
+|---|---|---|---|---|---|
+| 18, 500,000 | Before | 0 | 89, 107 | 211, 221 | 14.8 |
+| | After | 0 | 89, 108 | 211, 226 | 15.3 |
+| 18, 2 million, reached in 5 s | Before | 3,956,952 | 111, 1,027 | 261, 738 | 6.21 |
+| | After | 2,462,650 | 100, 750 | 231, 681 | 6.48 |
+| 48, 240,000 | Before | 0 | 89, 109 | 194, 210 | 39.0 |
+| | After, once busy keys' lines end | 0 | 89, 110 | 195, 213 | 40.7 |
+
+**Under overload, none of the four new runs gave a report within the time that we allowed. So their answers were not checked.** The old build finished both cases, with right answers.
+The new figures are from bench's lines of progress, which count the generator's answers over 5 s. The old ones are the nodes' counters and the report, so the two compare only roughly.
+
+| Case | Build | Result |
+|---|---|---|
+| `flood --capacity 3000000` | Before | Done in 144 s. It saved 2.53 million a second (84%), a window took 2,975 ms, and the backlog lasted to 94 s. All three bars missed |
+| | After | Stopped at 170 s, in the check. At 90 s the generator had finals only up to 76 s |
+| | After, once busy keys' lines end | Stopped at 180 s, in the check. From 30 to 50 s it answered 4.97, 0.74, 1.30 and 1.04 million a second. **From 75 to 90 s it answered almost nothing, and the generator's finals stood at 78 s.** One window's totals took 1,319 ms, and 3.1 million a second were still answered at 100 s. All three bars missed, as the generator saw it |
+| `merchant --capacity 2000000` | Before | Done in 178 s with its control. The others got 2.8 million refusals, and their receipts took 22,200 ms at p99. Both bars missed |
+| | After | Stopped at 210 s with its control |
+| | After, once busy keys' lines end | Stopped at 135 s without a control, in the check. It answered 2.1 to 2.9 million a second, sampled totals took 269 to 594 ms, and the backlog had nearly gone at 70 s. The bars were not shown |
+
+We don't know whether the nodes stalled or the generator did. Bench records a split batch event by event, which could fill its heap and slow its check. That is a guess, and the first thing to test.
 
 ## What is left
 
