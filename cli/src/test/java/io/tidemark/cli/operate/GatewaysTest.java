@@ -66,6 +66,9 @@ class GatewaysTest {
     gateways = local.gateways();
     calls = new OperatorCalls(local.sslContext(), local.token());
     door = gateways.address(0);
+    // Tests look for first copies up to five windows back, and a young cluster has no such window.
+    long oldEnoughMicros = now() + 7 * Micros.SECOND;
+    until(() -> now() > oldEnoughMicros);
   }
 
   @AfterAll
