@@ -61,7 +61,7 @@ class GatewaysTest {
   private static String door;
 
   @BeforeAll
-  static void start() {
+  static void start() throws Exception {
     local = LocalCluster.start(new LocalSpec(dir).nodes(3).gateways(4).secure(true)).awaitReady();
     gateways = local.gateways();
     calls = new OperatorCalls(local.sslContext(), local.token());
