@@ -49,9 +49,7 @@ class StripesTest {
   private volatile TcpState ofMain = ROOMY;
   private volatile TcpState ofStripes = ROOMY;
   private volatile boolean hasSwallowed;
-
-  /** A piece is written as its head and its bytes. */
-  private int buffersToSwallow = 2;
+  private int buffersToSwallow;
 
   @BeforeEach
   void start(@TempDir Path folder) throws Exception {
@@ -80,7 +78,9 @@ class StripesTest {
     if (channel.equals(main)) {
       return ofMain;
     }
-    stripes.add(channel);
+    if (stripes.add(channel)) {
+      channel.pipeline().addLast(new Swallower());
+    }
     return ThreadLocalRandom.current().nextInt(4) == 0 ? FULL : ofStripes;
   }
 
@@ -223,18 +223,21 @@ class StripesTest {
 
   /** The next piece on any stripe is lost with no sign to its sender, as in a faulty proxy. */
   private void swallowOnePiece() {
-    class Swallower extends ChannelOutboundHandlerAdapter {
-      @Override
-      public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
-        if (buffersToSwallow-- > 0) {
-          ReferenceCountUtil.release(bytes);
-          hasSwallowed = true;
-        } else {
-          context.write(bytes, promise);
-        }
+    // A piece is written as its head and its bytes.
+    on(a, () -> buffersToSwallow = 2);
+  }
+
+  private final class Swallower extends ChannelOutboundHandlerAdapter {
+    @Override
+    public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+      if (buffersToSwallow > 0) {
+        buffersToSwallow--;
+        ReferenceCountUtil.release(bytes);
+        hasSwallowed = true;
+      } else {
+        context.write(bytes, promise);
       }
     }
-    on(a, () -> stripes.forEach(channel -> channel.pipeline().addLast(new Swallower())));
   }
 
   @Test
