@@ -132,7 +132,13 @@ class LossWithColdStoreTest extends LossStories {
     world.runFor(2 * SECOND);
     List<SimulatedDisk> backups =
         world.machines().stream().map(one -> one.disk().snapshot()).toList();
-    loseAndAccept(ownersOfKey());
+    int[] lost = ownersOfKey();
+    IntStream.of(lost).forEach(node -> world.machine(node).crash());
+    IntStream.of(lost).forEach(this::empty);
+    world.runFor(5 * SECOND);
+    // Only a word that names its run is held to one record.
+    runTheCommand(setOf(lost), 8);
+    awaitWhole();
     LossRecord first = records().list().get(0);
     awaitEndOfLoss();
     long window = save(0, "after the backups", 7);
