@@ -674,6 +674,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [removed-window-reads-as-zeros](bugs/removed-window-reads-as-zeros.md): A removed window read as zeros while one owner was cut off
 - [removing-nodes-drops-the-holds-of-a-running-sink](bugs/removing-nodes-drops-the-holds-of-a-running-sink.md): Removing the nodes that had the Kafka sink's holds made dead letters
 - [renew-signs-for-first-authority](bugs/renew-signs-for-first-authority.md): With several authorities in `ca.pem`, `init --renew` wrote a certificate that no node accepted
+- [repeated-word-without-a-run](bugs/repeated-word-without-a-run.md): An accepted loss that is repeated without `run` may be recorded again
 - [repeated-accept-loss-forces-again](bugs/repeated-accept-loss-forces-again.md): A repeated `--accept-loss` gave up events that were saved after the loss
 - [repeated-event-stalls-finals](bugs/repeated-event-stalls-finals.md): A million repeats of one event stopped a partition's finals for minutes
 - [repeated-header-saved-as-an-event](bugs/repeated-header-saved-as-an-event.md): A repeated CSV header was saved as an event, if only one column was read
