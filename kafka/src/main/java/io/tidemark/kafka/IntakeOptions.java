@@ -145,6 +145,7 @@ public class IntakeOptions extends TidemarkOptions {
   /**
    * @throws ConfigException with every setting that must change
    */
+  @SuppressWarnings("this-escape") // The checks only read settings, which super() has parsed.
   public IntakeOptions(Map<String, String> values) {
     super(DEFINITION, values);
     Map<String, String> faults = new TreeMap<>();
