@@ -47,14 +47,14 @@ final class EventRegenerator {
   void byMerchant(long window, BiConsumer<Integer, List<CountedEvent>> visitor) {
     EventBuffer near = new EventBuffer(window);
     GeneratedEvent draw = new GeneratedEvent(traffic);
-    receiptLog.slotsTouching(
-        near.fromMicros,
-        near.toMicros,
-        slot -> {
-          for (int region = 0; region < Workload.REGIONS; region++) {
-            traffic.walk(region, slot, draw, near::addUnderBatchStamp);
-          }
-        });
+    for (int next = 0; next < Workload.REGIONS; next++) {
+      int region = next;
+      receiptLog.slotsTouching(
+          region,
+          near.fromMicros,
+          near.toMicros,
+          slot -> traffic.walk(region, slot, draw, near::addUnderBatchStamp));
+    }
     long firstSecond = (near.fromMicros - settings.maxUncertaintyMicros()) / Micros.SECOND;
     for (LongArrayList serials :
         singlesBySecond.subMap(firstSecond, true, near.toMicros / Micros.SECOND, true).values()) {
@@ -82,7 +82,7 @@ final class EventRegenerator {
     }
 
     void addUnderBatchStamp(GeneratedEvent event) {
-      CopyStamp copy = receiptLog.batch(event.node(), event.tick());
+      CopyStamp copy = receiptLog.sharedCopy(event);
       if (copy != null
           && matters(event, copy)
           && event.role() == EventCase.PLAIN
@@ -103,7 +103,7 @@ final class EventRegenerator {
 
     private boolean matters(GeneratedEvent event, CopyStamp copy) {
       return event.isSignal()
-          ? copy.earliest() <= toMicros && copy.latest() >= fromMicros
+          ? copy.touches(fromMicros, toMicros)
           : copy.earliest() < endMicros && copy.latest() >= startMicros;
     }
 

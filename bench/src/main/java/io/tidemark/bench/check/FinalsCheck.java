@@ -117,7 +117,7 @@ public final class FinalsCheck {
 
   private int threads() {
     double eventsAtOnce =
-        plan.workload().rate().highest()
+        seen.receiptLog().mostSavedPerSecond()
             * (plan.settings().windowMicros() + plan.settings().maxUncertaintyMicros())
             / Micros.SECOND;
     double fit = Runtime.getRuntime().maxMemory() / (eventsAtOnce * BYTES_PER_EVENT);

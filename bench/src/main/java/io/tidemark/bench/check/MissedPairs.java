@@ -77,7 +77,7 @@ public record MissedPairs(long arose, long missed) {
 
     private @Nullable CopyStamp stampOf(GeneratedEvent event) {
       CopyStamp single = singles.get(event.serial());
-      return single != null ? single : receipts.batch(event.node(), event.tick());
+      return single != null ? single : receipts.sharedCopy(event);
     }
   }
 }

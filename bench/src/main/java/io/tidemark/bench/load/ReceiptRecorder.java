@@ -17,6 +17,7 @@ import io.tidemark.event.Refusal;
 import io.tidemark.time.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -124,11 +125,27 @@ final class ReceiptRecorder {
         enterShared(node, carried, receipts.usual(), nowMicros);
       }
       LongArrayList doubtful = new LongArrayList();
+      Map<Stamp, LongArrayList> pieces = new HashMap<>();
       for (int i = 0; i < carried.length; i++) {
-        if (!together || !batch.sharesStamp(carried[i])) {
-          enterSingle(node, carried[i], receipts.get(i), nowMicros, doubtful);
+        int position = carried[i];
+        boolean sharesStamp = batch.sharesStamp(position);
+        if (together && sharesStamp) {
+          continue;
+        }
+        if (sharesStamp && receipts.get(i) instanceof Receipt.Saved saved) {
+          pieces
+              .computeIfAbsent(saved.stamp(), unused -> new LongArrayList(carried.length))
+              .add(batch.serial(position));
+          acknowledge(position, nowMicros);
+        } else {
+          enterSingle(node, position, receipts.get(i), nowMicros, doubtful);
         }
       }
+      pieces.forEach(
+          (stamp, serials) ->
+              seen.receiptLog()
+                  .savedPiece(
+                      batch.node(), batch.tick(), serials, stampedBy(node, stamp, nowMicros)));
       if (!doubtful.isEmpty()) {
         unknowns.accept(new UnknownCopies(node, doubtful.toLongArray(), false));
       }

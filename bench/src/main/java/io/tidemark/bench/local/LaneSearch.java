@@ -7,6 +7,7 @@ import io.tidemark.bench.record.CopyStamp;
 import io.tidemark.bench.record.FailureKind;
 import io.tidemark.bench.record.Observations;
 import io.tidemark.bench.record.UnknownCopies;
+import io.tidemark.bench.traffic.EventCase;
 import io.tidemark.bench.traffic.GeneratedEvent;
 import io.tidemark.cli.audit.CommittedLane;
 import io.tidemark.cli.audit.DataFolders;
@@ -16,6 +17,7 @@ import io.tidemark.lane.LaneEntry;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Stamp;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -103,7 +105,11 @@ final class LaneSearch {
       if (previous == null || !previous.equals(copy)) {
         previous = copy;
       }
-      seen.receiptLog().savedSingle(serial, previous);
+      if (draw.at(serial).role() == EventCase.PLAIN && !draw.isResent()) {
+        seen.receiptLog().savedPiece(draw.node(), draw.tick(), LongList.of(serial), previous);
+      } else {
+        seen.receiptLog().savedSingle(serial, previous);
+      }
     }
   }
 }

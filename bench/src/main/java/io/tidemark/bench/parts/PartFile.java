@@ -34,7 +34,7 @@ import org.HdrHistogram.Histogram;
  * gzipped.
  */
 final class PartFile {
-  private static final int VERSION = 6;
+  private static final int VERSION = 7;
   private static final ObjectMapper JSON =
       new ObjectMapper()
           .registerModule(new Jdk8Module())

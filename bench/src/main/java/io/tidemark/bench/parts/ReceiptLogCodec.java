@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
 
 /**
  * A part's receipt log, in under two bytes a batch once compressed: each stamp is told by how it
- * differs from the one before at the same node. Copies that lose to an earlier one are left out.
+ * differs from the one before at the same node. Batches in pieces take a few bits an event. Copies
+ * that lose to an earlier one are left out.
  */
 final class ReceiptLogCodec {
   private static final int NOT_SAVED = 0;
@@ -34,6 +35,7 @@ final class ReceiptLogCodec {
       }
     }
     out.bytes(widths.toBytes()).bytes(delays.toBytes());
+    receiptLog.writePieces(part.region(), out);
     writeSingles(receiptLog.countingSingles(), plan, out);
   }
 
@@ -67,6 +69,7 @@ final class ReceiptLogCodec {
         }
       }
     }
+    into.readPieces(part.region(), in);
     long serial = 0;
     long earliest = plan.startMicros();
     for (long left = in.varint(); left > 0; left--) {

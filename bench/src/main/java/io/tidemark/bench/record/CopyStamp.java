@@ -32,6 +32,10 @@ public record CopyStamp(long earliest, long latest, int node, long reading) {
     return b.precedes(a) ? b : a;
   }
 
+  public boolean touches(long fromMicros, long toMicros) {
+    return earliest <= toMicros && latest >= fromMicros;
+  }
+
   boolean precedes(CopyStamp other) {
     return earliest < other.earliest || (earliest == other.earliest && latest < other.latest);
   }

@@ -16,6 +16,7 @@ import io.tidemark.result.ResultWriter;
 import io.tidemark.result.Stage;
 import io.tidemark.server.runtime.ClockSpec;
 import io.tidemark.time.Stamp;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,7 +55,7 @@ final class FakeCluster {
             .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  /** Every 97th tick is saved late, as after a retry. */
+  /** Every 97th tick is saved late, as after a retry, and every 7th has a third of it late. */
   private void save(GeneratedBatch batch, List<Event> saved) {
     ClockSpec clock = clocks.get(batch.node());
     long reading =
@@ -69,7 +70,12 @@ final class FakeCluster {
           event.stamp() == null
               ? new CopyStamp(stamp, batch.node())
               : new CopyStamp(event.stamp(), CopyStamp.NO_NODE);
-      if (batch.sharesStamp(i)) {
+      if (batch.sharesStamp(i) && batch.tick() % 7 == 0) {
+        long wait = i % 3 == 0 ? 1_300_000 : 0;
+        copy = new CopyStamp(stamp.earliest() + wait, stamp.latest() + wait, batch.node());
+        seen.receiptLog()
+            .savedPiece(batch.node(), batch.tick(), LongList.of(batch.serial(i)), copy);
+      } else if (batch.sharesStamp(i)) {
         seen.receiptLog().savedBatch(batch.node(), batch.tick(), copy);
       } else if (batch.role(i).refusal() == null) {
         seen.receiptLog().savedSingle(batch.serial(i), copy);

@@ -9,6 +9,7 @@ import io.tidemark.bench.record.Observations;
 import io.tidemark.bench.record.UnknownCopies;
 import io.tidemark.bench.traffic.EventCase;
 import io.tidemark.bench.traffic.GeneratedBatch;
+import io.tidemark.bench.traffic.GeneratedEvent;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
@@ -16,6 +17,7 @@ import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ReceiptRecorderTest {
@@ -59,20 +61,36 @@ class ReceiptRecorderTest {
   }
 
   @Test
-  void aBatchThatIsSavedInPiecesIsKeptEventByEvent() {
+  void aBatchThatIsSavedInPiecesKeepsEachEventsFirstCopyAndNoneSingly() {
     Receipt busy = new Receipt.Refused(Refusal.OVERLOADED, "");
     account.attempted(0, null, new Receipts(busy, Map.of(1, savedAt(20))), due + 100);
     assertThat(books.unsettled()).isEqualTo(batch.size() - 1);
     account.attempted(6, new int[] {2}, new Receipts(savedAt(300), Map.of()), due + 400);
 
     assertThat(seen.receiptLog().batch(batch.node(), batch.tick())).isNull();
+    assertThat(seen.receiptLog().countingSingles()).isEmpty();
+    assertThat(copyOf(1)).isEqualTo(new CopyStamp(due + 10, due + 30, 0));
+    assertThat(copyOf(2)).isEqualTo(new CopyStamp(due + 290, due + 310, 6));
+
+    account.attempted(0, new int[] {1, 2}, new Receipts(savedAt(200), Map.of()), due + 500);
+    assertThat(copyOf(1)).isEqualTo(new CopyStamp(due + 10, due + 30, 0));
+    assertThat(copyOf(2)).isEqualTo(new CopyStamp(due + 190, due + 210, 0));
+  }
+
+  @Test
+  void piecesBeyondWhatAByteCanNumberAreKeptSingly() {
+    for (int delay = 400; delay > 100; delay--) {
+      account.attempted(0, new int[] {1}, new Receipts(savedAt(delay), Map.of()), due + 500);
+    }
+
     assertThat(seen.receiptLog().countingSingles())
-        .isEqualTo(
-            Map.of(
-                batch.serial(1),
-                new CopyStamp(due + 10, due + 30, 0),
-                batch.serial(2),
-                new CopyStamp(due + 290, due + 310, 6)));
+        .isEqualTo(Map.of(batch.serial(1), new CopyStamp(due + 91, due + 111, 0)));
+    assertThat(copyOf(2)).isNull();
+  }
+
+  private @Nullable CopyStamp copyOf(int position) {
+    return seen.receiptLog()
+        .sharedCopy(new GeneratedEvent(seen.traffic()).at(batch.serial(position)));
   }
 
   @Test
