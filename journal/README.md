@@ -148,6 +148,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [small-twins.md](small-twins.md) | Which smaller jobs were done twice, and which look alike but differ? |
 | [static-analysis.md](static-analysis.md) | What does the build check besides tests, what did that find, and what do the tests cover? |
 | [client-on-netty.md](client-on-netty.md) | Should the Java client have its own selector loop, or use Netty? |
+| [other-languages.md](other-languages.md) | How do Python, Node and generated clients read and send, and what did faults show? |
 | [reading-files.md](reading-files.md) | What does `send` do with a bad file, which numbers does it refuse, and which library reads CSV? |
 | [quick-ci.md](quick-ci.md) | How do all tests run side by side, and how are planted bugs found again after a change? |
 | [tests-after-the-loss-record.md](tests-after-the-loss-record.md) | Are the tests that were rewritten for copies, founding and accepted losses as strict as before? |

@@ -10,8 +10,8 @@ info:
     the Unix epoch, and money is integer cents. A call that fails as a whole answers with an
     RFC 9457 problem. On a cluster with tokens, `x-right` names what a call's token must allow.
     Nothing is ignored: an unknown query parameter is a 400, and so is an unknown member of a
-    body, except that in a batch it makes only its own event `malformed`. A window that ended
-    over a horizon before the cluster first started is a 404, and one that `keep` removed a 410.
+    body, except that in a batch it makes only its own event `malformed`. A window without events
+    that ended before the cluster first started is a 404, and one that `keep` removed a 410.
     A call beyond a limit gets `overloaded`: 429 if its token is at its share, and 503 if the node is
     full. docs/reference/limits.md lists the limits, and docs/CONTRACT.md says what the results mean.
 servers: [{url: /}]
@@ -250,8 +250,10 @@ paths:
         - {name: allow_stale, in: query, description: "Also take the totals of an owner that has not heard from most lanes for 2 s, in place of a 503.", schema: {type: boolean, default: false}}
       responses:
         "200":
-          description: A line for each key, in the order given, and for each window, the oldest first. All keys have the same windows. An idle one has zeros.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/KeyTotals"}}}
+          description: "A result for each key, in the order given, and for each window, the oldest first. All keys have the same windows. An idle one has zeros. It is an array for `Accept: application/json`, and otherwise one result to a line."
+          content:
+            application/json: {schema: {type: array, items: {$ref: "#/components/schemas/KeyTotals"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/KeyTotals"}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/busiest:
@@ -874,8 +876,10 @@ components:
       description: A receipt for each event, in the same order. 200 if all were saved, else 207.
       content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Receipt"}}}}
     Results:
-      description: One result to a line.
-      content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Result"}}}
+      description: "An array for `Accept: application/json`, and otherwise one result to a line."
+      content:
+        application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Result"}}}
+        application/x-ndjson: {schema: {$ref: "#/components/schemas/Result"}}
     Problem:
       description: The call failed as a whole.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -942,7 +946,7 @@ components:
       description: It needs `sent` or its own stamp. With neither it is `malformed`, since a resend could count twice. A member that is null is absent.
       required: [id, key, kind]
       anyOf: [{required: [sent]}, {required: [earliest, latest]}]
-      additionalProperties: {type: [string, integer, "null"], description: "A field that `ALTER TABLE` has added. Any other member makes the event `malformed`."}
+      additionalProperties: {type: [string, integer, boolean, "null"], description: "A field that `ALTER TABLE` has added. Any other member makes the event `malformed`."}
       dependentRequired: {earliest: [latest], latest: [earliest]}
       properties:
         id: {$ref: "#/components/schemas/Name"}
@@ -956,7 +960,7 @@ components:
 
     Fields:
       type: array
-      items: {type: object, required: [name, type], properties: {name: {type: string}, type: {enum: [STRING, BIGINT]}}}
+      items: {type: object, required: [name, type], properties: {name: {type: string}, type: {enum: [STRING, BIGINT, BOOLEAN]}}}
     Views:
       type: array
       items:
@@ -994,9 +998,9 @@ components:
     CountedEvent:
       type: object
       required: [id, key, kind, earliest, latest, window]
-      additionalProperties: {type: [string, integer], description: An added field.}
+      additionalProperties: {type: [string, integer, boolean], description: An added field.}
       properties:
-        fields: {type: object, additionalProperties: {type: [string, integer]}, description: "The added fields that are named `window`, `status`, `complete_before`, `pairs` or `fields`."}
+        fields: {type: object, additionalProperties: {type: [string, integer, boolean]}, description: "The added fields that are named `window`, `status`, `complete_before`, `pairs` or `fields`."}
         complete_before: {$ref: "#/components/schemas/CompleteBefore"}
         id: {$ref: "#/components/schemas/Name"}
         key: {$ref: "#/components/schemas/Key"}

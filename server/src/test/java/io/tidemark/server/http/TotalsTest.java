@@ -34,6 +34,39 @@ class TotalsTest {
   }
 
   @Test
+  void aCallerThatAsksForJsonGetsAnArray() {
+    OpenApiDescription described = OpenApiDescription.of(node);
+    // The second is long enough to go in chunks.
+    for (int keys : List.of(2, 600)) {
+      List<String> names = IntStream.range(0, keys).mapToObj(n -> "k" + n).toList();
+      String query = "?last=2&key=" + String.join("&key=", names);
+      read(node, query);
+
+      var reply = node.get("/v1/totals" + query, "Accept", "application/json");
+
+      assertThat(reply.header("Content-Type")).isEqualTo("application/json");
+      assertThat(described.checked("listTotals", reply.json()).findValuesAsText("key"))
+          .isEqualTo(names.stream().flatMap(key -> Stream.of(key, key)).toList());
+    }
+  }
+
+  @Test
+  void listingsOfAWindowAreArraysTooAndKeepTheirStatus() {
+    OpenApiDescription described = OpenApiDescription.of(node);
+    String window = "/v1/windows/" + SharedClusters.now() / 1_000_000 * 1_000_000 + "?wait=60s";
+
+    var listing = node.get(window, "Accept", "application/json");
+    var busiest = node.get("/v1/busiest", "Accept", "application/json");
+
+    assertThat(described.checked("getWindow", listing.json()).findValuesAsText("key"))
+        .containsExactlyInAnyOrderElementsOf(
+            node.get(window).lines().stream().map(line -> line.get("key").asText()).toList());
+    assertThat(listing.header("Tidemark-Totals-Status")).isEqualTo("final");
+    assertThat(described.checked("listBusiest", busiest.json()).isArray()).isTrue();
+    assertThat(busiest.header("Tidemark-Totals-Status")).isEqualTo("final");
+  }
+
+  @Test
   void readsPastALimitAreRefusedByName() {
     for (String query :
         List.of(

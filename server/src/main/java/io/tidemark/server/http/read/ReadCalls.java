@@ -73,6 +73,10 @@ public final class ReadCalls {
 
   /** Nothing is sent until every partition has answered, so a 200 is never silently partial. */
   public CompletableFuture<HttpReply> window(HttpCall call) {
+    return JsonArrays.ifAsked(call, windowLines(call));
+  }
+
+  private CompletableFuture<HttpReply> windowLines(HttpCall call) {
     long window = call.window(settings);
     long wait = call.waitMicros();
     WindowCollector.Source source =
@@ -111,6 +115,10 @@ public final class ReadCalls {
   }
 
   public CompletableFuture<HttpReply> busiest(HttpCall call) {
+    return JsonArrays.ifAsked(call, busiestLines(call));
+  }
+
+  private CompletableFuture<HttpReply> busiestLines(HttpCall call) {
     int limit = call.limit(USUAL_BUSIEST, MAX_BUSIEST);
     BusiestCollector.Source source =
         (partition, untilMicros) ->

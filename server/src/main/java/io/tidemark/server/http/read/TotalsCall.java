@@ -27,6 +27,10 @@ public final class TotalsCall {
   private TotalsCall() {}
 
   public static CompletableFuture<HttpReply> answer(EngineGateway engine, HttpCall call) {
+    return JsonArrays.ifAsked(call, lines(engine, call));
+  }
+
+  private static CompletableFuture<HttpReply> lines(EngineGateway engine, HttpCall call) {
     List<String> keys = call.all("key");
     TotalsRead read;
     try {
