@@ -156,6 +156,10 @@ final class CatchUp {
   }
 
   private void copy() {
+    if (fetches.isEmpty()) {
+      LOG.info(
+          "Partitions {} have read their archives after {} ms.", group.partitions(), tookMillis());
+    }
     fetches.keySet().retainAll(group.partitions());
     for (ShardHandle shard : group.shards()) {
       SnapshotFetch fetch =
@@ -208,7 +212,7 @@ final class CatchUp {
 
   private Outcome conclude(int partition) {
     State state = fetch(partition).orElseThrow().state();
-    long tookMillis = (host.loop().nowMicros() - startedAtMicros) / Micros.MILLI;
+    long tookMillis = tookMillis();
     if (state == State.COPIED) {
       host.counters().add(Counter.SNAPSHOTS_INSTALLED, 1);
       LOG.info("Partition {} has started from a snapshot, in {} ms.", partition, tookMillis);
@@ -224,6 +228,10 @@ final class CatchUp {
       return Outcome.REFUSED;
     }
     return Outcome.ALONE;
+  }
+
+  private long tookMillis() {
+    return (host.loop().nowMicros() - startedAtMicros) / Micros.MILLI;
   }
 
   void close() {
