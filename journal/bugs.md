@@ -655,6 +655,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [recomputations-throw-work-away](bugs/recomputations-throw-work-away.md): Owners that computed the same gap threw each other's work away
 - [record-key-forced-by-default-or-type](bugs/record-key-forced-by-default-or-type.md): A schema's default, float or boolean gave a Kafka record another key
 - [refusal-omits-withheld-times](bugs/refusal-omits-withheld-times.md): `--gone` did not name the earlier times that an accepted loss withholds
+- [refusals-end-a-gateways-link](bugs/refusals-end-a-gateways-link.md): A backlog of expired events ended a gateway's link
 - [refused-token-skips-a-replaced-views-alerts](bugs/refused-token-skips-a-replaced-views-alerts.md): A source whose token was refused for a while skipped a replaced view's alerts
 - [rehearsal-freezes-the-live-cluster](bugs/rehearsal-freezes-the-live-cluster.md): A rehearsal reached live members that only its history knew of
 - [rehearsal-overwrites-live-marks](bugs/rehearsal-overwrites-live-marks.md): A rehearsal of `restore --cold` replaced the real cluster's marks

@@ -87,7 +87,10 @@ Nothing else was wrong in these runs. All had TLS, and a very busy machine.
 
 Forty further seeds with five gateways each passed. Power was cut only in the simulation, where a gateway's receipts are held against logs. The node gives them from the same callback as a client's, which are held against synced disks.
 
-One suspicion was not tried. A node ends a link that has 16 MB unread, and a refusal takes over 100 bytes. So a large backlog of expired events might make other producers' batches `unknown`, and cost them a resend.
+One suspicion proved right later: [a backlog of expired events ended a gateway's link](bugs/refusals-end-a-gateways-link.md).
+
+Another was wrong. A node's own HTTP call does not check the fields that it read a body by, and need not. Within one run of the engine the layout only gets longer (`Layout.upTo` refuses any other history), and a statement only appends fields.
+A column goes only with a disk or a process, and a call that was read before an engine restarts is left with that engine's stopped loop. This was found by reading: no test could be made to fail.
 
 ## Questions that only separate machines can answer
 

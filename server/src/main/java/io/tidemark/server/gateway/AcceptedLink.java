@@ -33,8 +33,14 @@ import org.slf4j.LoggerFactory;
 final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGuard {
   private static final Logger LOG = LoggerFactory.getLogger(AcceptedLink.class);
 
-  /** A gateway that leaves so much unread is paused, or gone. */
-  private static final long MAX_UNSENT_BYTES = 16 << 20;
+  /**
+   * A refusal is longer than its event. So while a gateway leaves this much unread, its further
+   * batches wait in the connection.
+   */
+  private static final long PAUSE_UNSENT_BYTES = 4 << 20;
+
+  /** Batches that were taken before such a pause still get their receipts, up to this much. */
+  private static final long MAX_UNSENT_BYTES = 64 << 20;
 
   private static final int GIVE_UP_MILLIS = 10_000;
   private static final Verdict ADMITTED = new Admitted(() -> {});
@@ -172,7 +178,18 @@ final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGua
       channel.close();
     } else if (!closed) {
       write(channel, LinkFrame.MESSAGE, message);
+      if (channel.bytesBeforeWritable() > PAUSE_UNSENT_BYTES) {
+        channel.config().setAutoRead(false);
+      }
     }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      channel.config().setAutoRead(true);
+    }
+    context.fireChannelWritabilityChanged();
   }
 
   @Override

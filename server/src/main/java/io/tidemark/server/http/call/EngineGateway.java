@@ -143,6 +143,10 @@ public final class EngineGateway implements EventIntake {
     return await((service, done) -> done.accept(task.apply(service)));
   }
 
+  /**
+   * {@code readBy} needs no check here. It is an earlier schema of this very node, whose layout
+   * only grows while its engine runs, and no statement moves a field.
+   */
   @Override
   public CompletableFuture<Receipts> submit(EventWriter run, Schema readBy, HttpCall call) {
     return await((service, done) -> service.submit(run.batch(), done));
