@@ -585,7 +585,7 @@ paths:
                   description: >-
                     The same call was accepted before, so a named node that has been filled again since is not refused.
                     Keep the names the same until finals resume. A node that has been heard since the first call is never marked as gone.
-                run: {type: integer, format: int32, description: "Any number that is the same in all repeats, and differs from that of an earlier word. One run records at most one loss."}
+                run: {type: integer, format: int32, description: "Any number but 0 that is the same in all repeats, and differs from that of an earlier word. One run records at most one loss. `accept_loss` needs it, except in a dry run."}
                 back: {type: array, items: {type: string}, description: The named nodes that have answered the caller meanwhile. They are not marked as gone either.}
                 identity: {type: string, description: "Whose history goes on, if the loss needs a new identity and the cold store has several."}
                 dry_run: {type: boolean}

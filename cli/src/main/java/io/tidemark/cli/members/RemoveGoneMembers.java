@@ -38,7 +38,7 @@ public final class RemoveGoneMembers {
   private final Set<String> back = new TreeSet<>();
 
   /** Tells this word from an earlier one with the same names. */
-  private int run = ThreadLocalRandom.current().nextInt();
+  private int run = newRun();
 
   /** What any survey has found at risk since the word was first given. */
   private final EventsAtRisk lost = new EventsAtRisk();
@@ -168,8 +168,13 @@ public final class RemoveGoneMembers {
 
   /** Lets {@link #declare} make one more record. */
   public void beginAnotherRun() {
-    run = ThreadLocalRandom.current().nextInt();
+    run = newRun();
     resumedAtMicros = 0;
+  }
+
+  /** To the nodes, 0 is no run. */
+  private static int newRun() {
+    return ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
   }
 
   /**

@@ -39,6 +39,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 @Timeout(300)
 class ColdRestoreTest {
+  private static final String ACCEPT_LOSS = "{\"nodes\": [], \"accept_loss\": true, \"run\": 7}";
+
   private final OperatorCalls calls = new OperatorCalls(null, null);
 
   @TempDir Path root;
@@ -147,7 +149,7 @@ class ColdRestoreTest {
     String first = restored.address(0);
     until(
         () -> {
-          calls.call("POST", first + "/v1/members/gone", "{\"nodes\": [], \"accept_loss\": true}");
+          calls.call("POST", first + "/v1/members/gone", ACCEPT_LOSS);
           return calls.get(first + "/v1/members").path("nodes").size() == 4;
         });
 
@@ -183,7 +185,7 @@ class ColdRestoreTest {
 
     until(
         () -> {
-          calls.call("POST", first + "/v1/members/gone", "{\"nodes\": [], \"accept_loss\": true}");
+          calls.call("POST", first + "/v1/members/gone", ACCEPT_LOSS);
           return calls.get(first + "/v1/members").path("nodes").size() == 4;
         });
     Thread.sleep(5_000);

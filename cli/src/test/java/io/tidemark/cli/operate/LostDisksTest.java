@@ -102,6 +102,22 @@ class LostDisksTest {
 
   @Tag("slow")
   @Test
+  void aLossIsAcceptedOnlyInARunThoughADryRunNeedsNone() throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady()) {
+      String url = cluster.address(0) + "/v1/members/gone";
+      String word = "{\"nodes\": [], \"accept_loss\": true%s}";
+      for (String run : List.of("", ", \"run\": 0")) {
+        var response = calls.call("POST", url, word.formatted(run));
+        assertThat(response.statusCode()).isEqualTo(400);
+        assertThat(response.body()).contains("'accept_loss' needs 'run'");
+      }
+      assertThat(calls.call("POST", url, word.formatted(", \"dry_run\": true")).statusCode())
+          .isEqualTo(200);
+    }
+  }
+
+  @Tag("slow")
+  @Test
   void aNodeThatHasItsDataIsRefusedByEveryNodeAndEvenWhileItIsCutOff() throws Exception {
     try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(4)).awaitReady()) {
       until(() -> calls.get(cluster.address(0) + "/v1/members").get("whole").asBoolean());
@@ -110,7 +126,7 @@ class LostDisksTest {
             calls.call(
                 "POST",
                 cluster.address(node) + "/v1/members/gone",
-                "{\"nodes\": [\"london-0\"], \"accept_loss\": true}");
+                "{\"nodes\": [\"london-0\"], \"accept_loss\": true, \"run\": 7}");
         assertThat(response.statusCode()).isEqualTo(409);
         assertThat(response.body()).contains("london-0 answers and still has its data");
       }

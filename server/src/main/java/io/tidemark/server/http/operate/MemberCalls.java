@@ -126,8 +126,14 @@ public final class MemberCalls {
     DiskLoss.Declaration meant =
         flag(body, "accept_loss") ? DiskLoss.Declaration.ACCEPT_LOSS : DiskLoss.Declaration.GONE;
     DiskLoss.Declaration word = flag(body, "dry_run") ? DiskLoss.Declaration.DRY_RUN : meant;
+    DiskLoss.Telling telling = tellingOf(body);
+    if (word == DiskLoss.Declaration.ACCEPT_LOSS && telling.run() == 0) {
+      throw Problem.malformed(
+          "run",
+          "'accept_loss' needs 'run', or a repeat could record a further loss. Draw a number other than 0, and give it in every repeat, to every node.");
+    }
     return engine
-        .considerGone(gone, word, tellingOf(body))
+        .considerGone(gone, word, telling)
         .thenApply(
             loss -> {
               if (!loss.intact().isEmpty()) {
