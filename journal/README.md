@@ -182,6 +182,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [event-time-behind-kafka.md](event-time-behind-kafka.md) | By which time does the Kafka sink file a record, and which outages does it outlast? |
 | [statements-as-changes.md](statements-as-changes.md) | How do all nodes come to have the same fields and views, and how does an event carry a field? |
 | [reading-alerts.md](reading-alerts.md) | How do alerts reach Java, the page and Kafka? |
+| [webhooks.md](webhooks.md) | How do alerts reach a webhook in order, through crashes? |
 | [checking-alerts.md](checking-alerts.md) | How does `bench` time alerts, and check them without holding every event? |
 | [converter-failures.md](converter-failures.md) | When is a record that its converter fails on a dead letter, and when does it wait? |
 | [kafka-intake.md](kafka-intake.md) | How does the intake read Kafka by its public interfaces, and give each record one fate? |

@@ -17,12 +17,16 @@ final class EventFollower {
   private static final long RETRY_MILLIS = 500;
   private static final long MEMBERS_EVERY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  interface Printer {
-    void print(String data) throws IOException;
+  interface Listener {
+    /** {@code id} is empty for a provisional result. */
+    void onResult(String id, String data) throws IOException, InterruptedException;
+
+    /** The listener has had all that comes before this place. */
+    default void onPosition(String id) {}
   }
 
   private final ClusterOptions options;
-  private final Printer printer;
+  private final Listener listener;
   private final Function<JsonNode, String> incompleteSpan;
   private long wanted;
   private String lastId = "";
@@ -35,19 +39,27 @@ final class EventFollower {
   EventFollower(
       ClusterOptions options,
       long count,
-      Printer printer,
+      Listener listener,
       Function<JsonNode, String> incompleteSpan) {
     this.options = options;
     this.wanted = count;
-    this.printer = printer;
+    this.listener = listener;
     this.incompleteSpan = incompleteSpan;
+  }
+
+  EventFollower startingBehind(String id) {
+    lastId = id;
+    return this;
   }
 
   /** Returns at the stream's end, or after {@code count} events. */
   void follow(NodeHttp first, String path) throws InterruptedException {
     NodeHttp node = first;
     while (true) {
-      try (BufferedReader events = node.open(path, 0, Map.of("Last-Event-ID", lastId))) {
+      try (NodeHttp.Body events = node.open(path, 0, Map.of("Last-Event-ID", lastId))) {
+        if (events.hasNoContent()) {
+          return;
+        }
         trouble = "";
         membersAtNanos = System.nanoTime() + (node.learnMembers() ? MEMBERS_EVERY_NANOS : 0);
         read(node, events);
@@ -94,7 +106,7 @@ final class EventFollower {
   }
 
   /** An event counts only at the blank line that ends it: before that, it may be cut short. */
-  private void read(NodeHttp node, BufferedReader events) throws IOException {
+  private void read(NodeHttp node, BufferedReader events) throws IOException, InterruptedException {
     Map<String, String> fields = new HashMap<>();
     while (wanted > 0 && !options.out().checkError()) {
       if (System.nanoTime() - membersAtNanos >= 0) {
@@ -115,6 +127,7 @@ final class EventFollower {
                 incompleteSpan.apply(NodeHttp.JSON.readTree(fields.get("data"))));
         fields.clear();
       } else if ("end".equals(fields.get("event"))) {
+        moveTo(fields.getOrDefault("id", lastId));
         return;
       } else if ("problem".equals(fields.get("event"))) {
         JsonNode problem = NodeHttp.JSON.readTree(fields.get("data"));
@@ -126,12 +139,19 @@ final class EventFollower {
         throw new IllegalArgumentException(detail);
       } else {
         if (!fields.containsKey("event") && fields.containsKey("data")) {
-          printer.print(fields.get("data"));
+          listener.onResult(fields.getOrDefault("id", ""), fields.get("data"));
           wanted--;
         }
-        lastId = fields.getOrDefault("id", lastId);
+        moveTo(fields.getOrDefault("id", lastId));
         fields.clear();
       }
+    }
+  }
+
+  private void moveTo(String id) {
+    if (!id.equals(lastId)) {
+      lastId = id;
+      listener.onPosition(id);
     }
   }
 }

@@ -56,6 +56,11 @@ public final class NodeHttp {
     @Nullable String header(String name) {
       return request.getHeaderField(name);
     }
+
+    /** So says a stream that is resumed at its end. */
+    boolean hasNoContent() throws IOException {
+      return request.getResponseCode() == HttpURLConnection.HTTP_NO_CONTENT;
+    }
   }
 
   /** Fails if the body ends before its declared length, which the JDK takes for its end. */
@@ -231,7 +236,7 @@ public final class NodeHttp {
 
   private static Body read(HttpURLConnection request) throws IOException {
     int status = request.getResponseCode();
-    if (status == HttpURLConnection.HTTP_OK) {
+    if (status == HttpURLConnection.HTTP_OK || status == HttpURLConnection.HTTP_NO_CONTENT) {
       return new Body(request);
     }
     if (!"application/problem+json".equals(request.getContentType())) {

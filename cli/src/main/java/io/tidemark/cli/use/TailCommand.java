@@ -64,7 +64,9 @@ public final class TailCommand implements Callable<Integer> {
                 .map(key -> "&key=" + NodeHttp.encode(key))
                 .collect(Collectors.joining());
     var table = new ResultTable(options.out(), options.json);
-    new EventFollower(options, count, table::add, TextFormats::incompleteSpan).follow(node, path);
+    new EventFollower(
+            options, count, (id, result) -> table.add(result), TextFormats::incompleteSpan)
+        .follow(node, path);
     return ExitCodes.OK;
   }
 }

@@ -15,8 +15,14 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "views",
-    description = "Lists a cluster's views, reads one of their keys, or follows their alerts.",
-    subcommands = {ViewsCommand.ListAll.class, ViewsCommand.Get.class, ViewsCommand.Alerts.class},
+    description =
+        "Lists a cluster's views, reads one of their keys, follows their alerts, or posts those to a webhook.",
+    subcommands = {
+      ViewsCommand.ListAll.class,
+      ViewsCommand.Get.class,
+      ViewsCommand.Alerts.class,
+      WebhookCommand.class
+    },
     footer = {
       "%nExamples:",
       "  tidemark views list --dir /tmp/six",
@@ -146,12 +152,12 @@ public final class ViewsCommand {
       NodeHttp node = options.connect();
       String span = EventFollower.span(options, node, from, to);
       var table = new ViewTable(options.out(), options.json);
-      new EventFollower(options, count, table::add, Alerts::describe)
+      new EventFollower(options, count, (id, alert) -> table.add(alert), Alerts::describe)
           .follow(node, "/v1/views/%s/alerts?%s".formatted(NodeHttp.encode(view), span));
       return ExitCodes.OK;
     }
 
-    private static String describe(JsonNode span) {
+    static String describe(JsonNode span) {
       return "the windows that end from %s up to %s"
           .formatted(
               TextFormats.instant(span.get("from").asLong()),
