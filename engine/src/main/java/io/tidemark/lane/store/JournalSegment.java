@@ -67,6 +67,11 @@ public final class JournalSegment implements Closeable {
     return String.format(Locale.ROOT, "%s/%010d.log", FOLDER, number);
   }
 
+  /** The paths of the segments in a data folder. */
+  public static List<String> paths(Disk disk) throws IOException {
+    return list(disk).stream().map(JournalSegment::path).toList();
+  }
+
   /** The numbers of the segments in a data folder. */
   static NavigableSet<Long> list(Disk disk) throws IOException {
     TreeSet<Long> numbers = new TreeSet<>();

@@ -92,6 +92,10 @@ public final class NodeProcess {
   private void start(List<String> names, boolean insecure) {
     ClusterFile file = ClusterFile.read(config);
     var threads = new SharedThreads(names.size());
+    if (names.size() == 1) {
+      new StartPrefetch(file.dataFolderFor(names.get(0)), threads.blocking())
+          .start(file.cluster().settings(), System.currentTimeMillis() * Micros.MILLI);
+    }
     var founding = new Layout(file.cluster());
     var limits =
         new ClientLimits(ClientCapacity.ofThisProcess(founding.partitions()))
