@@ -44,3 +44,15 @@ So `CellTimes` finds a time's numbers itself and has `java.time` judge them. A p
 ## Left as it is
 
 A cluster's keys are still 64 ASCII characters at most, which is part of its wire and disk formats. The reader takes 256 bytes of UTF-8, and `send` applies the cluster's limit before it sends anything.
+
+## Other times and encodings
+
+Spreadsheets write `1/5/2027 9:01` in local time, and in Windows-1252. All of that was refused, with no option to describe it.
+Nothing is detected, since `1/5/2027` has two readings, and nearly any bytes are valid Windows-1252. The user names the format, the zone and the encoding.
+Patterns are those of `DateTimeFormatter`, which Flink's and Spark's users know. Only files that name one pay for that slower parser.
+
+A pattern is tried on a sample before any row is read, which refuses `YYYY-MM-DD`, and `hh` without `a`. We guessed that this would also catch `yyyy-mm-dd HH:MM`.
+It does not: that pattern reads back what it writes, and would swap a file's months and minutes. It is now refused by its letters, as is `mm:SS`.
+
+Of 73 altered copies of the example, none was misread. Five with other forms of dates were refused before, and with a pattern give the original's results. So do copies in Windows-1252 and UTF-16.
+`replay` reads UTF-16 and other encodings of several bytes, apart from UTF-8, on one thread, since a part can't begin at any byte that looks like a line feed.

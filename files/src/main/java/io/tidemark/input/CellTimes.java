@@ -3,8 +3,11 @@ package io.tidemark.input;
 import io.tidemark.time.Micros;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
 
 /**
  * Reads a time as microseconds or as ISO 8601. It only finds the numbers, and java.time judges
@@ -16,38 +19,46 @@ final class CellTimes {
   private static final int DATE_LENGTH = "2027-01-04".length();
   private static final long DAY_SECONDS = 86_400;
 
+  private final String column;
   private final String text;
+  private final ZoneId zone;
   private int at;
 
   /** The character there, or 0 at the end. */
   private char next;
 
-  private CellTimes(String text) {
+  private CellTimes(String column, String text, ZoneId zone) {
+    this.column = column;
+    this.zone = zone;
     this.text = text;
     next = text.charAt(0);
   }
 
-  static long micros(String column, String text) throws BadCell {
+  /** {@code zone} is that of a time which names none. */
+  static long micros(String column, String text, ZoneId zone) throws BadCell {
     try {
       if (isDate(text)) {
         throw new BadCell(
             column,
             text,
-            "That is a date without a time. With --time, name the column of times by --time-of-day COLUMN, or give --time-of-day 00:00 for midnight UTC.");
+            "That is a date without a time. With --time, name the column of times by --time-of-day COLUMN, or give --time-of-day 00:00 for midnight.");
       } else if (text.length() > 4 && text.charAt(4) == '-') {
-        return new CellTimes(text).iso();
+        return new CellTimes(column, text, zone).iso();
       }
       int end = text.endsWith(".0") ? text.length() - 2 : text.length();
       long micros = Long.parseLong(text, 0, end, 10);
       if (end > MAX_DIGITS) {
-        throw new BadCell(column, text, "That looks like nanoseconds. Give microseconds.");
+        throw new BadCell(
+            column,
+            text,
+            "That looks like nanoseconds. Give microseconds, or add --time-format nanoseconds.");
       }
       return micros;
     } catch (NumberFormatException | DateTimeException e) {
       throw new BadCell(
           column,
           text,
-          "Give a time in ISO 8601, such as 2027-01-04T13:40:00Z, or whole microseconds since 1970.");
+          "Give a time in ISO 8601, such as 2027-01-04T13:40:00Z, or whole microseconds since 1970, or describe it with --time-format.");
     }
   }
 
@@ -55,7 +66,7 @@ final class CellTimes {
     return text.length() == DATE_LENGTH && text.charAt(4) == '-' && text.charAt(7) == '-';
   }
 
-  private long iso() {
+  private long iso() throws BadCell {
     long seconds =
         LocalDate.of(100 * pair() + pair(), after('-'), after('-')).toEpochDay() * DAY_SECONDS;
     long micros = 0;
@@ -73,13 +84,35 @@ final class CellTimes {
         micros += worth * digit();
       } while (atDigit());
     }
-    seconds -= offsetSeconds();
+    skip(' ');
+    seconds -= at == text.length() ? zoneSeconds(seconds) : offsetSeconds();
     expect(at == text.length());
     return seconds * Micros.SECOND + micros;
   }
 
+  private int zoneSeconds(long localSeconds) throws BadCell {
+    return (zone instanceof ZoneOffset fixed
+            ? fixed
+            : offsetAt(
+                LocalDateTime.ofEpochSecond(localSeconds, 0, ZoneOffset.UTC), zone, column, text))
+        .getTotalSeconds();
+  }
+
+  /** Refuses a time that the zone's clocks skip or show twice. */
+  static ZoneOffset offsetAt(LocalDateTime local, ZoneId zone, String column, String text)
+      throws BadCell {
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+    if (offsets.size() != 1) {
+      throw new BadCell(
+          column,
+          text,
+          "Clocks in %s %s as they change. Export the times with their offsets, or in UTC."
+              .formatted(zone, offsets.isEmpty() ? "skip that time" : "show that time twice"));
+    }
+    return offsets.get(0);
+  }
+
   private int offsetSeconds() {
-    skip(' ');
     int sign = skip('+') ? 1 : skip('-') ? -1 : 0;
     if (sign != 0) {
       int hours = pair();

@@ -23,8 +23,8 @@ record CsvHeader(long line, char separator, List<String> names) {
         break;
       } else if (text.indexOf(0) >= 0) {
         throw new IllegalArgumentException(
-            "The input is not UTF-8 text. It may be UTF-16, compressed or a workbook. Save it as"
-                + " CSV in UTF-8.");
+            "The input is not text in this encoding. If it is UTF-16, add --encoding UTF-16. If it is"
+                + " compressed or a workbook, save it as CSV.");
       }
       CsvHeader best =
           Stream.of(',', ';', '\t', '|')

@@ -10,8 +10,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads events from UTF-8 text, as docs/reference/files.md describes. Text that starts like JSON is
- * JSON, and any other is CSV.
+ * Reads events from text, as docs/reference/files.md describes. Text that starts like JSON is JSON,
+ * and any other is CSV.
  *
  * <p>A fault of one row is returned. A fault of the whole input, such as a missing column, is an
  * {@link IllegalArgumentException} that says what to do.
@@ -42,6 +42,7 @@ public final class EventReader {
   private final ColumnMap columns;
   private final RowConverter converter;
   private final RawRow.Source source;
+  private final TextEncoding encoding;
   private final boolean live;
   private long rows;
 
@@ -55,9 +56,10 @@ public final class EventReader {
       throws IOException {
     columns = new ColumnMap(mapping, fields);
     converter = new RowConverter(columns, mapping, settings);
+    encoding = mapping.encoding();
     live = modes.contains(Mode.LIVE);
     boolean unknownIsFault = modes.contains(Mode.REFUSE_UNKNOWN_COLUMNS);
-    LineReader in = new LineReader(bytes);
+    LineReader in = new LineReader(bytes, encoding);
     int first = in.peekPastSpace();
     if (first == '{' || first == '[' || first < 0) {
       syntax = text -> new JsonSource(text, live && first == '{', columns, unknownIsFault);
@@ -72,9 +74,10 @@ public final class EventReader {
   private EventReader(EventReader head, InputStream part, long rowsBefore) throws IOException {
     columns = head.columns;
     converter = head.converter;
+    encoding = head.encoding;
     live = head.live;
     syntax = head.syntax;
-    source = syntax.rowsOf(new LineReader(part));
+    source = syntax.rowsOf(new LineReader(part, encoding));
     rows = rowsBefore;
   }
 

@@ -13,10 +13,14 @@ public final class FileEnd extends InputStream {
   private static final long WATCH_MILLIS = 1_000;
 
   private final InputStream in;
+  private final TextEncoding encoding;
   private boolean hasEnded;
-  private byte last = '\n';
+  private byte beforeLast;
+  private byte last;
+  private long sizeBytes;
 
-  public FileEnd(InputStream in) {
+  public FileEnd(InputStream in, TextEncoding encoding) {
+    this.encoding = encoding;
     this.in = in;
   }
 
@@ -31,13 +35,15 @@ public final class FileEnd extends InputStream {
     int count = hasEnded ? -1 : in.read(into, offset, length);
     hasEnded = count < 0;
     if (count > 0) {
+      sizeBytes += count;
+      beforeLast = count > 1 ? into[offset + count - 2] : last;
       last = into[offset + count - 1];
     }
     return count;
   }
 
   public boolean isWithinALine() {
-    return hasEnded && last != '\n' && last != '\r';
+    return hasEnded && sizeBytes > 0 && !encoding.endsLine(sizeBytes, beforeLast, last);
   }
 
   /** Waits a moment, and tells whether the file has grown since its end. */

@@ -24,7 +24,9 @@ public record InputMapping(
     Map<String, String> constants,
     @Nullable String idPrefix,
     @Nullable Integer scale,
-    Set<String> ignored) {
+    Set<String> ignored,
+    TimeFormat times,
+    TextEncoding encoding) {
   public static final InputMapping NONE =
       new InputMapping(null, null, 0, Map.of(), Map.of(), null, null, Set.of());
 
@@ -48,5 +50,28 @@ public record InputMapping(
           "--scale is a number of decimal places, from 0 to %s: 2 reads 12.50 as 1250."
               .formatted(MAX_SCALE));
     }
+  }
+
+  /** For an input in UTF-8, whose times are microseconds or ISO 8601. */
+  public InputMapping(
+      @Nullable String timeHeader,
+      @Nullable String timeOfDay,
+      long uncertaintyMicros,
+      Map<String, String> headers,
+      Map<String, String> constants,
+      @Nullable String idPrefix,
+      @Nullable Integer scale,
+      Set<String> ignored) {
+    this(
+        timeHeader,
+        timeOfDay,
+        uncertaintyMicros,
+        headers,
+        constants,
+        idPrefix,
+        scale,
+        ignored,
+        TimeFormat.USUAL,
+        TextEncoding.USUAL);
   }
 }

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +22,8 @@ final class LineReader extends Reader {
   private int last;
   private boolean hasGivenText;
 
-  LineReader(InputStream bytes) {
-    in = new BufferedReader(new InputStreamReader(bytes, StandardCharsets.UTF_8));
+  LineReader(InputStream bytes, TextEncoding encoding) {
+    in = new BufferedReader(new InputStreamReader(bytes, encoding.charset()));
   }
 
   /** Passes over blank lines. Returns the first character after the next one's indent, or -1. */

@@ -62,7 +62,7 @@ final class RowConverter {
             text,
             "The row has a stamp too. Leave out --time, or add --ignore earliest --ignore latest.");
       }
-      long micros = CellTimes.micros(timeHeader, withTimeOfDay(timeHeader, text, row));
+      long micros = withTimeOfDay(timeHeader, text, row);
       earliest = micros - mapping.uncertaintyMicros() / 2;
       latest = micros + mapping.uncertaintyMicros() / 2;
     }
@@ -78,18 +78,16 @@ final class RowConverter {
         latest);
   }
 
-  private String withTimeOfDay(String header, String date, RawRow row) throws BadCell {
+  private long withTimeOfDay(String header, String date, RawRow row) throws BadCell {
     String option = mapping.timeOfDay();
     if (option == null) {
-      return date;
+      return mapping.times().micros(header, date);
     }
     String time = cell(ColumnMap.TIME_OF_DAY, row);
     if (time == null) {
       throw new BadCell(option, "", "With --time-of-day, every row needs a time there.");
-    } else if (!CellTimes.isDate(date)) {
-      throw new BadCell(header, date, "With --time-of-day, give only a date, such as 2027-01-04.");
     }
-    return date + " " + time;
+    return mapping.times().micros(header, date, time);
   }
 
   private Event withFields(Event event, RawRow row) throws BadCell {
@@ -147,11 +145,11 @@ final class RowConverter {
     return text == null || text.isEmpty() ? null : text;
   }
 
-  private static @Nullable Long time(String column, @Nullable String text) throws BadCell {
-    return text == null ? null : CellTimes.micros(column, text);
+  private @Nullable Long time(String column, @Nullable String text) throws BadCell {
+    return text == null ? null : mapping.times().micros(column, text);
   }
 
-  private static @Nullable String text(String column, @Nullable String text) throws BadCell {
+  private @Nullable String text(String column, @Nullable String text) throws BadCell {
     if (text == null) {
       return null;
     }
@@ -160,7 +158,11 @@ final class RowConverter {
       ascii &= (char) (text.charAt(i) - 1) < 0x7F;
     }
     if (!ascii && !Field.isWhole(text)) {
-      throw new BadCell(column, text, "That is not UTF-8 text. Save the input as UTF-8.");
+      throw new BadCell(
+          column,
+          text,
+          "That is not %s text. Name the input's encoding, as in --encoding windows-1252."
+              .formatted(mapping.encoding().charset()));
     } else if ((ascii ? text.length() : text.getBytes(UTF_8).length) > Field.MAX_TEXT_BYTES) {
       throw new BadCell(column, text, "It may have at most " + Field.MAX_TEXT_BYTES + " bytes.");
     }

@@ -85,7 +85,7 @@ final class LoadedInput {
     Optional<String> unit = mistakenUnit(telling.getMin(), telling.getMax());
     if (unit.isPresent()) {
       throw new IllegalArgumentException(
-          "Times such as %s look like %s. Give microseconds, or ISO 8601 such as 2027-01-04T13:40:00Z."
+          "Times such as %s look like %s. Give microseconds or ISO 8601, or describe them with --time-format."
               .formatted(telling.getMin(), unit.get()));
     }
     head.requireNamedColumns();

@@ -116,7 +116,10 @@ public final class Replay implements AutoCloseable {
             && catalog.views().stream()
                 .anyMatch(view -> view.usedColumns().contains(ViewCatalog.ID));
     long sizeBytes = file.isPipe() ? 0 : Files.size(file.onDisk());
-    if (sizeBytes > resources.partBytes() && !file.isStandardInput() && !showsRowNumbers) {
+    if (sizeBytes > resources.partBytes()
+        && !file.isStandardInput()
+        && !showsRowNumbers
+        && mapping.encoding().isSplittable()) {
       try {
         workers.begin("Reading", sizeBytes);
         return loadParts(FilePart.split(file.path(), resources.partBytes()), mapping);
@@ -127,7 +130,7 @@ public final class Replay implements AutoCloseable {
     }
     workers.begin("Reading", sizeBytes);
     try (InputStream in = FilePart.metered(file.open(), Long.MAX_VALUE, workers::advance)) {
-      var end = new FileEnd(in);
+      var end = new FileEnd(in, mapping.encoding());
       EventReader reader = new EventReader(end, mapping, settings, catalog.fields(), Set.of());
       LoadedInput input = new LoadedInput(reader, catalog, resources);
       input.load(0, reader);

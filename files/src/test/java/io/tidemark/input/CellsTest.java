@@ -93,7 +93,7 @@ class CellsTest {
         "2027-01-04T00:00:00.0000009Z"
       })
   void oneTimeHasManySpellings(String text) throws BadCell {
-    assertThat(CellTimes.micros("t", text)).isEqualTo(1_799_020_800_000_000L);
+    assertThat(TimeFormat.USUAL.micros("t", text)).isEqualTo(1_799_020_800_000_000L);
   }
 
   @ParameterizedTest
@@ -111,7 +111,7 @@ class CellsTest {
         "1.79902E+15"
       })
   void anyOtherTimeIsRefused(String text) {
-    assertThatThrownBy(() -> CellTimes.micros("t", text))
+    assertThatThrownBy(() -> TimeFormat.USUAL.micros("t", text))
         .hasMessageContainingAll(text, "microseconds");
   }
 
@@ -123,6 +123,6 @@ class CellsTest {
     Instant time = Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
     String text = time.atOffset(ZoneOffset.ofTotalSeconds(60 * offsetMinutes)).toString();
 
-    assertThat(CellTimes.micros("t", text)).isEqualTo(micros);
+    assertThat(TimeFormat.USUAL.micros("t", text)).isEqualTo(micros);
   }
 }

@@ -55,7 +55,7 @@ final class FileCheck {
       var print = new FileFingerprint(name);
       prints.add(print);
       try (InputStream in = print.watch(file.open())) {
-        if (!read(new FileEnd(in), print, place)) {
+        if (!read(new FileEnd(in, mapping.encoding()), print, place)) {
           err.println(
               files.size() > 1 ? name + ": " + EventReader.NO_EVENTS : EventReader.NO_EVENTS);
           return List.of();

@@ -2,6 +2,8 @@ package io.tidemark.cli.use;
 
 import io.tidemark.input.InputFile;
 import io.tidemark.input.InputMapping;
+import io.tidemark.input.TextEncoding;
+import io.tidemark.input.TimeFormat;
 import io.tidemark.sort.ScratchFolder;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -23,9 +25,7 @@ final class InputOptions {
   @Option(
       names = "--time",
       paramLabel = "COLUMN",
-      description =
-          "Files each event at the time in this column: ISO 8601 (UTC unless it says otherwise) or"
-              + " microseconds.")
+      description = "Files each event at the time in this column.")
   private @Nullable String time;
 
   @Option(
@@ -34,6 +34,26 @@ final class InputOptions {
       description =
           "If --time has only dates: the column of their times, or one time for all, such as 00:00.")
   private @Nullable String timeOfDay;
+
+  @Option(
+      names = "--time-format",
+      paramLabel = "FORMAT",
+      description =
+          "How times are written: seconds, milliseconds or nanoseconds since 1970, or a pattern such as"
+              + " 'dd.MM.yyyy HH:mm:ss' or 'M/d/yyyy h:mm a'. Default: ISO 8601 or microseconds.")
+  private @Nullable String timeFormat;
+
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "That of times which name none, such as Europe/Berlin or +01:00. Default: UTC.")
+  private @Nullable String timeZone;
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "NAME",
+      description = "That of the input's text, such as windows-1252 or UTF-16. Default: UTF-8.")
+  private String encoding = "UTF-8";
 
   @Option(
       names = "--uncertainty",
@@ -86,7 +106,16 @@ final class InputOptions {
     try {
       long micros = Micros.parse(uncertainty.matches("\\d+") ? uncertainty + "us" : uncertainty);
       return new InputMapping(
-          time, timeOfDay, micros, headers, constants, idPrefix, scale, ignored);
+          time,
+          timeOfDay,
+          micros,
+          headers,
+          constants,
+          idPrefix,
+          scale,
+          ignored,
+          TimeFormat.of(timeFormat, timeZone),
+          TextEncoding.named(encoding));
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }

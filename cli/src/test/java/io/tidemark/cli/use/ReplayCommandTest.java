@@ -1,5 +1,6 @@
 package io.tidemark.cli.use;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.Main;
@@ -7,6 +8,7 @@ import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,6 +65,33 @@ class ReplayCommandTest {
     assertThat(Files.readString(folder.resolve("rows"))).contains(key);
     assertThat(out.toString()).startsWith("{\"events\":1,");
     assertThat(err.toString()).contains("no event has: device, card");
+  }
+
+  @Test
+  void aSpreadsheetsOwnEncodingAndTimesAreReadAsDescribed() throws IOException {
+    String text = "id;key;kind;amount;time;Uhr\r\n1;Café €;authorization;150;05.01.2027;9:01\r\n";
+    Path rows = folder.resolve("rows");
+    for (String encoding : List.of("windows-1252", "UTF-16", "UTF-16LE", "GB18030")) {
+      Path file = Files.writeString(folder.resolve(encoding), text, Charset.forName(encoding));
+      List<String> options =
+          new ArrayList<>(
+              List.of(
+                  RULES,
+                  "--file=" + file,
+                  "--rows=" + rows,
+                  "--time-of-day=Uhr",
+                  "--time-format=dd.MM.yyyy H:mm",
+                  "--time-zone=Europe/Berlin"));
+      assertThat(replay(options.toArray(String[]::new))).isOne();
+      assertThat(err.toString()).contains("--encoding");
+      err.getBuffer().setLength(0);
+
+      options.add("--encoding=" + encoding);
+      assertThat(replay(options.toArray(String[]::new))).as(err.toString()).isZero();
+      assertThat(rows).content(UTF_8).contains("\"Café €\"", "\"window_end\":1799136061000000");
+    }
+    assertThat(replay(RULES, PAYMENTS, "--encoding=ansi")).isEqualTo(2);
+    assertThat(replay(RULES, PAYMENTS, "--encoding=UTF-32")).isEqualTo(2);
   }
 
   @Test
