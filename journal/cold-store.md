@@ -66,3 +66,9 @@ On real processes at about 400 events/s, with s3proxy on loopback, each kind of 
 and 40 reads got 503 after 4 s. The folders began at 926ea8bf, and one was emptied while the server was down. A `file:` store went through `members add` and `remove`, five holders, a restore, `cold` unset and `keep`.
 
 `simulate --cold --disasters`, seeds 1 to 200 at 4d384f5c, gave two violations. One was [a count of credit](bugs/credit-of-a-sink-without-partitions.md). The other is open: [an accepted loss overlooks the store](bugs/accepted-loss-overlooks-the-cold-store.md).
+
+## Assumed roles
+
+The manual promised "the role of the container", but an EKS service account's role gave "there are no credentials" without one request: the SDK needs its module `sts` for that, and passes the source over without it.
+`AssumedRolesTest` runs the SDK in processes with an empty environment, against one server on loopback that is also their proxy, so that no mistake can reach Amazon.
+The SDK keeps only the text of each source's failure, and that may quote the request. So the message takes nothing from it but STS's status.

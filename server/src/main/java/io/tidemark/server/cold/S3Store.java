@@ -18,6 +18,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -49,6 +51,8 @@ final class S3Store implements ObjectStore {
 
   /** Two conditional writes of one name have met. S3 asks that the loser try again. */
   private static final String WRITES_MET = "ConditionalRequestConflict";
+
+  private static final Pattern STS_REFUSAL = Pattern.compile("Service: Sts, Status Code: (\\d{3})");
 
   private static final int MAX_PAGE_KEYS = 1_000;
   private static final Duration CONNECTING = Duration.ofSeconds(3);
@@ -215,11 +219,23 @@ final class S3Store implements ObjectStore {
     }
     String text = String.valueOf(failure.getMessage());
     if (text.startsWith("Unable to load credentials")) {
-      return "there are no credentials. Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or give the machine a role";
+      return whyNoCredentials(text);
     }
     return text.startsWith("Unable to load region")
         ? "its region is not known. Add ?region=NAME to the URL"
         : failure.getClass().getSimpleName();
+  }
+
+  /** The SDK keeps only the texts of the failures of the sources that it has tried. */
+  private static String whyNoCredentials(String failures) {
+    Matcher refusal = STS_REFUSAL.matcher(failures);
+    if (refusal.find()) {
+      return "STS answers HTTP %s when the role is assumed. Check the role's name and its trust policy"
+          .formatted(refusal.group(1));
+    }
+    return System.getenv("AWS_ROLE_ARN") != null
+        ? "the role in AWS_ROLE_ARN can't be assumed. Check that AWS_WEB_IDENTITY_TOKEN_FILE can be read, and that STS can be reached"
+        : "there are no credentials. Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or give the machine a role";
   }
 
   private static String codeOf(AwsServiceException refusal) {
