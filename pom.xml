@@ -69,6 +69,12 @@
         <type>pom</type>
         <scope>import</scope>
       </dependency>
+      <!-- Calcite and Parquet name two versions, and a release would have both. -->
+      <dependency>
+        <groupId>org.locationtech.jts</groupId>
+        <artifactId>jts-core</artifactId>
+        <version>1.20.0</version>
+      </dependency>
       <dependency>
         <groupId>org.gaul</groupId>
         <artifactId>s3proxy</artifactId>

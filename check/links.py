@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Prints each relative link in a Markdown file whose file or heading does not exist. Exits with 1 if there is one."""
+"""Prints each relative link in a Markdown file whose file or heading does not exist. Exits with 1 if there is one.
+
+It reads the repository's pages, or those of the folder that it is given, such as an unpacked release.
+"""
 
 import re
 import subprocess
@@ -28,11 +31,16 @@ def is_broken(page: Path, link: str) -> bool:
     return bool(anchor) and target.suffix == ".md" and anchor not in anchors(target)
 
 
-def main() -> int:
+def pages_in_git() -> list[Path]:
     listing = ["git", "ls-files", "--cached", "--others", "--exclude-standard", "*.md"]
-    pages = [ROOT / name for name in subprocess.check_output(listing, cwd=ROOT, text=True).splitlines()]
+    return [ROOT / name for name in subprocess.check_output(listing, cwd=ROOT, text=True).splitlines()]
+
+
+def main() -> int:
+    root = Path(sys.argv[1]) if sys.argv[1:] else ROOT
+    pages = list(root.rglob("*.md")) if sys.argv[1:] else pages_in_git()
     broken = [
-        f"{page.relative_to(ROOT)}: {link}"
+        f"{page.relative_to(root)}: {link}"
         for page in pages
         if page.exists()
         for link in re.findall(r"\]\(([^):\s]+)\)", prose(page))

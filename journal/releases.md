@@ -18,3 +18,11 @@ Only the chosen options were built, so there are no figures to compare.
 **What is tested.** `ReleaseTest` takes an event to its final from the archive (in a folder with a space in its name) and from the package's files, both on a runtime
 that `jlink` made without a compiler, and with a `mvn` that fails. It does the same from a clone, and from a Maven project that has Netty 4.1.127 and the manual's snippet.
 The container recipe was never built, and the unit never ran under systemd, since the test machine has neither.
+
+## Links and licences
+
+In 0.3.0's installed manual, 75 of 280 links were dead, since they led to the journal or the source. Turning them into plain text would have lost every known issue, and there is no public address to point them at.
+So a release now has the journal (4.6 MB, beside 98 MB of jars), and then every file that one of its pages links to, until none is missing.
+
+`THIRD-PARTY.txt` comes from the libraries' own POMs, by `license-maven-plugin`, and the build fails if one names no licence. `ReleaseTest` holds it to the jars that are really there.
+The list showed that a release had two versions of `jts-core`, from Calcite and from Parquet.

@@ -8,7 +8,9 @@ import io.tidemark.server.local.Ports;
 import io.tidemark.wire.Build;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,28 @@ class ReleaseTest {
     assertThat(onCluster(FROM_ARCHIVE, url -> quickStart(url) + "; curl -s " + url + "/metrics"))
         .containsPattern("\"status\":\"final\",\"count\":1,\"sum\":1200")
         .containsPattern("tidemark_build_info\\{commit=\".+\",version=\"" + VERSION + "\"} 1");
+  }
+
+  @Test
+  void everyLibraryIsListedWithItsLicence() throws Exception {
+    List<String> listed =
+        Pattern.compile("\\([\\w.-]+:([\\w.-]+):([\\w.-]+) - ")
+            .matcher(Files.readString(dir.resolve("un packed/THIRD-PARTY.txt")))
+            .results()
+            .map(library -> library.group(1) + "-" + library.group(2))
+            .toList();
+
+    assertThat(run("find 'un packed' -name '*.jar' ! -name 'tidemark-*' -printf '%f\\n'").lines())
+        .hasSizeGreaterThan(50)
+        .allMatch(jar -> listed.stream().anyMatch(jar::startsWith));
+  }
+
+  @Test
+  void everyLinkInTheInstalledManualWorks() throws Exception {
+    assumeTrue(!run("command -v python3 || true").isBlank());
+
+    assertThat(dir.resolve("un packed/journal/bugs")).isNotEmptyDirectory();
+    assertThat(run("\"$ROOT/check/links.py\" 'un packed'")).isEmpty();
   }
 
   @Test
