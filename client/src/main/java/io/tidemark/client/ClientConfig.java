@@ -41,8 +41,9 @@ public final class ClientConfig {
     return this;
   }
 
+  /** White space around it is dropped, so a token's file may be given as it was read. */
   public ClientConfig token(@Nullable String token) {
-    this.token = token;
+    this.token = token == null ? null : token.strip();
     return this;
   }
 

@@ -77,7 +77,7 @@ class JavaClientTest {
 
   @Test
   void aListenerThatThrowsStillGetsTheLaterWindows() throws Exception {
-    try (TidemarkClient client = connect(cluster.token())) {
+    try (TidemarkClient client = connect(cluster.token() + "\n")) {
       long window =
           client
               .layout()

@@ -46,17 +46,18 @@ public final class ClusterOptions {
 
   ClusterAccess access() {
     SSLContext tls = authority == null ? null : Credentials.trusting(authority);
+    String given = token == null ? null : token.strip();
     if (dir != null) {
       LocalCluster local = LocalCluster.open(dir);
       return new ClusterAccess(
           local.addresses().stream().map(this::normal).toList(),
-          token != null ? token : local.token(),
+          given != null ? given : local.token(),
           tls != null ? tls : local.sslContext());
     }
     if (urls == null) {
       throw misspelt("Say which cluster: --dir D for a local one, or --url http://HOST:PORT.");
     }
-    return new ClusterAccess(urls.stream().map(this::normal).toList(), token, tls);
+    return new ClusterAccess(urls.stream().map(this::normal).toList(), given, tls);
   }
 
   /** Empty if the cluster was named by its address. */

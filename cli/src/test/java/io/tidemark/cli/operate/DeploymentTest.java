@@ -99,6 +99,13 @@ class DeploymentTest {
   }
 
   @Test
+  void aWrongNameIsNotTakenForABadCertificate() throws Exception {
+    init("--port", Ports.findFree(6));
+
+    assertRefuses(node(config, "ip-10-0-0-7"), "There is no node named 'ip-10-0-0-7'");
+  }
+
+  @Test
   void aNodeWithoutCredentialsStaysOnLoopback() throws Exception {
     init("--insecure", "--hosts", "0.0.0.0", "--port", Ports.findFree(2));
 

@@ -23,6 +23,7 @@ import io.tidemark.server.runtime.FolderDisk;
 import io.tidemark.server.runtime.NodeAddresses;
 import io.tidemark.server.runtime.NodeEntry;
 import io.tidemark.server.runtime.RetriableSetupException;
+import io.tidemark.server.runtime.SecurityConfig;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.security.Tls;
 import io.tidemark.server.transport.LayoutRequest;
@@ -256,6 +257,12 @@ record NodeIdentity(
 
   private static Shown awaitMembership(
       ProcessContext shared, String name, Shown known, boolean listed) {
+    SecurityConfig security = shared.file().security();
+    if (!listed && security != null && Files.notExists(security.certificate(name))) {
+      throw new SetupException(
+          "There is no node named '%s' in the cluster file, and no certificate for one. Correct --name, which the service takes from TIDEMARK_NAME or else the host's name."
+              .formatted(name));
+    }
     long deadline = System.nanoTime() + UNLISTED_TIMEOUT.toNanos();
     for (int round = 1; ; round++) {
       Optional<Shown> answer = askPeersOrStore(shared, name, known, round);

@@ -42,6 +42,16 @@ class ChronyClockTest {
   }
 
   @Test
+  void aHardwareClockWithoutADelayIsNoticed() {
+    String tracking =
+        "50484330,PHC0,%d,1700000000.1,0.0,0.0,0.0,1.5,0.0,0.02,%s,0.000003,1.0,Normal";
+
+    assertThat(ChronyClock.takesReferenceAsExact(tracking.formatted(1, "0.000000001"))).isTrue();
+    assertThat(ChronyClock.takesReferenceAsExact(tracking.formatted(1, "0.000100000"))).isFalse();
+    assertThat(ChronyClock.takesReferenceAsExact(tracking.formatted(3, "0.000000001"))).isFalse();
+  }
+
+  @Test
   void theIntervalReachesTheTimeThatARealChronydBelieves() throws Exception {
     assumeTrue(Files.isExecutable(CHRONYD), "chrony is not installed");
     int ntpPort = freePort();
