@@ -16,9 +16,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One region's subscription at one stage. It notes when blocks come, and does not read them. */
 final class LoadSubscriber implements Subscription.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(LoadSubscriber.class);
+
   private final LoadPart part;
   private final Stage stage;
   private final Observations seen;
@@ -83,6 +87,7 @@ final class LoadSubscriber implements Subscription.Listener {
         window += seen.plan().settings().windowMicros()) {
       long[] last = Objects.requireNonNullElse(lastBlocks.remove(window), new long[2]);
       seen.timeline(stage).add(window, new FinalArrivals.Arrival(1, now, last[0], last[1]));
+      LOG.debug("{} {}", stage, window + seen.plan().settings().windowMicros());
     }
     completeBeforeMicros = endMicros;
   }
