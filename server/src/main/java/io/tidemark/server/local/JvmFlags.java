@@ -80,6 +80,10 @@ public final class JvmFlags {
           List.of("-Xmx" + heap + "m", "-Xms" + start + "m", "-XX:NewSize=" + start / 2 + "m"));
     }
     flags.addAll(List.of("-XX:MetaspaceSize=96m", "-XX:CICompilerCount=2"));
+    if (hugePagesOnRequest()) {
+      // Each wake-up finds the address translations gone. See journal/a-gateways-cost.md.
+      flags.add("-XX:+UseTransparentHugePages");
+    }
     flags.addAll(LESS_COMPILING);
     flags.addAll(extra);
     return flags;
