@@ -135,6 +135,7 @@ public final class NodeProcess {
           "Reading the credentials",
           () -> nodes.forEach(RunningNode::refreshCredentials));
     }
+    TimelyCollections.start(file.cluster().settings(), threads.background());
     if (file.simulated()) {
       PeriodicTask.start(
           shared.threads().background(), 500, "Reading the simulated cut", () -> followCut(nodes));
