@@ -1144,6 +1144,7 @@ components:
         survives: {enum: [none, one, two-nodes, two-regions], description: "The highest level that it meets now, if stand-ins have replaced the nodes that are away."}
         survives_nodes: {type: integer, description: How many more nodes may fail at once without stopping finals.}
         survives_regions: {type: integer, description: The same for regions.}
+        could_survive: {type: [string, "null"], description: "The higher level that `survive=auto` would give a cluster that has grown. Otherwise null."}
         moving: {type: boolean, description: "Holders or owners are moving after `/v1/configure`. Meanwhile `survives` is no more than the old placement did."}
         holders: {type: integer, description: How many voters each lane has.}
         owner_regions: {type: array, items: {type: string}, description: The regions that compute keys when all are well.}
@@ -1214,6 +1215,7 @@ components:
         survives: {enum: [none, one, two-nodes, two-regions], description: "The highest level that it meets now, by the copies that work."}
         survives_nodes: {type: integer, description: How many more nodes may fail at once without stopping finals.}
         survives_regions: {type: integer, description: The same for regions.}
+        could_survive: {type: [string, "null"], description: "The higher level that `survive=auto` would give a cluster that has grown. Otherwise null."}
         moving: {type: boolean, description: "Holders or owners are moving after `/v1/configure`. Meanwhile `survives` is no more than the old placement did."}
         holders: {type: integer, description: How many voters each lane has.}
         owner_regions: {type: array, items: {type: string}, description: The regions that compute keys when all are well.}
@@ -1299,6 +1301,7 @@ components:
         survives: {enum: [none, one, two-nodes, two-regions]}
         survives_nodes: {type: integer}
         survives_regions: {type: integer}
+        could_survive: {type: [string, "null"]}
         moving: {type: boolean, description: Whether holders or owners have yet to move.}
         holders: {type: integer}
         owner_regions: {type: array, items: {type: string}}

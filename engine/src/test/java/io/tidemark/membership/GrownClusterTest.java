@@ -7,6 +7,7 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Settings;
+import io.tidemark.cluster.Survive;
 import io.tidemark.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
@@ -39,20 +40,37 @@ class GrownClusterTest {
         .isLessThanOrEqualTo(2 * busiestShare(new Layout(Cluster.standard(SIZE, settings))));
   }
 
+  @Test
+  void itSaysThatItCouldSurviveMoreUntilItIsConfigured() {
+    assertThat(joined(Settings.DEFAULTS, 9).couldSurvive()).isEmpty();
+    assertThat(joined(Settings.DEFAULTS, 10).couldSurvive()).contains(Survive.TWO_NODES);
+    assertThat(grown(Settings.DEFAULTS).couldSurvive()).isEmpty();
+  }
+
+  @Test
+  void aLevelThatWasChosenAtThisSizeIsNotQuestioned() {
+    Settings one = Settings.of(Map.of("survive", "one"));
+
+    assertThat(new Layout(Cluster.standard(36, one)).couldSurvive()).isEmpty();
+  }
+
   private static Layout grown(Settings settings) {
-    Layout layout = new Layout(Cluster.standard(6, settings));
-    List<Integer> added = IntStream.range(6, SIZE).boxed().toList();
+    return after(
+        joined(settings, SIZE),
+        new MemberChange.Configure(
+            Map.of("survive", "auto", "owner_regions", settings.ownerRegions().text())));
+  }
+
+  private static Layout joined(Settings settings, int size) {
+    List<Integer> added = IntStream.range(6, size).boxed().toList();
     List<MemberChange.Joiner> joiners =
         added.stream().map(n -> new MemberChange.Joiner("new-" + n, n % 6, Map.of())).toList();
-    for (MemberChange change :
-        List.of(
-            new MemberChange.Join(joiners),
-            new MemberChange.Activate(added),
-            new MemberChange.Configure(
-                Map.of("survive", "auto", "owner_regions", settings.ownerRegions().text())))) {
-      layout = layout.after(new Proposal(layout.version(), 0, change));
-    }
-    return layout;
+    Layout founded = new Layout(Cluster.standard(6, settings));
+    return after(after(founded, new MemberChange.Join(joiners)), new MemberChange.Activate(added));
+  }
+
+  private static Layout after(Layout layout, MemberChange change) {
+    return layout.after(new Proposal(layout.version(), 0, change));
   }
 
   private static double busiestShare(Layout layout) {

@@ -258,6 +258,14 @@ public final class Layout {
     return tables.placement();
   }
 
+  /** The level that {@code survive=auto} would now choose, if growth has made that a higher one. */
+  public Optional<Survive> couldSurvive() {
+    Survive fitting = Placement.fitting(cluster, nodesByRegion);
+    return activeCount > founding().size() && fitting.compareTo(placement().survive()) > 0
+        ? Optional.of(fitting)
+        : Optional.empty();
+  }
+
   /** How many nodes hold each lane. For partitions, see {@link Cluster#replicas}. */
   public int holdersPerLane() {
     return LayoutTables.holdersPerLane(cluster, placement());

@@ -39,7 +39,7 @@ public record Placement(Survive survive, List<List<Integer>> hubs) {
   }
 
   /** Five holders, unless they would have to crowd into a region where three need not. */
-  private static Survive fitting(Cluster cluster, int[][] nodesByRegion) {
+  static Survive fitting(Cluster cluster, int[][] nodesByRegion) {
     if (cluster.settings().replicas() == Survive.TWO_REGIONS.holders()) {
       return Survive.TWO_REGIONS;
     }

@@ -57,6 +57,7 @@ final class MembersListCommand implements Runnable {
         .printf(
             "%nThe cluster now survives %s. Keys are computed in %s.%n",
             TextFormats.survival(json), TextFormats.ownerRegions(json));
+    TextFormats.couldSurvive(json).ifPresent(options.out()::println);
     section("Removed:", members.removed(), null);
     section(
         "Missing copies:",

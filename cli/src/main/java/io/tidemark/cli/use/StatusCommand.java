@@ -95,6 +95,7 @@ public final class StatusCommand implements Callable<Integer> {
     }
     out.printf("Waiting for  %s%n", waitedFor(status));
     out.printf("Survives     %s%n", TextFormats.survival(status));
+    TextFormats.couldSurvive(status).ifPresent(advice -> out.printf("             %s%n", advice));
     out.printf("Owners in    %s%n", TextFormats.ownerRegions(status));
     List<String> small =
         status.path("witnesses_span_regions").valueStream().map(JsonNode::asText).toList();

@@ -40,6 +40,14 @@ public final class TextFormats {
         + (json.path("moving").asBoolean() ? ", while holders and owners move" : "");
   }
 
+  /** Advice for a cluster that has outgrown its placement. */
+  static Optional<String> couldSurvive(JsonNode json) {
+    return Optional.ofNullable(json.path("could_survive").textValue())
+        .map(
+            "It has grown enough for %s. To get that, run `tidemark configure survive=auto owner_regions=auto`."
+                ::formatted);
+  }
+
   static String ownerRegions(JsonNode json) {
     return list(json.path("owner_regions"));
   }

@@ -64,6 +64,7 @@ final class MembersReport {
   /** What the cluster is laid out to survive, and what it does survive now. */
   static void putPlacement(ObjectNode json, Layout layout, Survival now) {
     json.put("survive", layout.placement().survive().text())
+        .put("could_survive", layout.couldSurvive().map(Survive::text).orElse(null))
         .put("moving", layout.movingFrom().isPresent())
         .put("holders", layout.holdersPerLane())
         .put("survives", now.level().map(Survive::text).orElse("none"))
