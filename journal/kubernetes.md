@@ -17,3 +17,18 @@ With `/wholez`, an ordinary Service would drop nodes that serve well. Certificat
 **Clocks.** Asking the host's chronyd needs the host's network, and checking its slew rate needs the host's processes. The `restricted` policy allows neither, so the steps set `clock_bound`, and turn narrowing off.
 
 **Not run:** the image, its read-only root, nested mounts, cluster DNS, any volume driver, SELinux, a rolling update, and the `kubectl exec` line.
+
+## A chart in place of the manifest
+
+The manifest had four nodes in one region. More regions meant copying it, and its `replicas` had to be kept equal to the cluster file by hand.
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| Who says which pods there are? | Values; or the cluster file | The file, which the chart parses. Two lists could differ, and a pod too few is a silent loss of a copy |
+| One StatefulSet for each node, or for each region? | For each node, any member could be removed, and pinned to a zone | For each region. Otherwise a pod's name is not its node's, and the manifest's volumes would not be found. The price is that members can have no gap in their numbers, and no zone |
+| Who restarts nodes? | A rolling update; or the operator | The operator (`OnDelete`). Each StatefulSet rolls by itself and ignores the budget, so a new image would stop one holder in every region at once |
+| Certificates | In values; or in Secrets that exist | Secrets. Helm keeps values in each release's record |
+| How is it validated? | A JSON schema of Kubernetes; or a real API server | The server, with etcd and three controllers, on loopback. Schemas come from the network, and know neither the `restricted` policy nor which fields an upgrade may change. The test takes under 10 s |
+
+Only the chosen options were built. `HelmChartTest` installs the chart with every optional part, adds and removes a member, and checks that the other pods stay. Helm 3.17 rendered the same as 4.2, once.
+Still not run: all that needs a kubelet, the restart loop in the manual, and the move from the manifest.

@@ -7,13 +7,11 @@ import static io.tidemark.cli.operate.OperatorCalls.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.tidemark.cli.Main;
 import io.tidemark.server.local.Ports;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.Permission;
 import io.tidemark.server.security.Credentials;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +23,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the manifest's script and probe on processes, and does to them what a kubelet would. */
+/** Runs the chart's scripts and probes on processes, and does to them what a kubelet would. */
 @Tag("slow")
 class KubernetesTest {
   private static final int PODS = 3;
@@ -33,18 +31,24 @@ class KubernetesTest {
   @TempDir private Path dir;
   private final List<Process> pods = new ArrayList<>();
   private JsonNode container;
+  private JsonNode gateway;
+  private String gatewayAddress;
   private ClusterFile file;
   private OperatorCalls kubelet;
 
   @BeforeEach
-  void init() throws IOException {
-    var reader = new YAMLMapper().readerFor(JsonNode.class);
-    try (var documents = reader.<JsonNode>readValues(new File("../release/kubernetes.yaml"))) {
-      container = documents.readAll().get(2).at("/spec/template/spec/containers/0");
-    }
+  void init(@TempDir Path rendered) throws Exception {
+    var chart = new HelmChart(rendered, "tidemark-0", "tidemark-1", "tidemark-2");
+    String first = "/spec/template/spec/containers/0";
+    container = chart.statefulSet("tidemark").at(first);
+    gateway = chart.statefulSet("tidemark-gateway", "--set=gateways.replicas.tidemark=1").at(first);
     String hosts = "127.0.0.1@tidemark" + ",127.0.0.1@tidemark".repeat(PODS - 1);
-    int port = Ports.findFree(2 * PODS);
+    int port = Ports.findFree(2 * PODS + 1);
+    gatewayAddress = "127.0.0.1:" + (port + 2 * PODS);
     succeed("init", "--dir", dir, "--clock-bound", "20ms", "--hosts", hosts, "--port", port);
+    succeed("init", "--dir", dir, "--gateways", "127.0.0.1@tidemark");
+    // Its pod does not have that list.
+    Files.delete(dir.resolve("gateways.toml"));
     file = ClusterFile.read(dir.resolve(ClusterFile.NAME));
     kubelet = new OperatorCalls(Credentials.trusting(file.security().authority()), null);
   }
@@ -72,7 +76,12 @@ class KubernetesTest {
         new OperatorCalls(
             Credentials.trusting(file.security().authority()),
             new Credentials(dir).token(Permission.ADMINISTER));
-    String result = admin.save(file.clientUrl(0), "a", 42);
+    Process door = run(gateway, "tidemark-gateway-0", dir.resolve("gateway.log"));
+    until(() -> probe(gateway, "https://" + gatewayAddress) == 200);
+    String result = admin.save("https://" + gatewayAddress, "a", 42);
+    door.destroy();
+    assertThat(door.waitFor()).isZero();
+    pods.remove(door);
 
     // OnRootMismatch looks only at the top of the volume.
     restartAllAfter("chmod", "g+rwxs", "data");
@@ -110,21 +119,28 @@ class KubernetesTest {
   }
 
   private void start(int pod) throws IOException {
+    run(container, "tidemark-" + pod, log(pod));
+  }
+
+  private Process run(JsonNode described, String name, Path log) throws IOException {
     String java =
         "\"$JAVA\" -Xmx512m -XX:TieredStopAtLevel=1 -Djdk.net.hosts.file=/etc/hosts "
             + Main.class.getName();
     List<String> command =
-        container
+        described
             .get("command")
             .valueStream()
             .map(word -> word.asText().replace("/opt/tidemark/tidemark", java))
             .map(word -> word.replace("/etc/tidemark", dir.toString()))
+            .map(word -> word.replace("0.0.0.0:7400", gatewayAddress))
             .toList();
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
-    builder.environment().put("POD", "tidemark-" + pod);
+    builder.environment().put("POD", name);
     builder.environment().put("JAVA", System.getProperty("java.home") + "/bin/java");
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    pods.add(builder.redirectOutput(log(pod).toFile()).start());
+    Process process = builder.redirectOutput(log.toFile()).start();
+    pods.add(process);
+    return process;
   }
 
   private void terminateAll() throws InterruptedException {
@@ -145,8 +161,12 @@ class KubernetesTest {
   }
 
   private int probe(int pod) throws Exception {
-    String path = container.at("/readinessProbe/httpGet/path").asText();
-    return kubelet.call("GET", file.clientUrl(pod) + path, "").statusCode();
+    return probe(container, file.clientUrl(pod));
+  }
+
+  private int probe(JsonNode described, String url) throws Exception {
+    String path = described.at("/readinessProbe/httpGet/path").asText();
+    return kubelet.call("GET", url + path, "").statusCode();
   }
 
   private void awaitWhole() throws Exception {

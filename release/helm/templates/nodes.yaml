@@ -1,4 +1,5 @@
-# Four nodes in one region. docs/reference/deployment.md has the steps, and makes the ConfigMap and the Secret.
+{{- $cluster := include "tidemark.cluster" . | fromJson }}
+{{- if $cluster.sets }}
 apiVersion: v1
 kind: Service
 metadata:
@@ -12,6 +13,12 @@ spec:
     - {name: client, port: 7400}
     - {name: peer, port: 7401}
 ---
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: tidemark
+  annotations: {{ toJson .Values.nodes.serviceAccountAnnotations }}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
@@ -22,43 +29,39 @@ spec:
   unhealthyPodEvictionPolicy: IfHealthyBudget
   selector:
     matchLabels: {app: tidemark}
+{{- end }}
+{{- range $name, $set := $cluster.sets }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  # Also the region's name, so that each pod has the name of its node.
-  name: tidemark
+  # So that each pod has the name of its node.
+  name: {{ quote $name }}
 spec:
   serviceName: tidemark
-  replicas: 4
+  replicas: {{ int $set.pods }}
+  ordinals: {start: {{ int $set.first }}}
   # The default waits until the first pod is ready, which it never is alone.
   podManagementPolicy: Parallel
-  # A node that has started takes its work back in steps.
-  minReadySeconds: 15
+  # Rolling updates ignore the budget, and would restart a node of every region at once.
+  updateStrategy: {type: OnDelete}
   selector:
-    matchLabels: {app: tidemark}
+    matchLabels: {app: tidemark, set: {{ quote $name }}}
   template:
     metadata:
-      labels: {app: tidemark}
+      labels: {app: tidemark, set: {{ quote $name }}}
+      annotations: {{ toJson $.Values.nodes.podAnnotations }}
     spec:
-      automountServiceAccountToken: false
-      enableServiceLinks: false
+      {{- include "tidemark.pod" (dict "root" $ "region" $set.region "app" "tidemark") | nindent 6 }}
+      serviceAccountName: tidemark
       securityContext:
-        runAsNonRoot: true
-        runAsUser: 10001
-        fsGroup: 10001
-        # The default touches every file at each mount, which makes the data folder a copy.
-        fsGroupChangePolicy: OnRootMismatch
-        seccompProfile: {type: RuntimeDefault}
-      affinity:
-        podAntiAffinity:
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: kubernetes.io/hostname
-              labelSelector:
-                matchLabels: {app: tidemark}
+        {{- include "tidemark.user" . | nindent 8 }}
+        {{- with $.Values.nodes.seLinuxLevel }}
+        seLinuxOptions: {level: {{ quote . }}}
+        {{- end }}
       containers:
         - name: tidemark
-          image: tidemark:0.4.0
+          {{- include "tidemark.container" (dict "root" $ "own" $.Values.nodes) | nindent 10 }}
           # Never add `found` or `recover` here. On a wrong volume, either gives wrong finals.
           command:
             - bash
@@ -73,10 +76,6 @@ spec:
               echo "The node must not be started again as it is. Mend the cause above, and delete this pod."
               sleep infinity &
               wait $!
-          env:
-            - name: POD
-              valueFrom:
-                fieldRef: {fieldPath: metadata.name}
           ports:
             - {name: client, containerPort: 7400}
             - {name: peer, containerPort: 7401}
@@ -86,29 +85,27 @@ spec:
             httpGet: {path: /wholez, port: client, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 2
-          resources:
-            requests: {cpu: "2", memory: 4Gi}
-            limits: {memory: 4Gi}
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /var/lib/tidemark}
+            {{- with $cluster.markDir }}
+            - {name: marks, mountPath: {{ quote . }}}
+            {{- end }}
             - {name: config, mountPath: /etc/tidemark}
             - {name: tls, mountPath: /etc/tidemark/tls}
             - {name: notes, mountPath: /var/cache/tidemark}
             - {name: tmp, mountPath: /tmp}
       volumes:
         - {name: config, configMap: {name: tidemark}}
-        - {name: tls, secret: {secretName: tidemark-tls, defaultMode: 0440}}
+        - {name: tls, secret: {secretName: {{ quote $.Values.nodes.secret }}, defaultMode: 288}} # 0440
         - {name: notes, emptyDir: {}}
         - {name: tmp, emptyDir: {}}
   volumeClaimTemplates:
-    - metadata:
-        name: data
+    - metadata: {name: data}
       spec:
-        # With this mode, SELinux can label the mount and leave the files alone.
-        accessModes: [ReadWriteOncePod]
-        resources:
-          requests: {storage: 100Gi}
+        {{- include "tidemark.claim" $.Values.nodes.storage | nindent 8 }}
+    {{- if $cluster.markDir }}
+    - metadata: {name: marks}
+      spec:
+        {{- include "tidemark.claim" $.Values.nodes.markStorage | nindent 8 }}
+    {{- end }}
+{{- end }}
