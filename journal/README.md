@@ -20,6 +20,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [gateway-processes.md](gateway-processes.md) | How does a gateway reach nodes and pass reads on, and what did real runs show? |
 | [where-the-time-goes.md](where-the-time-goes.md) | At full size, how far is each phase of a window from its limit, and why? |
 | [a-gateways-cost.md](a-gateways-cost.md) | Can a gateway be several times cheaper? |
+| [finals-behind-a-backlog.md](finals-behind-a-backlog.md) | Why were subscribers seconds late, when two hubs had the totals? |
 | [timely-collections.md](timely-collections.md) | How does a collector's pause stay out of the finals' way? |
 | [starting-without-a-majority.md](starting-without-a-majority.md) | How does a node check its clock when half of the regions are gone or tied? |
 | [marks-that-fail.md](marks-that-fail.md) | How is a damaged mark of what was synced told from one that a power cut has torn? |

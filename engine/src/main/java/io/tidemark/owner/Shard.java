@@ -169,6 +169,7 @@ final class Shard {
     if (!(stage instanceof Open open)) {
       return List.of();
     }
+    open.queries().serveStreamsNow();
     int taken = take(batches, open);
     this.current = current;
     if (taken == batches.size()) {

@@ -75,6 +75,46 @@ class LiveStreamTurnsTest {
     assertThat(memory.heldBytes(MemoryBudget.Use.WORK)).isZero();
   }
 
+  @Test
+  void itIsAnsweredBeforeTheEventsThatWaitForItsPartition() {
+    assertThat(windowsAnsweredBehindABacklog(6)).hasSize(6).containsOnly(1L);
+  }
+
+  @Test
+  void aCrowdOfThemDoesNotHoldThoseEventsUp() {
+    List<Long> windows = windowsAnsweredBehindABacklog(1_000);
+
+    assertThat(windows).hasSize(1_000);
+    assertThat(windows.stream().filter(count -> count < 5)).hasSizeBetween(6, 200);
+  }
+
+  /** Five windows' events wait at once. Returns how many windows each reader's answer has. */
+  private static List<Long> windowsAnsweredBehindABacklog(int readers) {
+    List<Event> events =
+        IntStream.range(0, 5)
+            .mapToObj(
+                n -> Event.signal("s" + n, "m").withStamp(new Stamp(ms(1_000 * n), ms(1_000 * n))))
+            .toList();
+    OwnerFixture fixture =
+        new OwnerFixture(1, Settings.of(Map.of("partitions", "1")), 64 << 20, events);
+    fixture.settle(ms(0));
+    List<Long> windows = new ArrayList<>();
+    for (int i = 0; i < readers; i++) {
+      fixture.owner.ask(
+          new Query.Finals(0, ms(0), Stage.TOTALS_FINAL, KeyFilter.ALL),
+          "reader",
+          10 * Micros.SECOND,
+          answer -> windows.add((((Answer.Blocks) answer).nextMicros() - ms(0)) / Micros.SECOND));
+    }
+    fixture.world.runFor(2 * Micros.SECOND);
+
+    for (int second = 1; second <= 5; second++) {
+      fixture.feed().deliver(ms(1_000 * second), ms(1_000 * second), 1);
+    }
+    fixture.world.runFor(Micros.SECOND);
+    return windows;
+  }
+
   private static OwnerFixture withALargeWindow(int partBytes, int frontierMillis) {
     List<Event> events =
         IntStream.range(0, KEYS)

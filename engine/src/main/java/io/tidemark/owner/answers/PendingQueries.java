@@ -119,6 +119,11 @@ public final class PendingQueries {
     waits.wake();
   }
 
+  /** To be called before more events are taken. */
+  public void serveStreamsNow() {
+    turns.serveStreamsNow();
+  }
+
   private void takeTurn(PendingQuery pending) {
     Runnable recheck = pending.recheck;
     pending.recheck = null;

@@ -7,7 +7,9 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.Query;
 import io.tidemark.time.Micros;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -28,6 +30,9 @@ final class QueryTurns {
   private static final int SLICE_TURNS = 64;
 
   private static final long SLICE_MICROS = Micros.MILLI;
+
+  /** Two for each stage of a window serve a reader, so this is for some dozens, or mirrors. */
+  private static final int PROMPT_TURNS_PER_SECOND = 128;
 
   /**
    * Reads of totals have queues of their own, so that no stream waits behind a flood of them. So
@@ -50,6 +55,8 @@ final class QueryTurns {
   private final Set<JobQueue> rotation = new LinkedHashSet<>();
 
   private boolean sliceIsScheduled;
+  private int promptTurnsLeft;
+  private long promptTurnsRenewAtMicros = Long.MIN_VALUE;
 
   /**
    * {@code lineFor} gives the worker that a question may need, or null if it needs only the loop.
@@ -139,6 +146,35 @@ final class QueryTurns {
     }
     sliceIsScheduled = false;
     scheduleSlice();
+  }
+
+  /**
+   * Gives streams of the newest finals their turns now, ahead of more events. A slice waits behind
+   * all that the loop has to do, and may serve only one reader. So behind a backlog each reader
+   * would wait for that once more. See journal/finals-behind-a-backlog.md.
+   */
+  void serveStreamsNow() {
+    if (rotation.isEmpty()) {
+      return;
+    }
+    long nowMicros = context.loop.nowMicros();
+    if (nowMicros >= promptTurnsRenewAtMicros) {
+      promptTurnsRenewAtMicros = nowMicros + Micros.SECOND;
+      promptTurnsLeft = PROMPT_TURNS_PER_SECOND;
+    }
+    Deque<JobQueue> streams = new ArrayDeque<>(rotation);
+    while (promptTurnsLeft > 0 && !streams.isEmpty()) {
+      JobQueue queue = streams.remove();
+      if (canBegin(queue) && isForNewestFinals(queue.waiting.iterator().next())) {
+        promptTurnsLeft--;
+        takeTurn(removeFirst(queue.waiting));
+        streams.add(queue);
+      }
+    }
+  }
+
+  private static boolean isForNewestFinals(PendingQuery pending) {
+    return pending.isLive && pending.query instanceof Query.Finals;
   }
 
   private static <T> T removeFirst(Set<T> ordered) {
