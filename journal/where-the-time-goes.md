@@ -65,7 +65,9 @@ A node served 4 to 17 s after its start. Owners were ready after 19, 32, 32, 39 
 
 ### The peak
 
-36 nodes with the default eight partitions were offered 10 million events a second for 65 s, a fifth of them for one merchant. **They did not hold it:** producers got 8.6 million answers a second, and kept the rest waiting.
+36 nodes with default settings were offered 10 million events a second for 65 s, a fifth of them for one merchant. **They did not hold it:** 8.6 million a second were saved, and 36 million were shed.
+Receipts took 223/23,904, those of other merchants 170/22,299, and 57% of pairs were missed. A million events cost 9.2 CPU s. No answer was wrong over 712 million events, whose check took 13 minutes on eight cores.
+Some windows after the load's end went unchecked, since the subscribers had left while producers still sent their backlog. Nor could generators find out what became of 783 copies.
 
 | Phase | Machines | First | Half | 90% | Last |
 |---|---|---|---|---|---|
