@@ -3,7 +3,8 @@
 
     bench/probes/threads.py ./tidemark bench workloads/everyday.json --nodes 6
 
-The table goes to standard error, with a column for every ten seconds. It needs Linux.
+The table goes to standard error, with a column for every ten seconds. Each cell has all threads
+of the kind, and after a slash the busiest. It needs Linux.
 """
 
 import contextlib
@@ -35,19 +36,25 @@ def main() -> int:
     command = subprocess.Popen(sys.argv[1:])
     seconds_before: dict[Path, float] = defaultdict(float)
     periods: list[dict[str, float]] = []
+    peaks: list[dict[str, float]] = []
     while True:
         with contextlib.suppress(subprocess.TimeoutExpired):
             command.wait(PERIOD_S)
             break
         cores: dict[str, float] = defaultdict(float)
+        busiest: dict[str, float] = defaultdict(float)
         for task, (kind, seconds) in read_threads(command.pid).items():
+            share = (seconds - seconds_before[task]) / PERIOD_S
             for row in (kind, "all"):
-                cores[row] += (seconds - seconds_before[task]) / PERIOD_S
+                cores[row] += share
+                busiest[row] = max(busiest[row], share)
             seconds_before[task] = seconds
         periods.append(cores)
+        peaks.append(busiest)
     kinds = {kind for period in periods for kind in period}
     for kind in sorted(kinds, key=lambda one: -sum(each[one] for each in periods))[:SHOWN_KINDS]:
-        print(f"{kind:16}", *(f"{period[kind]:5.2f}" for period in periods), file=sys.stderr)
+        cells = (f"{period[kind]:5.2f}/{peak[kind]:.2f}" for period, peak in zip(periods, peaks, strict=True))
+        print(f"{kind:16}", *cells, file=sys.stderr)
     return command.returncode
 
 

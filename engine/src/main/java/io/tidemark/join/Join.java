@@ -24,6 +24,7 @@ public final class Join {
 
   private final long withinMicros;
   private final PairCounter counter;
+  private int keys;
   private long[] spans = new long[0];
   private long[] sums = new long[0];
   private int[] keyOfAuthorization = new int[8];
@@ -34,6 +35,7 @@ public final class Join {
   }
 
   public void reset(int keys) {
+    this.keys = keys;
     if (spans.length < keys * WIDTH) {
       spans = new long[(keys + keys / 4) * WIDTH];
       sums = new long[spans.length];
@@ -184,6 +186,24 @@ public final class Join {
       sums[at] += weight * certain[a];
       sums[at + 1] += weight * likely[a];
       sums[at + 2] += weight * possible[a];
+    }
+  }
+
+  /** Widens each key's span to that in another join of the same keys, and reads nothing else. */
+  public void uniteSpans(Join other) {
+    for (int at = 0; at < keys * WIDTH; at += WIDTH) {
+      spans[at + FROM] = Math.min(spans[at + FROM], other.spans[at + FROM]);
+      spans[at + TO] = Math.max(spans[at + TO], other.spans[at + TO]);
+    }
+  }
+
+  /** Adds the counts and digests of another join of the same keys. */
+  public void addCounts(Join other) {
+    for (int at = 0; at < keys * WIDTH; at += WIDTH) {
+      spans[at + DIGEST] += other.spans[at + DIGEST];
+      sums[at] += other.sums[at];
+      sums[at + 1] += other.sums[at + 1];
+      sums[at + 2] += other.sums[at + 2];
     }
   }
 

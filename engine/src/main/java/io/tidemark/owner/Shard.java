@@ -1,13 +1,13 @@
 package io.tidemark.owner;
 
-import io.tidemark.batch.BlockReader;
-import io.tidemark.batch.EventColumns;
 import io.tidemark.batch.SavedBatch;
 import io.tidemark.history.Range;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
+import io.tidemark.host.ForkJoin;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.answers.FinalEvents;
 import io.tidemark.owner.answers.OpenEvents;
@@ -15,10 +15,10 @@ import io.tidemark.owner.answers.PendingQueries;
 import io.tidemark.owner.answers.PendingQuery;
 import io.tidemark.owner.archive.ArchiveWriter;
 import io.tidemark.owner.archive.DamagedException;
-import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.ScratchFile;
 import io.tidemark.owner.archive.SegmentSink;
 import io.tidemark.owner.state.Deduplicator;
+import io.tidemark.owner.state.DeliveryReader;
 import io.tidemark.owner.state.Intake;
 import io.tidemark.owner.state.MemoryEvictor;
 import io.tidemark.owner.state.OwnerMemory;
@@ -31,15 +31,16 @@ import io.tidemark.owner.state.Snapshot;
 import io.tidemark.owner.state.WindowFinalizer;
 import io.tidemark.query.Query;
 import io.tidemark.time.Micros;
-import io.tidemark.wire.WireReader;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Computes one partition, on that partition's loop: copies in, answers out. */
 final class Shard {
+  /** The least backlog that takes several threads is dealt to them in about so many parts. */
+  private static final int PARTS_PER_BACKLOG = 64;
+
   /**
    * How a shard stands.
    *
@@ -64,6 +65,7 @@ final class Shard {
   private record Open(
       PartitionState state,
       Intake intake,
+      DeliveryReader reader,
       Deduplicator deduplicator,
       WindowFinalizer finalizer,
       SegmentSink sink,
@@ -79,16 +81,11 @@ final class Shard {
   private final ScratchFile scratch;
   private final OwnerMemory.Share memory;
   private final long incarnation;
-  private BlockReader reader = new BlockReader();
-  private EventColumns arrivals = new EventColumns();
 
   private Stage stage = Idle.OPENING;
   private long fedBeforeMicros;
   private boolean current;
   private boolean reportDue;
-
-  /** The blocks that are left of a batch that has been taken in part. */
-  private @Nullable WireReader begunBatch;
 
   /** {@code incarnation} is a random number that tells this shard's tokens from any other's. */
   Shard(ShardContext context, ShardHandle handle, long incarnation) {
@@ -138,10 +135,12 @@ final class Shard {
             counters,
             this::goOn,
             task -> jobs.later(Deduplicator.GATHER_MICROS, task));
+    Intake intake = new Intake(state, deduplicator, counters);
     stage =
         new Open(
             state,
-            new Intake(state, deduplicator, counters),
+            intake,
+            new DeliveryReader(state, intake),
             deduplicator,
             new WindowFinalizer(
                 state,
@@ -179,40 +178,43 @@ final class Shard {
     return stage instanceof Open ? List.copyOf(batches.subList(taken, batches.size())) : List.of();
   }
 
-  /**
-   * Returns how many it took in full. A snapshot's chunk is one batch, and may be far too large.
-   */
+  /** Returns how many it took in full. */
   private int take(List<SavedBatch> batches, Open open) {
+    // Threads cost CPU, so they are only for a partition that has much to do, or is behind.
+    boolean forks = context.host.forkJoin().threads() > 1 && handle.untakenBytes() >= forkBytes();
     int taken = 0;
     while (taken < batches.size() && stage == open && hasRoom(open)) {
-      arrivals.clear();
+      int next =
+          forks
+              ? takeForked(batches, taken, open)
+              : open.reader().takeRound(batches, taken, fedBeforeMicros);
       long bytes = 0;
-      while (taken < batches.size()
-          && arrivals.count() < Intake.USUAL_EVENTS
-          && arrivals.roughSizeBytes() < EventPage.FULL_BYTES) {
-        WireReader blocks = begunBatch != null ? begunBatch : batches.get(taken).blocks();
-        if (blocks.remaining() > 0) {
-          reader.read(blocks, arrivals);
-        }
-        begunBatch = blocks.remaining() > 0 ? blocks : null;
-        bytes += begunBatch == null ? batches.get(taken++).sizeBytes() : 0;
+      while (taken < next) {
+        bytes += batches.get(taken++).sizeBytes();
       }
-      open.intake().take(arrivals, fedBeforeMicros);
       context.host.counters().add(Counter.EVENT_BYTES_COMPUTED, bytes);
       handle.took(bytes);
     }
-    dropLargeBuffers(open.intake());
+    if (!batches.isEmpty()) {
+      open.reader().keepBuffersWithin(context.memory.keptBuffersBytes());
+    }
     return taken;
   }
 
-  /** Any partition may have one large batch, and then none for ever. */
-  private void dropLargeBuffers(Intake intake) {
-    long bytes = arrivals.memoryBytes() + reader.memoryBytes() + intake.buffersBytes();
-    if (arrivals.count() > 0 && bytes > context.memory.keptBuffersBytes()) {
-      arrivals = new EventColumns();
-      reader = new BlockReader();
-      intake.dropBuffers();
-    }
+  /** A round is not stopped halfway, so it must fit even if each copy needs a check on the disk. */
+  private int takeForked(List<SavedBatch> batches, int first, Open open) {
+    long mostBytes =
+        Math.min(
+            context.memory.keptBuffersBytes(),
+            context.memory.unhinderedBytes() - open.deduplicator().pendingCheckBytes());
+    int partBytes = 1 + forkBytes() / PARTS_PER_BACKLOG;
+    return open.reader()
+        .takeRound(
+            batches, first, fedBeforeMicros, context.host.forkJoin(), partBytes, Math.max(0, mostBytes));
+  }
+
+  private int forkBytes() {
+    return context.host.tuning().get(SizeLimit.FORK_BACKLOG_BYTES);
   }
 
   private boolean hasRoom(Open open) {

@@ -383,6 +383,10 @@ final class ShardHandle {
     workedBeforeMicros = beforeMicros;
   }
 
+  long untakenBytes() {
+    return untakenBytes.get();
+  }
+
   void took(long bytes) {
     untakenBytes.addAndGet(-bytes);
   }

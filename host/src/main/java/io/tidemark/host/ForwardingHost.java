@@ -39,6 +39,11 @@ public interface ForwardingHost extends Host {
   }
 
   @Override
+  default ForkJoin forkJoin() {
+    return real().forkJoin();
+  }
+
+  @Override
   default Loop loop() {
     return real().loop();
   }

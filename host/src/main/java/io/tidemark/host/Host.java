@@ -35,6 +35,11 @@ public interface Host {
   /** Where this node's {@code index}th partition is computed. May be {@link #loop} itself. */
   Loop ownerLoop(int index);
 
+  /** For a partition that has more work than one thread should do. */
+  default ForkJoin forkJoin() {
+    return ForkJoin.NONE;
+  }
+
   Network network();
 
   Disk disk();

@@ -54,6 +54,10 @@ public enum SizeLimit {
   SNAPSHOT_CHUNK_BYTES(1 << 20, 4 << 10),
   /** An owner that is catching up lets others on its thread have a turn after this much. */
   CATCH_UP_SLICE_BYTES(256 << 10, 1),
+  /** A partition takes its events on several threads while this much waits for it. */
+  FORK_BACKLOG_BYTES(512 << 10, 1),
+  /** A window's pairs are counted on one thread for each so many of its events. */
+  FORK_JOIN_EVENTS(300_000, 1),
   /** How many of one token's queries a partition computes at a time. The rest wait their turn. */
   QUERY_JOBS_BY_TOKEN(8, 2),
   /** An answer with finals ends once it has this many bytes, or this many windows. */

@@ -15,6 +15,8 @@ import io.tidemark.wire.WireReader;
 public final class BlockReader {
   private static final PartitionRange ONLY = new PartitionRange(0, 1);
 
+  private static final PartitionRange NONE = new PartitionRange(0, 0);
+
   private final ByteColumn listedKeys = new ByteColumn();
 
   /** Of the block's rows and its authorizations: how many precede the wanted ones. */
@@ -31,6 +33,18 @@ public final class BlockReader {
   /** Adds the next block, which has one partition's events, to the columns. */
   public void read(WireReader in, EventColumns into) {
     read(in, ONLY, ONLY, into);
+  }
+
+  /**
+   * Steps over the next block, which has one partition's events, and returns their number. The
+   * columns are only room to work in, and are left empty.
+   */
+  public int skip(WireReader in, EventColumns room) {
+    int start = in.position();
+    int events = in.below(BlockWriter.MAX_EVENTS + 1);
+    room.clear();
+    read(in.at(start), ONLY, NONE, room);
+    return events;
   }
 
   /** Adds the events of the wanted partitions, from the next block of a section. */

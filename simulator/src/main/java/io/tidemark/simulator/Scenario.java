@@ -273,7 +273,10 @@ record Scenario(
           tolerable
               && (size == SizeLimit.ANSWER_BYTES || size == SizeLimit.ANSWER_WINDOWS)
               && cluster.settings().windowMicros() < 500 * Micros.MILLI;
-      boolean comesLater = size == SizeLimit.FINALS_PART_BYTES;
+      boolean comesLater =
+          size == SizeLimit.FINALS_PART_BYTES
+              || size == SizeLimit.FORK_BACKLOG_BYTES
+              || size == SizeLimit.FORK_JOIN_EVENTS;
       if (tiny && size.least() < size.usual() && !comesLater && draws.oneIn(2) && !limitsPace) {
         sizes.put(
             size,
@@ -297,6 +300,11 @@ record Scenario(
       sizes.put(
           SizeLimit.FINALS_PART_BYTES,
           (int) draws.roughly(SizeLimit.FINALS_PART_BYTES.least(), 128));
+    }
+    // Each start of a node draws its number of threads. No load here is large enough to use them.
+    if (draws.oneIn(2)) {
+      sizes.put(SizeLimit.FORK_BACKLOG_BYTES, SizeLimit.FORK_BACKLOG_BYTES.least());
+      sizes.put(SizeLimit.FORK_JOIN_EVENTS, SizeLimit.FORK_JOIN_EVENTS.least());
     }
     return sizes;
   }

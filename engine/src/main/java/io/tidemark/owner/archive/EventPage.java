@@ -56,17 +56,6 @@ public final class EventPage {
     return count() == MAX_EVENTS || events.roughSizeBytes() >= FULL_BYTES;
   }
 
-  /**
-   * Where {@code chosen[from]} to {@code chosen[to - 1]} of the source fill it, or else {@code to}.
-   */
-  public int endOfRoom(EventColumns source, int[] chosen, int from, int to) {
-    return source.endAfterBytes(
-        chosen,
-        from,
-        Math.min(to, from + MAX_EVENTS - count()),
-        FULL_BYTES - events.roughSizeBytes());
-  }
-
   /** Appends {@code chosen[from]} to {@code chosen[to - 1]} of the source. */
   public void append(EventColumns source, int[] chosen, int from, int to, Identities hasher) {
     int first = count();
@@ -108,9 +97,9 @@ public final class EventPage {
     }
   }
 
-  /** Notes the {@link #rows} of the copies that were last appended. */
-  public void setLastRows(int[] source, int from, int to) {
-    System.arraycopy(source, from, rows, count() - (to - from), to - from);
+  /** Notes the {@link #rows} of the copies from that index on. */
+  public void setRows(int index, int[] source, int from, int to) {
+    System.arraycopy(source, from, rows, index, to - from);
     hasRows = true;
   }
 

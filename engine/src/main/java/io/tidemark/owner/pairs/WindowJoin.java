@@ -49,6 +49,15 @@ public final class WindowJoin {
   private final Reach ofSlice = new Reach();
   private long peakBytes;
 
+  /** The present count's pages, and the range of those whose events it digests. */
+  private List<PageView> views = List.of();
+
+  private int ownFrom;
+  private int ownTo;
+
+  /** The own pages whose authorizations did not fit in the first slice. */
+  private List<PageView> laterHomes = List.of();
+
   /**
    * By group, the signals that pair for certain with all of the slice. A hot key's slices are
    * short, so that is most of them, and they need no sorting.
@@ -108,15 +117,37 @@ public final class WindowJoin {
   private WindowTotals.PairWriter countInSlices(
       WindowTotals totals, List<PageView> pages, Archive archive, long limitBytes)
       throws DamagedException {
-    reset(totals);
     // In the order of time, a slice reaches few signals.
-    List<PageView> views =
+    List<PageView> ordered =
         mostBytes(pages) <= limitBytes
             ? pages
             : pages.stream().sorted(Comparator.comparingLong(PageView::earliest)).toList();
+    begin(totals, ordered, 0, ordered.size(), archive, limitBytes);
+    endStretch(totals, archive, limitBytes);
+    return writer();
+  }
+
+  /**
+   * The first half of a {@link #count} of only the authorizations in a range of the pages. Its
+   * digests will have only the events in that range.
+   */
+  void beginStretch(
+      WindowTotals totals, List<PageView> pages, int from, int to, Archive archive, long limitBytes)
+      throws DamagedException {
+    pagesHaveRows = true;
+    begin(totals, pages, from, to, archive, limitBytes);
+  }
+
+  private void begin(
+      WindowTotals totals, List<PageView> pages, int from, int to, Archive archive, long limitBytes)
+      throws DamagedException {
+    reset(totals);
+    views = pages;
+    ownFrom = from;
+    ownTo = to;
     long start = totals.startMicros();
     List<PageView> homes =
-        views.stream()
+        pages.subList(from, to).stream()
             .filter(view -> view.overlaps(start, start + settings.windowMicros() - 1))
             .toList();
 
@@ -127,15 +158,51 @@ public final class WindowJoin {
       addAuthorizations(totals, view, archive.load(view), true, fits);
       next += fits ? 1 : 0;
     }
-    List<PageView> withSignals = countSlice(totals, views, archive, true, limitBytes);
+    laterHomes = homes.subList(next, homes.size());
+  }
 
-    while (next < homes.size() && !withSignals.isEmpty()) {
+  /** Between the halves, learns how far another stretch's authorizations reach. */
+  void uniteSpans(WindowJoin other) {
+    join.uniteSpans(other.join);
+    ofAll.widen(other.ofAll.fromMicros, other.ofAll.toMicros);
+  }
+
+  /** The second half. It leaves the spans as they are, so other threads may read them meanwhile. */
+  void endStretch(WindowTotals totals, Archive archive, long limitBytes) throws DamagedException {
+    List<PageView> pages = views;
+    List<PageView> homes = laterHomes;
+    views = List.of();
+    laterHomes = List.of();
+
+    List<PageView> withSignals = new ArrayList<>();
+    for (int n = 0; n < pages.size(); n++) {
+      PageView view = pages.get(n);
+      boolean isOwn = n >= ownFrom && n < ownTo;
+      // Another stretch's page is read only as far as the present slice reaches.
+      if (addSignalsInReach(totals, view, archive, isOwn, limitBytes) || !isOwn) {
+        withSignals.add(view);
+      }
+    }
+    countSlice(totals);
+
+    for (int next = 0; next < homes.size() && !withSignals.isEmpty(); ) {
       startSlice();
       for (; next < homes.size() && sliceHasRoom(limitBytes); next++) {
         addAuthorizations(totals, homes.get(next), archive.load(homes.get(next)), false, true);
       }
-      countSlice(totals, withSignals, archive, false, limitBytes);
+      for (PageView view : withSignals) {
+        addSignalsInReach(totals, view, archive, false, limitBytes);
+      }
+      countSlice(totals);
     }
+  }
+
+  /** Adds what another stretch has come to. */
+  void addCounts(WindowJoin other) {
+    join.addCounts(other.join);
+  }
+
+  WindowTotals.PairWriter writer() {
     return join::write;
   }
 
@@ -144,28 +211,26 @@ public final class WindowJoin {
         || join.authorizationBytes() + devices.memoryBytes() < limitBytes / 2;
   }
 
-  /** Returns the pages that had a signal in reach: with {@code digests}, of any slice. */
-  private List<PageView> countSlice(
-      WindowTotals totals, List<PageView> views, Archive archive, boolean digests, long limitBytes)
+  /** Returns whether the page had a signal in reach: with {@code digests}, of any slice. */
+  private boolean addSignalsInReach(
+      WindowTotals totals, PageView view, Archive archive, boolean digests, long limitBytes)
       throws DamagedException {
     Reach reach = digests ? ofAll : ofSlice;
-    certainToAll = null;
-    List<PageView> withSignals = new ArrayList<>();
-    for (PageView view : views) {
-      if (reach.touches(view.earliest(), view.latest())) {
-        if (addSignals(totals, view, archive.load(view), reach, digests)) {
-          withSignals.add(view);
-        }
-        if (join.signalBytes() > limitBytes / 2) {
-          countSignalsSoFar(totals);
-        }
-      }
+    if (!reach.touches(view.earliest(), view.latest())) {
+      return false;
     }
+    boolean hadAny = addSignals(totals, view, archive.load(view), reach, digests);
+    if (join.signalBytes() > limitBytes / 2) {
+      countSignalsSoFar(totals);
+    }
+    return hadAny;
+  }
+
+  private void countSlice(WindowTotals totals) {
     countSignalsSoFar(totals);
     if (certainToAll != null) {
       join.countCertain(certainToAll);
     }
-    return withSignals;
   }
 
   private void countSignalsSoFar(WindowTotals totals) {
@@ -189,6 +254,7 @@ public final class WindowJoin {
     join.clearAuthorizations();
     devices.clear();
     ofSlice.clear();
+    certainToAll = null;
   }
 
   /** Gives up the arrays, and with them the last result. */

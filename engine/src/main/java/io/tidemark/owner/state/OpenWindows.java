@@ -118,19 +118,29 @@ final class OpenWindows {
   /** A page of the window that has room. */
   PageSlot filling(WindowState window) {
     PageSlot last = window.filling;
-    if (last != null && !last.page().isFull()) {
+    if (last != null && last.hasRoom()) {
       return last;
     }
     // Only a window that has filled a page gets a large one at once.
     EventPage page =
         last == null
             ? new EventPage()
-            : sparePages.isEmpty() ? EventPage.sizedLike(last.page()) : takeSparePage();
+            : sparePages.isEmpty() ? sizedLikeLastFull(window) : takeSparePage();
     PageSlot slot = new PageSlot(window.startMicros, nextPageNumber++, page);
     window.pages.add(slot);
     window.pageCount++;
     window.filling = slot;
     return slot;
+  }
+
+  /** The latest pages may still wait for the copies that they have promised a place. */
+  private static EventPage sizedLikeLastFull(WindowState window) {
+    for (int i = window.pages.size() - 1; i >= 0; i--) {
+      if (window.pages.get(i).page().isFull()) {
+        return EventPage.sizedLike(window.pages.get(i).page());
+      }
+    }
+    return new EventPage();
   }
 
   private EventPage takeSparePage() {

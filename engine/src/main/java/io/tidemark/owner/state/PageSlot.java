@@ -2,6 +2,7 @@ package io.tidemark.owner.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.batch.EventColumns;
 import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
@@ -39,6 +40,11 @@ final class PageSlot {
 
   volatile long lastEarliest = Micros.BEGINNING;
 
+  /** The copies that have been given a place, and are not appended yet: at most what they take. */
+  private int promised;
+
+  private long promisedBytes;
+
   private long latest = Micros.BEGINNING;
   private long narrowestMicros = Micros.NEVER;
 
@@ -64,8 +70,35 @@ final class PageSlot {
     return requireNonNull(marks, "The page has left the memory.");
   }
 
-  /** Widens its bounds for the copies from that index on. */
+  /** How many copies it will have once those that were promised a place are appended. */
+  int promisedCount() {
+    return page().count() + promised;
+  }
+
+  boolean hasRoom() {
+    return promisedCount() < EventPage.MAX_EVENTS && roomBytes() > 0;
+  }
+
+  /**
+   * Promises the next places to {@code rows[from]} to {@code rows[to - 1]} of the source, as far as
+   * they fit, and returns where that is. It must have room, and takes at least one.
+   */
+  int promise(EventColumns source, int[] rows, int from, int to) {
+    int most = Math.min(to, from + EventPage.MAX_EVENTS - promisedCount());
+    int end = source.endAfterBytes(rows, from, most, roomBytes());
+    promised += end - from;
+    promisedBytes += source.roughSizeBytes();
+    return end;
+  }
+
+  private long roomBytes() {
+    return EventPage.FULL_BYTES - page().events.roughSizeBytes() - promisedBytes;
+  }
+
+  /** Widens its bounds for the copies from that index on, which were promised their places. */
   void noteAppended(int from) {
+    promised -= page().count() - from;
+    promisedBytes = promised == 0 ? 0 : promisedBytes;
     long[] starts = page().events.earliest();
     long[] ends = page().events.latest();
     long first = firstEarliest;

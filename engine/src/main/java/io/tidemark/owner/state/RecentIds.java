@@ -94,18 +94,18 @@ final class RecentIds {
 
   /**
    * Sets {@code isSeen} for the identities that may be among the ids that have left the table. The
-   * copies' {@code earliest} lie in that closed range.
+   * copies' {@code earliest} lie in that closed range. It changes nothing here.
    */
   void probeOlder(
       long[] identities,
       int count,
       long fromMicros,
       long toMicros,
+      long[] heads,
       int[] scratch,
       boolean[] isSeen) {
-    lastProbedMicros = toMicros;
     if (frozen != null) {
-      frozen.table().probe(identities, count, scratch, isSeen);
+      frozen.table().probe(identities, count, heads, scratch, isSeen);
     }
     filters.forEach(
         (run, filter) -> {
@@ -115,6 +115,11 @@ final class RecentIds {
             }
           }
         });
+  }
+
+  /** The copies that now come start at about this time. */
+  void noteProbed(long timeMicros) {
+    lastProbedMicros = timeMicros;
   }
 
   /** An entry's time is the lowest {@code earliest} in its page, so it is in the copy's window. */

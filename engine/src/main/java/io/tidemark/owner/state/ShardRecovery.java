@@ -142,8 +142,8 @@ public final class ShardRecovery {
     IdTable table = state.ids.table();
     int[] matchCounts = new int[view.count()];
     boolean[] isSeen = new boolean[view.count()];
-    table.probe(identities, view.count(), matchCounts, isSeen);
-    int firstLocator = table.locatorOf(slot);
+    table.probe(identities, view.count(), new long[view.count()], matchCounts, isSeen);
+    int firstLocator = table.expect(slot, view.count());
     for (int i = 0; i < view.count(); i++) {
       if (isSeen[i] || !table.addProbed(identities[i], firstLocator + i, matchCounts[i])) {
         table.add(identities[i], slot, i);

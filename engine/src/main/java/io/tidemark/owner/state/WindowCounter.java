@@ -12,6 +12,7 @@ import io.tidemark.owner.archive.ScratchFile;
 import io.tidemark.owner.archive.WindowFinals;
 import io.tidemark.owner.pairs.CountFromPages;
 import io.tidemark.owner.pairs.KeyRanges;
+import io.tidemark.owner.pairs.ParallelJoin;
 import io.tidemark.owner.pairs.WindowJoin;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
@@ -58,12 +59,17 @@ final class WindowCounter {
 
   private final ShardContext context;
   private final Settings settings;
-  private final WindowJoin join;
+  private final ParallelJoin join;
 
   WindowCounter(ShardContext context) {
     this.context = context;
     this.settings = context.settings;
-    this.join = new WindowJoin(settings, context.host.tableHash());
+    this.join =
+        new ParallelJoin(
+            settings,
+            context.host.tableHash(),
+            context.host.forkJoin(),
+            context.host.tuning().get(SizeLimit.FORK_JOIN_EVENTS));
   }
 
   /** {@code encoded} are the same totals, if a reader has asked for them. */

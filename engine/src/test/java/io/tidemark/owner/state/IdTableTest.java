@@ -32,9 +32,14 @@ class IdTableTest {
     long[] identities =
         random.longs(EventPage.MAX_EVENTS).map(identity -> identity & ~0x1F0L).toArray();
     int[] matchCounts = new int[identities.length];
-    table.probe(identities, identities.length, matchCounts, new boolean[identities.length]);
+    table.probe(
+        identities,
+        identities.length,
+        new long[identities.length],
+        matchCounts,
+        new boolean[identities.length]);
     for (int i = 0; i < identities.length; i++) {
-      assertThat(table.addProbed(identities[i], table.locatorOf(page) + i, matchCounts[i]))
+      assertThat(table.addProbed(identities[i], table.expect(page, 1) + i, matchCounts[i]))
           .isTrue();
       places.put(identities[i], CopyPlace.in(page, i));
     }
@@ -89,10 +94,10 @@ class IdTableTest {
     PageSlot page = page(0);
     table.add(0, page, 0);
     int[] matchCounts = new int[2];
-    table.probe(new long[2], 2, matchCounts, new boolean[2]);
+    table.probe(new long[2], 2, new long[2], matchCounts, new boolean[2]);
 
-    assertThat(table.addProbed(0, table.locatorOf(page) + 1, matchCounts[0])).isTrue();
-    assertThat(table.addProbed(0, table.locatorOf(page) + 2, matchCounts[1])).isFalse();
+    assertThat(table.addProbed(0, table.expect(page, 1) + 1, matchCounts[0])).isTrue();
+    assertThat(table.addProbed(0, table.expect(page, 1) + 2, matchCounts[1])).isFalse();
   }
 
   @Test
@@ -122,8 +127,13 @@ class IdTableTest {
       long[] identities = random.longs(between + 2).map(identity -> identity << 9).toArray();
       identities[between + 1] = identities[0];
       int[] matchCounts = new int[identities.length];
-      table.probe(identities, identities.length, matchCounts, new boolean[identities.length]);
-      int first = table.locatorOf(page(0));
+      table.probe(
+          identities,
+          identities.length,
+          new long[identities.length],
+          matchCounts,
+          new boolean[identities.length]);
+      int first = table.expect(page(0), identities.length);
       for (int i = 0; i < identities.length; i++) {
         assertThat(table.addProbed(identities[i], first + i, matchCounts[i]))
             .isEqualTo(i <= between);

@@ -1,7 +1,5 @@
 package io.tidemark.owner.state;
 
-import io.tidemark.batch.BlockReader;
-import io.tidemark.batch.EventColumns;
 import io.tidemark.batch.SavedBatch;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
@@ -21,7 +19,6 @@ import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.window.IndexedResults;
 import io.tidemark.window.WindowTotals;
-import io.tidemark.wire.WireReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
@@ -102,18 +99,13 @@ final class OwnerBenchmark {
   }
 
   private void run() throws IOException {
-    BlockReader reader = new BlockReader();
-    EventColumns arrivals = new EventColumns();
+    DeliveryReader reader = new DeliveryReader(state, partition.intake);
     int period = number("seconds") / 3;
     for (int second = 0; second < number("seconds"); second++) {
       List<SavedBatch> deliveries = deliveries(second);
       lap("");
-      for (SavedBatch batch : deliveries) {
-        for (WireReader blocks = batch.blocks(); blocks.remaining() > 0; ) {
-          arrivals.clear();
-          reader.read(blocks, arrivals);
-          partition.intake.take(arrivals, Micros.BEGINNING);
-        }
+      for (int next = 0; next < deliveries.size(); ) {
+        next = reader.takeRound(deliveries, next, Micros.BEGINNING);
       }
       lap("take");
       if (second > 0) {

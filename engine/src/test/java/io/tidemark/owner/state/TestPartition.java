@@ -3,6 +3,7 @@ package io.tidemark.owner.state;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.host.Counters;
+import io.tidemark.host.ForkJoin;
 import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
@@ -44,11 +45,11 @@ final class TestPartition {
   }
 
   TestPartition take(List<Event> events) {
-    for (int from = 0; from < events.size(); from += Intake.USUAL_EVENTS) {
-      intake.take(
-          EventPage.of(events.subList(from, Math.min(events.size(), from + Intake.USUAL_EVENTS)))
-              .events,
-          Micros.BEGINNING);
+    for (int from = 0; from < events.size(); from += DeliveryReader.USUAL_EVENTS) {
+      int to = Math.min(events.size(), from + DeliveryReader.USUAL_EVENTS);
+      Arrivals arrivals = new Arrivals(state, EventPage.of(events.subList(from, to)).events);
+      arrivals.screen(Micros.BEGINNING);
+      intake.take(List.of(arrivals), ForkJoin.NONE);
     }
     return this;
   }

@@ -3,6 +3,7 @@ package io.tidemark.server.launch;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.ClockSource;
+import io.tidemark.host.ForkJoin;
 import io.tidemark.host.ForwardingNetwork;
 import io.tidemark.host.Host;
 import io.tidemark.host.LinkHealth;
@@ -129,6 +130,11 @@ final class ServerHost implements Host {
   public Loop ownerLoop(int index) {
     return ownerLoops.computeIfAbsent(
         index, key -> new NettyLoop(shared.threads().nextOwnerLoop(), halt));
+  }
+
+  @Override
+  public ForkJoin forkJoin() {
+    return shared.threads().forkJoin();
   }
 
   /** Drops every task of the engine from now on. */

@@ -7,10 +7,13 @@ import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
+import io.tidemark.host.ForkJoin;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +23,8 @@ public final class SharedThreads implements AutoCloseable {
   private final EventLoopGroup protocol;
   private final EventExecutorGroup owners;
   private final EventLoopGroup http;
+  private final ExecutorService forks;
+  private final ForkJoin forkJoin;
   private final ExecutorService blocking = Executors.newCachedThreadPool(named("worker"));
   private final ScheduledExecutorService background =
       Executors.newSingleThreadScheduledExecutor(named("background"));
@@ -32,6 +37,8 @@ public final class SharedThreads implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             Math.min(nodes, loops), named("node"), Sockets.ioHandlers());
     owners = new DefaultEventExecutorGroup(cores, named("owner"));
+    forks = new ForkJoinPool(Math.max(1, cores - 1), SharedThreads::newForkThread, null, true);
+    forkJoin = new PoolForkJoin(cores, forks);
     http =
         new MultiThreadIoEventLoopGroup(
             Math.min(8, (cores + 1) / 2), named("http"), Sockets.ioHandlers());
@@ -49,6 +56,10 @@ public final class SharedThreads implements AutoCloseable {
 
   public EventExecutor nextOwnerLoop() {
     return owners.next();
+  }
+
+  public ForkJoin forkJoin() {
+    return forkJoin;
   }
 
   public EventLoop nextHttpLoop() {
@@ -72,6 +83,13 @@ public final class SharedThreads implements AutoCloseable {
       group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
     blocking.shutdown();
+    forks.shutdown();
+  }
+
+  private static ForkJoinWorkerThread newForkThread(ForkJoinPool pool) {
+    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+    thread.setName("fork-" + thread.getId());
+    return thread;
   }
 
   private static ThreadFactory named(String name) {

@@ -5,6 +5,7 @@ import io.tidemark.host.ClockSource;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.ForkJoin;
 import io.tidemark.host.ForwardingNetwork;
 import io.tidemark.host.Host;
 import io.tidemark.host.MemoryBudget;
@@ -41,6 +42,7 @@ final class SimulatedProcess implements Host {
   private final SimulatedStore store;
   private final RunResources resources;
   private final SimulatedCpu processor;
+  private final ForkJoin forkJoin;
   private final SimulatedThread loopThread;
   private final List<SimulatedThread> ownerThreads;
   private final Loop loop;
@@ -77,6 +79,7 @@ final class SimulatedProcess implements Host {
     monotonicShiftMicros = random.nextLong(-1L << 40, 1L << 40);
     resources =
         new RunResources(random, new TableHash(monotonicShiftMicros), new Counters(), memory);
+    forkJoin = new ShuffledForkJoin(monotonicShiftMicros);
     processor = new SimulatedCpu(this, machine, warm);
     loopThread = processor.newLoopThread();
     ownerThreads = Stream.generate(processor::newLoopThread).limit(machine.cores()).toList();
@@ -244,6 +247,11 @@ final class SimulatedProcess implements Host {
     return ownerLoops.computeIfAbsent(
         index,
         unused -> new SimulatedLoop(this, machine, ownerThreads.get(index % ownerThreads.size())));
+  }
+
+  @Override
+  public ForkJoin forkJoin() {
+    return forkJoin;
   }
 
   @Override
