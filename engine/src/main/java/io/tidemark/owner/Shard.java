@@ -4,7 +4,6 @@ import io.tidemark.batch.SavedBatch;
 import io.tidemark.history.Range;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
-import io.tidemark.host.ForkJoin;
 import io.tidemark.host.Host;
 import io.tidemark.host.Milestone;
 import io.tidemark.host.SizeLimit;
@@ -210,7 +209,12 @@ final class Shard {
     int partBytes = 1 + forkBytes() / PARTS_PER_BACKLOG;
     return open.reader()
         .takeRound(
-            batches, first, fedBeforeMicros, context.host.forkJoin(), partBytes, Math.max(0, mostBytes));
+            batches,
+            first,
+            fedBeforeMicros,
+            context.host.forkJoin(),
+            partBytes,
+            Math.max(0, mostBytes));
   }
 
   private int forkBytes() {

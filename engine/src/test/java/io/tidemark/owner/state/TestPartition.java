@@ -26,6 +26,7 @@ final class TestPartition {
   final Deduplicator deduplicator;
   final Intake intake;
   final Archive archive;
+  final Counters counters = new Counters();
   final ArrayDeque<ShardJobs.Change> reads = new ArrayDeque<>();
   final ArrayDeque<Runnable> afterGathering = new ArrayDeque<>();
   final ScratchFile file = new ScratchFile(new SimulatedDisk(1), 1);
@@ -33,7 +34,6 @@ final class TestPartition {
   TestPartition(Settings settings, TableHash hash) {
     state = new PartitionState(settings, 0, hash);
     archive = Archive.none(hash);
-    Counters counters = new Counters();
     deduplicator =
         new Deduplicator(
             state,
