@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
  * all parts itself.
  */
 final class PoolForkJoin implements ForkJoin {
+  /**
+   * The last parts mostly end within this, so the caller stays awake for it. On a virtual machine a
+   * core that goes idle may not be given back for milliseconds.
+   */
+  private static final long SPIN_NANOS = 500_000;
+
   private final int threads;
   private final Executor pool;
 
@@ -72,7 +78,11 @@ final class PoolForkJoin implements ForkJoin {
     }
 
     void join() {
-      if (parts > 0) {
+      long startNanos = System.nanoTime();
+      while (ended.get() < parts && System.nanoTime() - startNanos < SPIN_NANOS) {
+        Thread.onSpinWait();
+      }
+      if (ended.get() < parts) {
         over.acquireUninterruptibly();
       }
       Throwable thrown = failure.get();
