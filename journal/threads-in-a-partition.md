@@ -1,0 +1,3 @@
+# One key on all of a machine's cores
+
+A busy partition forks within one task of its loop, and keeps one state.
