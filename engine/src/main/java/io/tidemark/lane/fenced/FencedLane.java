@@ -153,6 +153,21 @@ final class FencedLane implements Lane {
   }
 
   @Override
+  public boolean isReadyToCount() {
+    return holders.awaitsActivation()
+        ? couldBegin() && rollbackCheck.hasProvenNew()
+        : leads() && log.frontierAt(committed()) > Micros.BEGINNING;
+  }
+
+  private boolean couldBegin() {
+    return id == host.self()
+        && recovery.votes()
+        && !reporter.hints(HolderReport.NO_TRUSTED_TIME)
+        && !shared.store().isStalled()
+        && holders.couldElectFirstLeader(timeouts.contactTimeoutMicros() + holders.delayMicros());
+  }
+
+  @Override
   public void onLead(Runnable listener) {
     leadListeners.add(listener);
   }
@@ -422,6 +437,9 @@ final class FencedLane implements Lane {
       discovery.noteLeader();
       leader.tick();
     }
+    if (holders.awaitsActivation() && couldBegin()) {
+      rollbackCheck.askAhead();
+    }
     settle();
     reporter.tick();
     warnIfStranded();
@@ -434,7 +452,8 @@ final class FencedLane implements Lane {
     if (isAheadOfLayout()) {
       return;
     }
-    if (!recovery.admitted() && discovery.givesUpFounding()) {
+    if (discovery.givesUpFounding()) {
+      become(new LaneRole.Starting(this));
       recovery.discoverAgain();
     }
     if (takesPart() || isHeld()) {
