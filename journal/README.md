@@ -51,7 +51,6 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [own-delay.md](own-delay.md) | How does a node tell its own network queue from a late server, and what does it do about it? |
 | [relay-backlog.md](relay-backlog.md) | How does an owner that is some seconds behind catch up without the lanes being read again? |
 | [changing-members.md](changing-members.md) | How do all nodes agree on who is a member, without a vote? |
-| [joining-lanes.md](joining-lanes.md) | When does a joining node's lane get its first leader? |
 | [changing-placement.md](changing-placement.md) | How do `survive`, the hubs and the regions change on a running cluster? |
 | [splitting-partitions.md](splitting-partitions.md) | How could a cluster that has grown compute on all its nodes, and why does it not yet? |
 | [finding-the-members.md](finding-the-members.md) | How does a process, a command or a client find its place in a cluster that changes? |

@@ -14,7 +14,7 @@ At first waiting was rejected, since dead holders could then never be removed. B
 A first try went by the blank copy alone, and was not kept. The node may have been declared gone meanwhile, or its disk may be old. The removed holders may then have had a leader, whose configuration would outrank the new one.
 So the node now asks every member again, and waits even for those that are away. A member that knows of a leader stops it, and no member listens to a node that it knows to be removed. That is more than a joining node with an empty disk asks for.
 
-**What remained.** Once the joining node had been admitted to its lane, the others might have had a leader without any lost disk. If they were lost after that, and before the node was active, the lane was still left without a quorum. Two ways round that were thought through, and not built:
+**What remains.** Once the joining node has been admitted to its lane, the others may have had a leader without any lost disk. If they are lost after that, and before the node is active, the lane is still left without a quorum. Status says to remove the node and add another. Two ways round that were thought through, and not built:
 
 - Found the lane again. The removed holders may have elected one of themselves, and given entries to a member that has not yet learnt of their removal. Only a forced change makes it drop those.
 - Force the lane without an operator's word. No event is at stake, but an `--accept-loss` that names the joining node picks another forcer, and two could force at once.
@@ -28,9 +28,5 @@ Two more were thought through later, and not built either:
 The record of an accepted loss does end such a lane safely, and needs to name no node. In simulation the node then joins, and no window is incomplete. The nodes could make that record by themselves.
 That was not chosen: all members stand still for a record, and if one dies meanwhile they wait for it or for an operator. A node that stays joining stops nothing.
 
-**A third fix** removes the case: [a joining node's lane has no leader](../joining-lanes.md), so it can always be founded again.
-
-**What remains.** The record of a loss may give a joining node's lane entries, and 0.3.0 gave it a leader. If most holders of such a lane die at once before the node is active, it stays joining, and their removal may wait as well. Remove the node, and add another.
-
-**Test.** `RemovedBeforeBirthTest.theRemovalOfBothWaitsUntilTheLaneHasMovedToOthers`. `aNodeThatHasLostBothJoinsAllTheSame`, `soDoesOneThatWasDownWhileBothWereRemoved` and `butOnlyOnceEveryMemberHasDeniedALeader` fail without the second fix, and `aNodeJoinsThoughTheLostHoldersMayHaveHadALeader` without the third.
-For what remains, `aNodeWhoseLaneRunsAlreadyCanBeRemovedOnceItHasLostBoth` shows the way out, and `aNodeWhoseLaneRunsAlreadyJoinsThoughItHasLostBoth` is expected to fail.
+**Test.** `RemovedBeforeBirthTest.theRemovalOfBothWaitsUntilTheLaneHasMovedToOthers`. `aNodeThatHasLostBothJoinsAllTheSame`, `soDoesOneThatWasDownWhileBothWereRemoved` and `butOnlyOnceEveryMemberHasDeniedALeader` fail without the second fix.
+For what remains, `aNodeThatHasLostBothCanBeRemoved` and `aNodeThatHasLostBothJoinsOnceTheirLossIsAccepted` show the ways out, and `aNodeThatHasLostBothSaysSo` the status. `aNodeJoinsThoughTheLostHoldersMayHaveHadALeader` is expected to fail.

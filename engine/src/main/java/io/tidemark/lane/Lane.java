@@ -32,12 +32,6 @@ public interface Lane {
   /** Whether {@link #append} may be called now. False while handing the lane over. */
   boolean leads();
 
-  /**
-   * For a joining home: whether finals could wait for this lane. It either runs here, or lacks only
-   * the activation to elect its first leader.
-   */
-  boolean isReadyToCount();
-
   /** Calls the listener when {@link #leads} turns true, so that it need not wait to look. */
   void onLead(Runnable listener);
 

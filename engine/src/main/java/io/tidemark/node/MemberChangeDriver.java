@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Finishes the changes that operators begin. It activates a joining node once its lane could run,
+ * Finishes the changes that operators begin. It activates a joining node once its lane runs,
  * retires a leaving node once its lane is closed and no copy depends on it any more, and ends a
  * move once every lane and partition has arrived.
  *
@@ -100,7 +100,7 @@ final class MemberChangeDriver {
   private void activate(int[] joining, Map<Integer, ReplicaStatus> reports) {
     List<Integer> running =
         IntStream.of(joining)
-            .filter(node -> reports.containsKey(node) && hasLaneReady(node, reports.get(node)))
+            .filter(node -> reports.containsKey(node) && runsOwnLane(node, reports.get(node)))
             .boxed()
             .toList();
     roundsWithoutNewJoiner = running.size() > joinersRunning ? 0 : roundsWithoutNewJoiner + 1;
@@ -112,8 +112,11 @@ final class MemberChangeDriver {
     }
   }
 
-  private static boolean hasLaneReady(int node, ReplicaStatus report) {
-    return report.lanes().stream().anyMatch(copy -> copy.lane() == node && copy.isReadyToCount());
+  private static boolean runsOwnLane(int node, ReplicaStatus report) {
+    return report.lanes().stream()
+        .anyMatch(
+            copy ->
+                copy.lane() == node && copy.leads() && copy.frontierMicros() > Micros.BEGINNING);
   }
 
   /**
@@ -153,8 +156,8 @@ final class MemberChangeDriver {
   }
 
   /**
-   * A joining node may be activated at any moment, and its lane then needs most of its voters to
-   * move to others. A node that is away can't help with that, and is not waited for.
+   * A joining node's lane has no events, but it still needs most of its voters to move to others. A
+   * node that is away can't help with that, and is not waited for.
    */
   private boolean mayNeedLeavingHolders(
       Layout layout, int joiner, Map<Integer, ReplicaStatus> reports) {

@@ -44,7 +44,6 @@ public record ReplicaStatus(
       int lane,
       boolean votes,
       boolean leads,
-      boolean isReadyToCount,
       List<Integer> holders,
       long committed,
       long frontierMicros,
@@ -54,7 +53,6 @@ public record ReplicaStatus(
           lane.id(),
           nodeIsAtWork && lane.caughtUp(),
           lane.leads(),
-          lane.isReadyToCount(),
           IntList.of(lane.holders()),
           lane.committed(),
           lane.newest().frontier(),
@@ -66,7 +64,6 @@ public record ReplicaStatus(
           in.natural(),
           in.bool(),
           in.bool(),
-          in.bool(),
           in.list(WireReader::natural),
           in.varint(),
           in.int64(),
@@ -74,8 +71,7 @@ public record ReplicaStatus(
     }
 
     void writeTo(WireWriter out) {
-      out.varint(lane).bool(votes).bool(leads).bool(isReadyToCount);
-      out.list(holders, (to, node) -> to.varint(node));
+      out.varint(lane).bool(votes).bool(leads).list(holders, (to, node) -> to.varint(node));
       out.varint(committed).int64(frontierMicros).int64(reachMicros);
     }
   }

@@ -115,7 +115,7 @@ class RedundancyTest {
             0,
             List.of(
                 new ReplicaStatus.HeldLane(
-                    0, false, false, false, IntStream.of(holders).boxed().toList(), 9, 0, 0)),
+                    0, false, false, IntStream.of(holders).boxed().toList(), 9, 0, 0)),
             List.of(),
             List.of(),
             List.of(),
@@ -152,7 +152,7 @@ class RedundancyTest {
     List<Integer> holders = IntStream.of(layout.holders(0)).boxed().toList();
     String stall = "The lane of " + layout.cluster().name(0) + " has no majority.";
     for (long frontier : List.of(9L, Micros.NEVER)) {
-      var copy = new ReplicaStatus.HeldLane(0, true, false, false, holders, 9, frontier, 0);
+      var copy = new ReplicaStatus.HeldLane(0, true, false, holders, 9, frontier, 0);
       var copies =
           new ReplicaStatus(
               1, 1, List.of(copy), List.of(), List.of(), List.of(), true, Holdings.NONE);
@@ -199,7 +199,6 @@ class RedundancyTest {
                     new ReplicaStatus.HeldLane(
                         lane,
                         true,
-                        false,
                         false,
                         IntStream.of(layout.holders(lane, available)).boxed().toList(),
                         0,

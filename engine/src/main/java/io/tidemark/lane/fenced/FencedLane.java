@@ -153,21 +153,6 @@ final class FencedLane implements Lane {
   }
 
   @Override
-  public boolean isReadyToCount() {
-    return holders.awaitsActivation()
-        ? couldBegin() && rollbackCheck.hasProvenNew()
-        : leads() && log.frontierAt(committed()) > Micros.BEGINNING;
-  }
-
-  private boolean couldBegin() {
-    return id == host.self()
-        && recovery.votes()
-        && !reporter.hints(HolderReport.NO_TRUSTED_TIME)
-        && !shared.store().isStalled()
-        && holders.couldElectFirstLeader(timeouts.contactTimeoutMicros() + holders.delayMicros());
-  }
-
-  @Override
   public void onLead(Runnable listener) {
     leadListeners.add(listener);
   }
@@ -437,9 +422,6 @@ final class FencedLane implements Lane {
       discovery.noteLeader();
       leader.tick();
     }
-    if (holders.awaitsActivation() && couldBegin()) {
-      rollbackCheck.askAhead();
-    }
     settle();
     reporter.tick();
     warnIfStranded();
@@ -452,8 +434,7 @@ final class FencedLane implements Lane {
     if (isAheadOfLayout()) {
       return;
     }
-    if (discovery.givesUpFounding()) {
-      become(new LaneRole.Starting(this));
+    if (!recovery.admitted() && discovery.givesUpFounding()) {
       recovery.discoverAgain();
     }
     if (takesPart() || isHeld()) {

@@ -56,10 +56,10 @@ final class HolderDiscovery {
   }
 
   /**
-   * Whether a joining home has just found that its lane has had no leader, and can get none: most
-   * voters have been removed, and a first leader knows of that, since it knows of the activation.
+   * Whether a joining home has just found that its lane has had no leader, and can get none: a
+   * first leader needs the home's report that it is not blank, and most voters have been removed.
    * The caller must forget all replies. The home then founds the lane again once every member has
-   * denied a later founding, since its own disk may be old.
+   * denied a leader, since its own disk may be old. Removed nodes are not listened to.
    */
   boolean givesUpFounding() {
     boolean isNews = !holders.configuration().equals(givenUp) && hasFoundedInVain();
@@ -72,6 +72,7 @@ final class HolderDiscovery {
   private boolean hasFoundedInVain() {
     return holders.self == holders.lane
         && host.layout().state(holders.lane) == MemberState.JOINING
+        && holders.replica.state().blank()
         && !holders.hasLived()
         && hasLostMostToRemovals();
   }

@@ -56,9 +56,6 @@ record HolderReport(
   /** Its disk has no room for entries that were committed without it, so it skips them all. */
   static final int OUT_OF_ROOM = 2048;
 
-  /** Of a joining home: its {@link EvidencePoll} has shown that the lane has never run. */
-  static final int LANE_IS_NEW = 4096;
-
   /** Flags that can wait for the next report that is sent anyway. */
   private static final int QUIET = GAP | RESPONSIVE | NO_TRUSTED_TIME | DEFERS;
 

@@ -46,7 +46,6 @@ final class HolderReporter {
     LogPosition floor = lane.recovery.floor();
     int flags =
         (saved.term() == replica.log.term() && replica.hasGap() ? HolderReport.GAP : 0)
-            | (lane.rollbackCheck.hasProvenNew() ? HolderReport.LANE_IS_NEW : 0)
             | (saved.blank() ? HolderReport.BLANK : 0)
             | (lane.recovery.isSetAside(floor) ? HolderReport.SET_ASIDE : 0)
             | (lane.shared.store().diskFull() ? HolderReport.DISK_FULL : 0)

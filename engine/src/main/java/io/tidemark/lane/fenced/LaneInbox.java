@@ -158,9 +158,6 @@ final class LaneInbox {
     }
     lane.timeouts.heardReport(from.node, from.node == holders.ownerOf(log.term()));
     lane.reporter.onReport(from.node, report);
-    if (report.is(HolderReport.LANE_IS_NEW)) {
-      lane.rollbackCheck.noteProvenNew();
-    }
     if (greeting && report.is(HolderReport.BLANK)) {
       lane.shared.store().noteFirstEnd(id, from.node, report.end().number());
     }

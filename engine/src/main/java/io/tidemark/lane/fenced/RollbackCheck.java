@@ -40,9 +40,6 @@ final class RollbackCheck {
   /** Once the lane has stopped, this asks every member for its trail. */
   private Optional<EvidencePoll> trailPoll = Optional.empty();
 
-  /** The voters' processes when the lane had surely never run. Their disks can't have gone back. */
-  private List<Incarnation> votersWhenNew = List.of();
-
   RollbackCheck(FencedLane lane) {
     this.lane = lane;
     log = lane.replica.log;
@@ -175,45 +172,19 @@ final class RollbackCheck {
     poll = Optional.empty();
   }
 
-  /** For a joining home, so that finals will not wait for the poll of its first election. */
-  void askAhead() {
-    hasHeardAll();
-  }
-
-  /** Whether that poll is over, and nobody knows of an entry. */
-  boolean hasProvenNew() {
-    return lane.holders.awaitsActivation() && isAnswered() && !lacksSomething();
-  }
-
-  /** Takes the home's word for that. It may die before its election, and answer no other's poll. */
-  void noteProvenNew() {
-    if (!lane.holders.configuration().hasRun()) {
-      votersWhenNew = voters();
-    }
-  }
-
-  private boolean isAnswered() {
-    return poll.filter(open -> open.voters.equals(voters()))
-        .filter(open -> open.awaited().findAny().isEmpty() && !open.awaitsStore())
-        .isPresent();
-  }
-
-  private List<Incarnation> voters() {
-    return lane.holders.configuration().voters().stream()
-        .map(lane.replica.membership()::incarnationOf)
-        .toList();
-  }
-
   /** Asks those that have not answered. */
   private boolean hasHeardAll() {
-    List<Incarnation> voters = voters();
+    List<Incarnation> voters =
+        lane.holders.configuration().voters().stream()
+            .map(lane.replica.membership()::incarnationOf)
+            .toList();
     if (poll.filter(open -> open.voters.equals(voters)).isEmpty()) {
       poll =
           Optional.of(new EvidencePoll(lane.shared, lane.holders, voters, this::noteFinalsBefore));
       noteFinalsBefore(lane.shared.archivedBeforeMicros().getAsLong());
     }
     poll.get().ask();
-    return isAnswered();
+    return poll.get().awaited().findAny().isEmpty() && !poll.get().awaitsStore();
   }
 
   /** Whom the frontier waits for, in words for an operator. */
@@ -237,13 +208,12 @@ final class RollbackCheck {
   boolean mayHaveGoneBack() {
     LaneHolders holders = lane.holders;
     return holders
-            .configuration()
-            .isQuorum(
-                node ->
-                    node == holders.self
-                        ? !lane.caughtUp()
-                        : !holders.peer(node).current().isCaughtUp())
-        && !voters().equals(votersWhenNew);
+        .configuration()
+        .isQuorum(
+            node ->
+                node == holders.self
+                    ? !lane.caughtUp()
+                    : !holders.peer(node).current().isCaughtUp());
   }
 
   /** Whether the whole log lacks a committed entry, or a frontier that a final has needed. */

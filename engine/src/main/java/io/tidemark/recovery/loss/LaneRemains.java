@@ -300,11 +300,9 @@ public final class LaneRemains {
 
   /**
    * If all of a lane's voters are lost, the newest configuration that is left may be an old one.
-   * But a node that has only just been activated rightly has no entry in its lane.
    */
   private boolean hasNothing(int node) {
-    boolean mayBeNew = lane >= layout.founding().size() && !copy(node).blank();
-    return heard.contains(node) ? copy(node).last().number() == 0 && !mayBeNew : isGone(node);
+    return heard.contains(node) ? copy(node).last().number() == 0 : isGone(node);
   }
 
   /**

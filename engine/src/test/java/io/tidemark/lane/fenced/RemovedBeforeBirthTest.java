@@ -13,7 +13,6 @@ import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import io.tidemark.wire.WireReader;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,103 +54,12 @@ class RemovedBeforeBirthTest {
     awaitWholeNodesAndFinals();
   }
 
-  /** Nothing but the surveys is missing, by which it would be activated. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aNodeThatWasReadyJoinsThoughBothAreLost(boolean isPausedMeanwhile) {
-    List<Integer> holders = foundLane(2, report -> true);
-    withholdActivation();
-    world.runFor(5 * SECOND);
-    if (isPausedMeanwhile) {
-      world.machine(JOINER).pause();
-    }
-    kill(holders);
-    world.network().heal();
-    remove(holders);
-
-    world.machine(JOINER).resume();
-
-    await(() -> world.layout().state(JOINER) == MemberState.ACTIVE);
-    awaitWholeNodesAndFinals();
-  }
-
   @Test
-  void theLaneHasNoLeaderUntilItsNodeIsActive() {
-    foundLane(2, report -> true);
-    withholdActivation();
+  void aNodeThatHasLostBothSaysSo() {
+    loseBothHoldersOnceTheyCouldElect();
+    world.runFor(30 * SECOND);
 
-    world.runFor(20 * SECOND);
-
-    assertThat(nodes[JOINER].lanes().get(JOINER).isReadyToCount()).isTrue();
-    assertThat(nodes).noneMatch(node -> node.lanes().stored(JOINER).term() > 0);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void noFinalWaitsIfAHolderDiesAtTheActivation(int seat) {
-    foundLane(2, report -> true);
-    world.network().heal();
-
-    assertThat(frontierMovesOnWithout(world.layout().holders(JOINER)[seat], SECOND)).isTrue();
-  }
-
-  @Test
-  void theOthersElectThoughTheyLastHeardThatTheDeadHomeWasBlank() {
-    foundLane(2, report -> true);
-    world.network().heal();
-    world
-        .network()
-        .drop(
-            (from, to, message) ->
-                from == JOINER && isReport(message, report -> !report.is(HolderReport.BLANK)));
-
-    assertThat(frontierMovesOnWithout(JOINER, 10 * SECOND)).isTrue();
-  }
-
-  @Test
-  void anActiveLaneThatAwaitsItsFirstLeaderIsNoLoss() {
-    foundLane(2, report -> true);
-    world.network().heal();
-    world.network().drop((from, to, message) -> isReport(message, report -> report.term() > 0));
-    await(() -> world.layout().state(JOINER) == MemberState.ACTIVE);
-    world.runFor(SECOND);
-    List<DiskLoss> judged = new ArrayList<>();
-
-    nodes[0].considerGone(Set.of(), DiskLoss.Declaration.DRY_RUN, true, judged::add);
-
-    await(() -> !judged.isEmpty());
-    assertThat(nodes[JOINER].lanes().get(JOINER).last()).isZero();
-    assertThat(judged.get(0).needsRecord()).isFalse();
-  }
-
-  /** Kills that node at the activation. The time runs from when the new lane is counted. */
-  private boolean frontierMovesOnWithout(int dying, long withinMicros) {
-    assertThat(world.runUntil(() -> world.layout().state(JOINER) == MemberState.ACTIVE, 9 * SECOND))
-        .isTrue();
-    world.machine(dying).kill();
-    Node reader = nodes[dying == 0 ? 1 : 0];
-    long countedMicros = world.layout().countedFrom(JOINER);
-    world.runFor(countedMicros + withinMicros - world.nowMicros());
-    return reader.status().frontier() > countedMicros;
-  }
-
-  /** The record of a loss gives the lane entries, and with them a leader. */
-  @Test
-  void aNodeWhoseLaneRunsAlreadyCanBeRemovedOnceItHasLostBoth() {
-    loseBothHoldersOfALaneThatRuns();
-
-    remove(List.of(JOINER));
-    await(() -> world.layout().nodes(MemberState.LEAVING).length == 0);
-    awaitWholeNodesAndFinals();
-  }
-
-  @Test
-  void aNodeWhoseLaneRunsAlreadyJoinsThoughItHasLostBoth() {
-    loseBothHoldersOfALaneThatRuns();
-
-    KnownBug.expectFailure(
-        "joiner-loses-most-holders",
-        () -> assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.ACTIVE));
+    assertThat(nodes[JOINER].status().toString()).contains("Remove this node, and add another.");
   }
 
   @ParameterizedTest
@@ -229,8 +137,9 @@ class RemovedBeforeBirthTest {
     loseBothHoldersOnceTheyCouldElect();
     world.runFor(60 * SECOND);
 
-    assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.ACTIVE);
-    awaitWholeNodesAndFinals();
+    KnownBug.expectFailure(
+        "joiner-loses-most-holders",
+        () -> assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.ACTIVE));
   }
 
   @ParameterizedTest
@@ -238,81 +147,40 @@ class RemovedBeforeBirthTest {
   void aNodeThatHasLostBothJoinsOnceTheirLossIsAccepted(boolean isBlank) {
     lose(foundLane(2, report -> isBlank || report.is(HolderReport.VOTES)));
 
-    acceptLossUntil(Set.of(), () -> world.layout().state(JOINER) == MemberState.ACTIVE);
-    awaitWholeNodesAndFinals();
-    assertThat(nodes[JOINER].lossRecords().incomplete().anywhere().pairs().isEmpty()).isTrue();
-  }
-
-  private void acceptLossUntil(Set<Integer> named, BooleanSupplier done) {
     await(
         () -> {
           for (int node : world.layout().members()) {
-            if (world.machine(node).isUp()) {
-              world
-                  .machine(node)
-                  .host()
-                  .loop()
-                  .execute(
-                      () ->
-                          nodes[node].considerGone(
-                              named, DiskLoss.Declaration.ACCEPT_LOSS, true, loss -> {}));
-            }
+            world
+                .machine(node)
+                .host()
+                .loop()
+                .execute(
+                    () ->
+                        nodes[node].considerGone(
+                            Set.of(), DiskLoss.Declaration.ACCEPT_LOSS, true, loss -> {}));
           }
-          return done.getAsBoolean();
+          return world.layout().state(JOINER) == MemberState.ACTIVE;
         });
-  }
-
-  private void withholdActivation() {
-    world.network().heal();
-    world
-        .network()
-        .drop((from, to, message) -> from == JOINER && message[0] == MessageTopic.SURVEY.code());
-  }
-
-  private void loseBothHoldersOfALaneThatRuns() {
-    List<Integer> holders = foundLaneWithoutReportsOf(2);
-    kill(holders);
-    acceptLossUntil(Set.copyOf(holders), () -> !nodes[JOINER].lossRecords().agreed().isEmpty());
-    withholdActivation();
-    for (int node : holders) {
-      world.machine(node).disk().wipe();
-      world.machine(node).start();
-    }
-    world.runFor(60 * SECOND);
-    assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.JOINING);
-    assertThat(nodes[JOINER].lanes().get(JOINER).committed()).isPositive();
-
-    world
-        .network()
-        .drop((from, to, message) -> holders.contains(from) && isReport(message, report -> true));
-    kill(holders);
-    world.network().heal();
-    propose(new MemberChange.Leave(holders));
-    world.runFor(60 * SECOND);
+    awaitWholeNodesAndFinals();
+    assertThat(nodes[JOINER].lossRecords().incomplete().anywhere().pairs().isEmpty()).isTrue();
   }
 
   private void loseBothHolders() {
     lose(foundLaneWithoutReportsOf(2));
   }
 
-  /**
-   * The joining node is admitted, and says so. For all that it knows, the two are ready to vote.
-   */
+  /** The joining node is admitted, and says so. For all that it knows, the two have then voted. */
   private void loseBothHoldersOnceTheyCouldElect() {
     lose(foundLane(2, report -> report.is(HolderReport.VOTES)));
   }
 
-  private void lose(List<Integer> holders) {
-    kill(holders);
-    remove(holders);
-  }
-
   /** They die one after the other, so that the other lanes go on. */
-  private void kill(List<Integer> holders) {
+  private void lose(List<Integer> holders) {
     for (int node : holders) {
       world.machine(node).kill();
       world.runFor(15 * SECOND);
     }
+    remove(holders);
   }
 
   /** They answer hellos, so the lane is founded with them, but their reports never arrive. */

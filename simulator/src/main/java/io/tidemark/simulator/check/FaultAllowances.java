@@ -2,11 +2,13 @@ package io.tidemark.simulator.check;
 
 import io.tidemark.host.Counter;
 import io.tidemark.query.Answer;
+import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.time.Micros;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** What the faults have done that a promise's own wording makes allowance for. */
@@ -19,6 +21,7 @@ public final class FaultAllowances {
   }
 
   private final Map<Integer, Object> damage = new HashMap<>();
+  private final Map<Integer, SimulatedDisk> destroyedDisks = new HashMap<>();
   private final BitSet notYetWhole = new BitSet();
   private final BitSet everDamaged = new BitSet();
   private final BitSet copied = new BitSet();
@@ -102,6 +105,15 @@ public final class FaultAllowances {
    */
   public boolean countsAsLost(int node) {
     return notYetWhole.get(node) || isCorrupt(node);
+  }
+
+  /** Notes what a removed node's disk has synced, just before an operator destroys it. */
+  public void destroying(int node, SimulatedDisk disk) {
+    destroyedDisks.put(node, disk.snapshot());
+  }
+
+  Optional<SimulatedDisk> diskBeforeDestruction(int node) {
+    return Optional.ofNullable(destroyedDisks.get(node));
   }
 
   /** The node's next start will find that its folder is a copy. */

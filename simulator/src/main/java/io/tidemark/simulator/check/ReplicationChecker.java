@@ -239,7 +239,7 @@ public final class ReplicationChecker {
     for (int number = first; number <= history.lastCommitted(); number++) {
       for (int voter : history.votersOf(number)) {
         synced.computeIfAbsent(
-            world.machine(voter).disk(), disk -> disk.snapshot(SyncedJournal.filesOf(lane)));
+            diskOfVoter(lane, voter), disk -> disk.snapshot(SyncedJournal.filesOf(lane)));
       }
       syncedAtCommit.put(new EntryId(lane, number), synced);
     }
@@ -276,7 +276,7 @@ public final class ReplicationChecker {
    * An entry may have moved to a chunk by now, and is then read back from a copy of the synced
    * files. One that {@code keep} has removed must have been in those files when it was committed.
    */
-  private void requireSynced(int lane, long number, LaneEntry entry) {
+  void requireSynced(int lane, long number, LaneEntry entry) {
     requireSynced(lane, number, entry, histories.get(lane).votersOf(number));
   }
 
@@ -287,7 +287,7 @@ public final class ReplicationChecker {
         voters,
         // During a change, five voters or more need three as well, for a majority of both halves.
         voters.length >= 5 ? 3 : leastMajority,
-        voter -> world.machine(voter).disk(),
+        voter -> diskOfVoter(lane, voter),
         List.of(
             disk -> disk.hasSyncedLately(entry.bytes(), JUST_NOW_BYTES),
             disk -> disk.hasSyncedLately(entry.bytes(), LATELY_BYTES),
@@ -371,6 +371,17 @@ public final class ReplicationChecker {
       }
     }
     return stored;
+  }
+
+  /**
+   * A node that is still joining is removed at once, since its lane has saved no event. A holder
+   * that has not heard of that may still commit what the node had synced. So in such a lane, and in
+   * no other, a destroyed disk counts with what it had synced.
+   */
+  private SimulatedDisk diskOfVoter(int lane, int voter) {
+    boolean isAbandoned = world.layout().holders(lane).length == 0;
+    SimulatedDisk present = world.machine(voter).disk();
+    return isAbandoned ? allowances.diskBeforeDestruction(voter).orElse(present) : present;
   }
 
   private SyncedJournal journal(SimulatedDisk disk) {

@@ -131,6 +131,7 @@ public final class MemberOperators {
 
   private void destroy(SimulatedMachine machine) {
     LOG.info("Node {} is removed, and its disk is destroyed", machine.node());
+    simulatedCluster.allowances().destroying(machine.node(), machine.disk());
     power.stop(SimulatedMachine::crash, machine.node());
     machine.disk().wipe();
   }
