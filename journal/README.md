@@ -42,6 +42,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [forwarding.md](forwarding.md) | How does every message go round a broken link, without a storm when a region is lost? |
 | [broken-links.md](broken-links.md) | How does a lane start across a broken link, or while a holder is away? |
 | [changing-holders.md](changing-holders.md) | How does a lane replace a holder, and silence a process that was replaced? What does its model show? |
+| [joining-lanes.md](joining-lanes.md) | Can a joining node outlive the loss of most of its holders? |
 | [five-holders.md](five-holders.md) | How do five holders commit as soon as three, start without one, and outlive two? |
 | [never-shrink-a-quorum.md](never-shrink-a-quorum.md) | How could an old configuration come back to life, and what stops it? |
 | [shorter-takeovers.md](shorter-takeovers.md) | How can a failure be acted on sooner, without more false alarms? |

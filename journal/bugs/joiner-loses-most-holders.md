@@ -28,5 +28,7 @@ Two more were thought through later, and not built either:
 The record of an accepted loss does end such a lane safely, and needs to name no node. In simulation the node then joins, and no window is incomplete. The nodes could make that record by themselves.
 That was not chosen: all members stand still for a record, and if one dies meanwhile they wait for it or for an operator. A node that stays joining stops nothing.
 
+[Electing nobody until the node is active](../joining-lanes.md) was built, and taken back.
+
 **Test.** `RemovedBeforeBirthTest.theRemovalOfBothWaitsUntilTheLaneHasMovedToOthers`. `aNodeThatHasLostBothJoinsAllTheSame`, `soDoesOneThatWasDownWhileBothWereRemoved` and `butOnlyOnceEveryMemberHasDeniedALeader` fail without the second fix.
 For what remains, `aNodeThatHasLostBothCanBeRemoved` and `aNodeThatHasLostBothJoinsOnceTheirLossIsAccepted` show the ways out, and `aNodeThatHasLostBothSaysSo` the status. `aNodeJoinsThoughTheLostHoldersMayHaveHadALeader` is expected to fail.
