@@ -7,83 +7,132 @@
 flood     A third of the capacity rises to three times it, for 20 s. Nodes must save 90% of the capacity meanwhile,
           no window may take over 1 s, and nothing may be refused from 5 s after the clients' backlog has gone.
 merchant  One merchant sends twice its capacity, beside others who send a quarter of it. Those must get no refusal,
-          and their receipts may take 50 ms longer at p99 than in a control without that merchant.
+          and their receipts and other partitions' totals may take 50 ms longer at p99 than in a control.
 
-Other flags go to `tidemark bench`, in the place of --wan. It prints what the nodes saved and refused in each second,
+Other flags go to `tidemark bench`, in the place of --wan. It prints what the nodes did in every two seconds,
 and exits with 1 if a bar is missed or an answer is wrong. Events that the clients shed are expected.
 """
 
 import argparse
+import contextlib
 import json
+import os
 import re
 import subprocess
 import sys
 import tempfile
 import time
 import urllib.request
+from collections import Counter
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
 sys.dont_write_bytecode = True
 from summary import WRONG_ANSWERS, Report  # noqa: E402
 
-RISE_S, FALL_S, END_S = 30, 50, 95
-SAVED = re.compile(r"^tidemark_events_saved_total\S* (\S+)", re.MULTILINE)
-REFUSED = re.compile(r'^tidemark_events_refused_total\S*"overloaded"\S* (\S+)', re.MULTILINE)
+METRIC = re.compile(r'^tidemark_(\w+)(\{\S*"overloaded"\S*\})?\S* (\S+)', re.MULTILINE)
+SAVED, REFUSED, LAG = "events_saved_total", "overloaded", "frontier_lag_seconds"
+# The rows of the table: a name, a counter, and what its rise in a second is divided by.
+ROWS = [
+    ("saved, 1000/s", SAVED, 1e3),
+    ("refused", REFUSED, 1e3),
+    ("of those, steered", "events_throttled_total", 1e3),
+    ("nodes, 0.1 cores", "nodes", 0.1),
+    ("generator", "generator", 0.1),
+    ("stand-ins asked/s", "feed_failovers_total", 1),
+]
 
 
 class Sample(NamedTuple):
-    """All nodes' counters, so long after the first event was saved."""
+    """The sums of all nodes' metrics, so long after the first event was saved."""
 
     second: float
-    saved: float
-    refused: float
+    sums: Counter[str]
+    lag_ms: float
 
 
-def workload(nodes: int, rate: list[list[float]], **changes: object) -> dict[str, Any]:
+def workload(options: argparse.Namespace, rate: list[list[float]], **changes: object) -> dict[str, Any]:
     base: dict[str, Any] = json.loads(Path("workloads/everyday.json").read_text())
-    return base | {"nodes": nodes, "rate": rate, "late_share": 0, "warmup_seconds": RISE_S - 5} | changes
+    return base | {"nodes": options.nodes, "rate": rate, "warmup_seconds": options.rise - 3} | changes
 
 
-def counters(port: int, nodes: int) -> tuple[float, float]:
-    saved = refused = 0.0
-    for node in range(nodes):
-        with urllib.request.urlopen(f"http://127.0.0.1:{port + node}/metrics", timeout=5) as reply:
-            text = reply.read().decode()
-        saved += sum(map(float, SAVED.findall(text)))
-        refused += sum(map(float, REFUSED.findall(text)))
-    return saved, refused
+def cpu_ticks(process: int | str) -> int:
+    return sum(map(int, Path(f"/proc/{process}/stat").read_text().rsplit(")")[-1].split()[11:13]))
+
+
+def measure(options: argparse.Namespace, bench: int) -> tuple[Counter[str], float]:
+    sums: Counter[str] = Counter()
+    lag = 0.0
+    for node in range(options.nodes):
+        with urllib.request.urlopen(f"http://127.0.0.1:{options.port + node}/metrics", timeout=5) as reply:
+            for name, overloaded, value in METRIC.findall(reply.read().decode()):
+                if name == LAG:
+                    lag = max(lag, float(value))
+                elif name.endswith("_total"):
+                    sums[REFUSED if overloaded else name] += int(float(value))
+    children = [pid for file in Path(f"/proc/{bench}/task").glob("*/children") for pid in file.read_text().split()]
+    sums["nodes"], sums["generator"] = sum(map(cpu_ticks, children)), cpu_ticks(bench)
+    return sums, 1000 * lag
+
+
+def pin(process: int | str, cpus: set[int]) -> None:
+    for task in Path(f"/proc/{process}/task").glob("*"):
+        with contextlib.suppress(OSError):
+            os.sched_setaffinity(int(task.name), cpus)
+
+
+def watch(options: argparse.Namespace, bench: subprocess.Popen[bytes]) -> list[Sample]:
+    """The generator has its own cores from the first saved event until the nodes stop."""
+    samples: list[Sample] = []
+    cpus = sorted(os.sched_getaffinity(0))
+    began = None
+    while bench.poll() is None:
+        time.sleep(1 - (time.monotonic() - began) % 1 if began else 0.2)
+        try:
+            sums, lag_ms = measure(options, bench.pid)
+        except OSError as error:
+            if isinstance(getattr(error, "reason", None), ConnectionRefusedError):
+                pin(bench.pid, set(cpus))
+            continue
+        if sums[SAVED] > 0:
+            if not began and options.generator_cores:
+                for file in Path(f"/proc/{bench.pid}/task").glob("*/children"):
+                    for child in file.read_text().split():
+                        pin(child, set(cpus[: -options.generator_cores]))
+                pin(bench.pid, set(cpus[-options.generator_cores :]))
+            began = began or time.monotonic()
+            samples.append(Sample(time.monotonic() - began, sums, lag_ms))
+    return samples
 
 
 def run(options: argparse.Namespace, load: dict[str, Any]) -> tuple[Report, list[Sample]]:
-    samples: list[Sample] = []
     with tempfile.TemporaryDirectory() as folder:
         file, out = Path(folder, "workload.json"), Path(folder, "report.json")
         file.write_text(json.dumps(load))
-        command = [options.tidemark, "bench", str(file), "--port", str(options.port), *options.flags]
+        command = [options.tidemark, "bench", str(file), "--dir", folder, "--port", str(options.port), *options.flags]
         with out.open("w") as report, subprocess.Popen(command, stdout=report) as bench:
-            began = None
-            while bench.poll() is None:
-                time.sleep(1)
-                try:
-                    saved, refused = counters(options.port, options.nodes)
-                except OSError:
-                    continue
-                if saved > 0:
-                    began = began or time.monotonic()
-                    samples.append(Sample(time.monotonic() - began, saved, refused))
+            samples = watch(options, bench)
         lines = out.read_text().splitlines()
     if not lines or not samples:
         sys.exit("bench gave no report.")
-    for before, after in zip(samples, samples[1:], strict=False):
-        refused = (after.refused - before.refused) / (after.second - before.second)
-        print(f"{after.second:5.1f} s  saved {rate(before, after):9.0f}/s  refused {refused:9.0f}/s")
     print(lines[-1])
+    print_table([sample for sample in samples if sample.second > options.rise - 4.5][::2])
     return json.loads(lines[-1]), samples
 
 
-def rate(before: Sample, after: Sample) -> float:
-    return (after.saved - before.saved) / (after.second - before.second)
+def print_table(samples: list[Sample]) -> None:
+    rows = {"second": [sample.second for sample in samples[1:]]}
+    for name, counter, unit in ROWS:
+        divisor = unit * (os.sysconf("SC_CLK_TCK") if counter in ("nodes", "generator") else 1)
+        rows[name] = [rate(before, after, counter) / divisor for before, after in pairwise(samples)]
+    rows["frontier's lag, ms"] = [sample.lag_ms for sample in samples[1:]]
+    for name, values in rows.items():
+        print(f"{name:18}", *(f"{value:4.0f}" for value in values))
+
+
+def rate(before: Sample, after: Sample, counter: str = SAVED) -> float:
+    return (after.sums[counter] - before.sums[counter]) / (after.second - before.second)
 
 
 def at(samples: list[Sample], second: float) -> Sample:
@@ -95,37 +144,41 @@ def is_right(report: Report) -> bool:
 
 
 def flood(options: argparse.Namespace) -> dict[str, bool]:
+    rise, fall, end = options.rise, options.rise + options.length, options.rise + options.length + options.after
     usual, most = options.capacity // 3, 3 * options.capacity
-    rates = [[0, usual // 10], [15, usual], [RISE_S, usual], [RISE_S + 1, most], [FALL_S, most], [FALL_S + 1, usual]]
-    report, samples = run(options, workload(options.nodes, rates, name="flood", seconds=END_S))
-    saved = rate(at(samples, RISE_S + 1), at(samples, FALL_S - 1))
+    rates = [[0, usual // 10], [rise / 2, usual], [rise, usual], [rise + 1, most], [fall, most], [fall + 1, usual]]
+    report, samples = run(options, workload(options, rates, name="flood", seconds=end))
+    saved = rate(at(samples, rise + 1), at(samples, fall - 1))
     slowest = max(report[stage]["max"] for stage in ["totals_final_ms", "pairs_final_ms"])
-    steps = list(zip(samples, samples[1:], strict=False))
-    gone = max(after.second for before, after in steps if after.second <= FALL_S or rate(before, after) > 1.5 * usual)
-    late = samples[-1].refused - at(samples, gone + 5).refused
+    steps = list(pairwise(samples))
+    gone = max(after.second for before, after in steps if after.second <= fall or rate(before, after) > 1.5 * usual)
+    late = samples[-1].sums[REFUSED] - at(samples, gone + 5).sums[REFUSED]
     return {
         "every answer is right": is_right(report),
         f"saved {saved:.0f} a second, {saved / options.capacity:.0%} of the capacity": saved >= 0.9 * options.capacity,
         f"the slowest window took {slowest:.0f} ms": slowest <= 1000,
         f"the backlog had gone at {gone:.0f} s, and {late:.0f} were refused from 5 s later": late == 0
-        and gone + 5 < END_S,
+        and gone + 5 < end,
     }
 
 
 def merchant(options: argparse.Namespace) -> dict[str, bool]:
+    rise, fall = options.rise, options.rise + options.length
     others, hot = options.capacity // 4, 2 * options.capacity
-    rates: list[list[float]] = [[0, others // 10], [15, others], [RISE_S, others]]
-    control, _ = run(options, workload(options.nodes, rates, name="no-busy-merchant", seconds=FALL_S))
-    rates += [[RISE_S + 0.01, others + hot]]
-    busy = [{"from": RISE_S, "to": FALL_S, "merchants": 1, "share": hot / (others + hot)}]
-    report, _ = run(options, workload(options.nodes, rates, name="busy-merchant", seconds=FALL_S, hot=busy))
+    rates: list[list[float]] = [[0, others // 10], [rise / 2, others], [rise, others]]
+    control, _ = run(options, workload(options, rates, name="no-busy-merchant", seconds=fall))
+    rates += [[rise + 0.01, others + hot]]
+    busy = [{"from": rise, "to": fall, "merchants": 1, "share": hot / (others + hot)}]
+    report, _ = run(options, workload(options, rates, name="busy-merchant", seconds=fall, hot=busy))
     refused, its_refused = (report[who].get("overloaded", 0) for who in ["other_refused", "hot_refused"])
     before, after = control["ack_ms"]["p99"], report["other_ack_ms"]["p99"]
+    calm, beside = control["totals_final_ms"]["p99"], report["partitions_without_hot_key"]["totals_final_ms"]["p99"]
     return {
         "every answer is right": is_right(control) and is_right(report),
         f"the merchant got {its_refused} refusals": its_refused > 0,
         f"the others got {refused}": refused == 0,
         f"their receipts took {after:.0f} ms at p99, against {before:.0f}": after <= before + 50,
+        f"other partitions' totals took {beside:.0f} ms at p99, against {calm:.0f}": beside <= calm + 50,
     }
 
 
@@ -134,6 +187,10 @@ def main() -> int:
     parser.add_argument("case", choices=["flood", "merchant"])
     parser.add_argument("--capacity", type=int, required=True, help="in events a second")
     parser.add_argument("--nodes", type=int, default=18)
+    parser.add_argument("--rise", type=int, default=30, help="the second at which the overload begins")
+    parser.add_argument("--length", type=int, default=20, help="of the overload, in seconds")
+    parser.add_argument("--after", type=int, default=45, help="how long the usual load goes on after a flood")
+    parser.add_argument("--generator-cores", type=int, default=0, help="so many are kept for it alone")
     parser.add_argument("--port", type=int, default=7400, help="the first of two for each node")
     parser.add_argument("--tidemark", default="./tidemark", help="another checkout's, for a control")
     options, flags = parser.parse_known_args()
