@@ -39,6 +39,7 @@ import io.tidemark.server.runtime.PipelineEvent;
 import io.tidemark.server.runtime.RetriableSetupException;
 import io.tidemark.server.runtime.SharedThreads;
 import io.tidemark.server.runtime.Sockets;
+import io.tidemark.server.runtime.ThreadShare;
 import io.tidemark.server.security.AccessLog;
 import io.tidemark.server.security.NodeCredentials;
 import io.tidemark.server.security.Tls;
@@ -134,6 +135,7 @@ final class RunningNode implements NodeContext {
         new PeerSetup(
             file, layout, self, thread, loop, threads.blocking(), tls, addresses, counters, halt);
     network = new PeerNetwork(setup);
+    network.shareSocketsWith(threads.socketLoops(), new ThreadShare());
     network.greetAs(identity::cluster, identity::losses);
     network.greetWarily(peer -> mayRunElsewhere.test(peer));
     layoutDescent = identity.descent();

@@ -8,6 +8,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
 import io.tidemark.host.ForkJoin;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -20,11 +21,15 @@ import java.util.concurrent.TimeUnit;
 
 /** The threads that all nodes of a process share. A thread starts when it is first needed. */
 public final class SharedThreads implements AutoCloseable {
+  private static final int CORES_PER_SOCKET_THREAD = 4;
+
   private final EventLoopGroup protocol;
   private final EventExecutorGroup owners;
   private final EventLoopGroup http;
   private final ExecutorService forks;
   private final ForkJoin forkJoin;
+  private final EventLoopGroup sockets;
+  private final List<EventLoop> socketLoops = new ArrayList<>();
   private final ExecutorService blocking = Executors.newCachedThreadPool(named("worker"));
   private final ScheduledExecutorService background =
       Executors.newSingleThreadScheduledExecutor(named("background"));
@@ -42,6 +47,16 @@ public final class SharedThreads implements AutoCloseable {
     http =
         new MultiThreadIoEventLoopGroup(
             Math.min(8, (cores + 1) / 2), named("http"), Sockets.ioHandlers());
+    int socketThreads =
+        cores < CORES_PER_SOCKET_THREAD * nodes
+            ? 0
+            : Math.min(4 * nodes, cores / CORES_PER_SOCKET_THREAD);
+    sockets =
+        new MultiThreadIoEventLoopGroup(
+            Math.max(1, socketThreads), named("socket"), Sockets.ioHandlers());
+    while (socketLoops.size() < socketThreads) {
+      socketLoops.add(sockets.next());
+    }
   }
 
   /** This process's part of the machine. */
@@ -62,6 +77,11 @@ public final class SharedThreads implements AutoCloseable {
     return forkJoin;
   }
 
+  /** For the connections that a full loop gives away. There are none without cores to spare. */
+  public List<EventLoop> socketLoops() {
+    return List.copyOf(socketLoops);
+  }
+
   public EventLoop nextHttpLoop() {
     return http.next();
   }
@@ -79,7 +99,7 @@ public final class SharedThreads implements AutoCloseable {
   @Override
   public void close() {
     background.shutdownNow();
-    for (EventExecutorGroup group : List.of(http, protocol, owners)) {
+    for (EventExecutorGroup group : List.of(http, sockets, protocol, owners)) {
       group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
     blocking.shutdown();

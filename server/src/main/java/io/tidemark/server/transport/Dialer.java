@@ -87,7 +87,10 @@ final class Dialer {
                 .addListener(
                     (ChannelFuture attempt) -> {
                       if (attempt.isSuccess()) {
-                        attempt.channel().closeFuture().addListener(closed -> allowance.left++);
+                        attempt
+                            .channel()
+                            .closeFuture()
+                            .addListener(closed -> setup.loop().execute(() -> allowance.left++));
                       } else {
                         setup.loop().execute(() -> allowance.left++);
                       }

@@ -1,6 +1,5 @@
 package io.tidemark.server.transport;
 
-import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +21,7 @@ final class LinkReader {
   /** Messages, and switches, that have come by the way whose turn it is not. */
   private final Queue<byte[]> waiting = new ArrayDeque<>(0);
 
-  private final List<Channel> paused = new ArrayList<>(0);
+  private final List<PeerSocket> paused = new ArrayList<>(0);
   private @Nullable StripedReader live;
   private @Nullable StripedReader bulk;
   private int bulkStream;
@@ -46,22 +45,22 @@ final class LinkReader {
     takeLive(frame, false);
   }
 
-  void takePiece(Piece piece, Channel from) {
+  void takePiece(Piece piece, PeerSocket from) {
     StripedReader reader = readerOf(piece.stream());
     if (reader == null) {
       return;
     }
     if (reader.take(piece)) {
       resume();
-    } else if (reader.heldBytes() > MAX_HELD_BYTES && from.config().isAutoRead()) {
+    } else if (reader.heldBytes() > MAX_HELD_BYTES && !from.isPaused()) {
       // Each connection's pieces are in order, so the missing one is not behind this one.
-      from.config().setAutoRead(false);
+      from.setPaused(true);
       paused.add(from);
     }
   }
 
   private void resume() {
-    paused.forEach(channel -> channel.config().setAutoRead(true));
+    paused.forEach(socket -> socket.setPaused(false));
     paused.clear();
   }
 

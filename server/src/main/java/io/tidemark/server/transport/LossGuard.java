@@ -45,7 +45,7 @@ final class LossGuard {
   LossGuard(PeerNetwork network, PeerConnection connection, Consumer<ByteBuf> reader) {
     this.network = network;
     this.connection = connection;
-    probe = new TailProbe(connection.channel(), connection::tcpState, this::sendProbe);
+    probe = new TailProbe(network::thread, connection::tcpState, this::sendProbe);
     merge = new StreamMerge(reader);
   }
 
@@ -112,7 +112,7 @@ final class LossGuard {
   }
 
   void close() {
-    attached.forEach(spare -> spare.channel().close());
+    attached.forEach(spare -> spare.socket().close());
   }
 
   private void sendProbe() {

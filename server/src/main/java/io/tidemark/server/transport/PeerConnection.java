@@ -40,6 +40,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   private final PeerNetwork network;
   private final Channel channel;
+  private final PeerSocket socket;
   private final boolean dialed;
   private final PeerFrameCodec frames = new PeerFrameCodec(PeerHello.MAX_BYTES);
   private final long number = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
@@ -76,6 +77,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   PeerConnection(PeerNetwork network, Channel channel, int peer) {
     this.network = network;
     this.channel = channel;
+    socket = new PeerSocket(channel, this::take);
     this.peer = peer;
     dialed = peer != UNKNOWN;
     guard = new LossGuard(network, this, this::read);
@@ -143,6 +145,16 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     return channel;
   }
 
+  /** Write, flush and close only through this. */
+  PeerSocket socket() {
+    return socket;
+  }
+
+  /** Whether its greeting is over, and it carries messages, copies or pieces. */
+  boolean isGreeted() {
+    return link != null || carriesCopies;
+  }
+
   boolean dialed() {
     return dialed;
   }
@@ -156,7 +168,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   long unsentBytes() {
-    return channel.isActive() ? Math.max(0, HIGH_WATER_BYTES - channel.bytesBeforeUnwritable()) : 0;
+    return channel.isActive()
+        ? Math.max(0, HIGH_WATER_BYTES - channel.bytesBeforeUnwritable()) + socket.heldBytes()
+        : 0;
   }
 
   /** Writes frames of messages. */
@@ -169,14 +183,14 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   void writeFrames(ByteBuf bytes) {
     quietSeconds = 0;
     guard.noteWritten(bytes);
-    channel.write(bytes, channel.voidPromise());
+    socket.write(bytes);
   }
 
   /** Call it once a second. It closes a connection that is of no use. */
   void age() {
     TcpState state = tcpState();
     long total = state.retransmissions();
-    if ((link != null || carriesCopies) && total > retransmissions) {
+    if (isGreeted() && total > retransmissions) {
       network.note(Counter.TCP_RETRANSMISSIONS, peer, total - retransmissions);
       retransmissions = total;
     }
@@ -188,13 +202,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       bulk.age();
     }
     if (++quietSeconds > idleSeconds()) {
-      channel.close();
+      socket.close();
     } else if (reader.age() > ConnectionWatch.UNANSWERED_SECONDS || watch.isDead()) {
       network.noteDeadConnection(peer);
       // Bytes of a frame that never ends must not make this look like the end of the peer's
       // process.
       secondsUnheard = ConnectionWatch.UNANSWERED_SECONDS;
-      channel.close();
+      socket.close();
     } else if (link != null && watch.isAnswerDue()) {
       watch.noteAnswered();
       send(new byte[] {LossGuard.PROBE});
@@ -219,9 +233,19 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object read) {
-    ByteBuf bytes = (ByteBuf) read;
+    socket.onRead((ByteBuf) read);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    socket.onReadComplete();
+  }
+
+  private void take(ByteBuf bytes) {
     try {
       guard.takeOriginal(bytes);
+    } catch (Throwable cause) {
+      fail(cause);
     } finally {
       bytes.release();
     }
@@ -230,10 +254,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private void read(ByteBuf bytes) {
     watch.noteBytes(bytes.readableBytes());
     for (byte[] message;
-        !hangingUp && channel.isOpen() && (message = frames.read(bytes)) != null; ) {
+        !hangingUp && socket.isReading() && (message = frames.read(bytes)) != null; ) {
       if (link != null || turnedAway) {
         if (Piece.isIn(message)) {
-          readPiece(message, channel);
+          readPiece(message, socket);
         } else if (message.length > 1 || message[0] != LossGuard.PROBE) {
           reader.takePlain(message);
         } else {
@@ -241,7 +265,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         }
       } else if (carriesCopies) {
         quietSeconds = 0;
-        requireNonNull(original).readFromSpare(message, channel);
+        requireNonNull(original).readFromSpare(message, socket);
       } else if (theirs == null) {
         greet(PeerHello.decode(message));
       } else {
@@ -249,14 +273,14 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         admit(theirs);
       }
     }
-    if (link != null && channel.isOpen()) {
+    if (link != null && socket.isReading()) {
       quietSeconds = secondsUnheard = 0;
       link.heardOn(this);
     }
   }
 
   private void deliver(byte[] message) {
-    if (channel.isOpen()) {
+    if (socket.isReading()) {
       quietSeconds = secondsUnheard = 0;
       watch.noteMessage();
       network.deliver(peer, message);
@@ -265,12 +289,12 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   /** It may have come on a stripe, so it says nothing of this connection's health. */
   private void deliverBulk(byte[] message) {
-    if (channel.isOpen()) {
+    if (socket.isReading()) {
       network.deliver(peer, message);
     }
   }
 
-  private void readPiece(byte[] frame, Channel from) {
+  private void readPiece(byte[] frame, PeerSocket from) {
     keepOpen();
     Piece piece = Piece.decode(frame);
     if (piece.stream() == Piece.LIVE) {
@@ -282,7 +306,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   /**
    * A bad copy may have left a frame half read, so it ends this connection and not only the spare.
    */
-  private void readFromSpare(byte[] frame, Channel spare) {
+  private void readFromSpare(byte[] frame, PeerSocket spare) {
     try {
       if (Piece.isIn(frame)) {
         readPiece(frame, spare);
@@ -291,12 +315,17 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       }
     } catch (MalformedException e) {
       network.failed(channel, e);
-      channel.close();
+      socket.close();
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    socket.afterReads(this::end);
+  }
+
+  private void end() {
+    socket.close();
     network.closed(this);
     live.close();
     bulk.close();
@@ -311,15 +340,19 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    socket.afterReads(() -> fail(cause));
+  }
+
+  private void fail(Throwable cause) {
     failure = failure == null ? cause : failure;
     network.failed(channel, cause);
-    channel.close();
+    socket.close();
   }
 
   private void greet(PeerHello hello) {
     PeerHandshake handshake = network.handshake();
     if (!handshake.authenticate(hello, channel, peer)) {
-      channel.close();
+      socket.close();
       return;
     }
     if (!dialed) {
@@ -409,6 +442,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     PeerFrameCodec.write(message, frame);
     network.count(peer, frame.readableBytes(), 0);
     writeFrames(frame);
-    channel.flush();
+    socket.flush();
   }
 }

@@ -175,7 +175,7 @@ final class PeerLink {
 
   void disconnect() {
     if (current != null) {
-      current.channel().close();
+      current.socket().close();
       current = null;
     }
   }

@@ -1,6 +1,7 @@
 package io.tidemark.server.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -111,6 +113,28 @@ public final class PeerNetwork implements Network {
             loop::execute);
   }
 
+  /**
+   * Lets these threads take over busy connections, while {@code loopShare} says that the loop is
+   * nearly full. Any thread may call it.
+   */
+  public void shareSocketsWith(List<EventLoop> threads, DoubleSupplier loopShare) {
+    if (!threads.isEmpty()) {
+      var helpers = new SocketThreads(threads, loopShare);
+      loop.execute(() -> loop.every(Micros.SECOND, () -> helpers.review(greetedSockets())));
+    }
+  }
+
+  List<PeerSocket> greetedSockets() {
+    return connections.stream()
+        .filter(PeerConnection::isGreeted)
+        .map(PeerConnection::socket)
+        .toList();
+  }
+
+  EventLoop thread() {
+    return setup.thread();
+  }
+
   /** Has the messages that wait on links count against that budget. */
   public void chargeTo(MemoryBudget budget) {
     memory.chargeTo(budget);
@@ -178,7 +202,7 @@ public final class PeerNetwork implements Network {
     if (listener != null) {
       listener.close();
     }
-    connections.forEach(connection -> connection.channel().close());
+    connections.forEach(connection -> connection.socket().close());
   }
 
   public Impairments impairments() {

@@ -109,7 +109,7 @@ final class StripedWriter {
       connection.writeFrames(piece.frameHead());
       connection.writeFrames(piece.bytes());
     }
-    connection.channel().flush();
+    connection.socket().flush();
     return limitBytes - leftBytes;
   }
 
@@ -173,7 +173,7 @@ final class StripedWriter {
     for (Stripe stripe : List.copyOf(stripes)) {
       if (network.nowMicros() - stripe.usedAtMicros > IDLE_MICROS) {
         stripes.remove(stripe);
-        stripe.connection.channel().close();
+        stripe.connection.socket().close();
       }
     }
   }

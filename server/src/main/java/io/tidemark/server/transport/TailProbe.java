@@ -55,18 +55,18 @@ public final class TailProbe {
         }
       };
 
-  private final Channel channel;
+  private final Supplier<EventLoop> thread;
   private final Supplier<TcpState> state;
   private final Runnable send;
   private long dueMicros;
 
   /** {@code send} writes and flushes something that the receiver ignores. */
   public TailProbe(Channel channel, Runnable send) {
-    this(channel, () -> TcpState.of(channel), send);
+    this(channel::eventLoop, () -> TcpState.of(channel), send);
   }
 
-  TailProbe(Channel channel, Supplier<TcpState> state, Runnable send) {
-    this.channel = channel;
+  TailProbe(Supplier<EventLoop> thread, Supplier<TcpState> state, Runnable send) {
+    this.thread = thread;
     this.state = state;
     this.send = send;
   }
@@ -77,7 +77,7 @@ public final class TailProbe {
     dueMicros = nowMicros() + WAIT_MICROS;
     waiting.probes.remove(this);
     waiting.probes.add(this);
-    waiting.schedule(channel.eventLoop());
+    waiting.schedule(thread.get());
   }
 
   private static long nowMicros() {

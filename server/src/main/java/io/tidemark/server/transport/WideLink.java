@@ -38,7 +38,7 @@ final class WideLink {
     this.network = network;
     this.main = main;
     // The reader then has a prefix of the messages, as after any broken connection.
-    writer = new StripedWriter(network, main, Piece.LIVE, () -> main.channel().close());
+    writer = new StripedWriter(network, main, Piece.LIVE, () -> main.socket().close());
   }
 
   long queuedBytes() {
@@ -63,7 +63,7 @@ final class WideLink {
       deal();
       return;
     }
-    main.channel().flush();
+    main.socket().flush();
     if (main.unsentBytes() > 0 && network.nowMicros() >= nextCheckMicros) {
       nextCheckMicros = network.nowMicros() + Timing.TICK_MICROS;
       widenIfNeeded(main.tcpState());
@@ -111,7 +111,7 @@ final class WideLink {
       wide = true;
       secondsWithoutNeed = 0;
       main.writeFrames(switchFrame());
-      main.channel().flush();
+      main.socket().flush();
       writer.widen();
     }
   }

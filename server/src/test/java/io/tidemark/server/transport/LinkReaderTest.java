@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tidemark.wire.MalformedException;
 import java.util.ArrayDeque;
@@ -20,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class LinkReaderTest {
   private final List<Integer> live = new ArrayList<>();
   private final List<Integer> bulk = new ArrayList<>();
-  private final Channel channel = new EmbeddedChannel();
+  private final PeerSocket channel = new PeerSocket(new EmbeddedChannel(), ByteBuf::release);
   private LinkReader reader = newReader();
 
   private LinkReader newReader() {
@@ -83,7 +82,7 @@ class LinkReaderTest {
   void aConnectionThatRunsFarAheadRestsUntilTheGapIsFilled() {
     ByteBuf first = framed(new byte[] {1});
     long offset = first.readableBytes();
-    while (channel.config().isAutoRead()) {
+    while (!channel.isPaused()) {
       assertThat(reader.heldBytes()).isLessThan(32 << 20);
       ByteBuf frame = framed(new byte[100_000]);
       offset += frame.readableBytes();
@@ -91,8 +90,9 @@ class LinkReaderTest {
     }
     assertThat(List.of(reader.age(), reader.age())).containsExactly(1, 2);
 
-    reader.takePiece(new Piece(1, 0, first), new EmbeddedChannel());
-    assertThat(channel.config().isAutoRead()).isTrue();
+    reader.takePiece(
+        new Piece(1, 0, first), new PeerSocket(new EmbeddedChannel(), ByteBuf::release));
+    assertThat(channel.isPaused()).isFalse();
     assertThat(reader.heldBytes()).isZero();
     assertThat(reader.age()).isZero();
   }

@@ -1,0 +1,187 @@
+package io.tidemark.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * A peer's channel, as the node's loop uses it. Its TLS and its system calls run on that loop too,
+ * unless {@link SocketThreads} has moved it to another thread. Either way the loop sees all bytes
+ * and the end in their order. Methods are for the loop, but for those that say otherwise.
+ */
+final class PeerSocket {
+  /** Reading pauses while so much waits for the loop, as it would if the loop itself read. */
+  static final int MAX_UNDELIVERED_BYTES = 1 << 20;
+
+  private final Channel channel;
+  private final EventLoop loop;
+  private final Consumer<ByteBuf> reader;
+  private final AtomicLong undeliveredBytes = new AtomicLong();
+  private volatile boolean paused;
+
+  /** What the channel's thread has read in this turn. */
+  private List<ByteBuf> gathered = new ArrayList<>();
+
+  /** Netty runs a call on the thread that had the channel, so none may be made during a move. */
+  private final List<Runnable> afterMove = new ArrayList<>();
+
+  private boolean isMoving;
+  private EventLoop thread;
+  private long heldBytes;
+  private long trafficBytes;
+  private boolean closedHere;
+
+  /** {@code reader} runs on the loop. It must release the bytes, and must not throw. */
+  PeerSocket(Channel channel, Consumer<ByteBuf> reader) {
+    this.channel = channel;
+    this.reader = reader;
+    thread = loop = channel.eventLoop();
+  }
+
+  boolean isOffLoop() {
+    return thread != loop;
+  }
+
+  /** Whether what has been read still counts. Another thread may have seen the end after it. */
+  boolean isReading() {
+    return !closedHere && (isOffLoop() || isMoving || channel.isOpen());
+  }
+
+  /** What was written during a move. */
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /** The bytes in both directions since the last call. */
+  long takeTrafficBytes() {
+    long bytes = trafficBytes;
+    trafficBytes = 0;
+    return bytes;
+  }
+
+  void write(ByteBuf bytes) {
+    trafficBytes += bytes.readableBytes();
+    heldBytes += isMoving ? bytes.readableBytes() : 0;
+    call(() -> channel.write(bytes, channel.voidPromise()));
+  }
+
+  void flush() {
+    call(channel::flush);
+  }
+
+  void close() {
+    closedHere = true;
+    call(channel::close);
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  void setPaused(boolean wanted) {
+    paused = wanted;
+    reviewReading();
+  }
+
+  private void reviewReading() {
+    call(
+        () -> {
+          if (isOffLoop()) {
+            thread.execute(this::setAutoRead);
+          } else {
+            setAutoRead();
+          }
+        });
+  }
+
+  private void setAutoRead() {
+    channel.config().setAutoRead(!paused && undeliveredBytes.get() <= MAX_UNDELIVERED_BYTES);
+  }
+
+  private void call(Runnable onChannel) {
+    if (isMoving) {
+      afterMove.add(onChannel);
+    } else {
+      onChannel.run();
+    }
+  }
+
+  void moveBack() {
+    moveTo(loop);
+  }
+
+  void moveTo(EventLoop target) {
+    if (isMoving || target == thread || closedHere || !channel.isActive()) {
+      return;
+    }
+    isMoving = true;
+    EventLoop source = thread;
+    thread = target;
+    // The extra turn lets tasks end that the channel has queued for itself on its old thread.
+    channel
+        .deregister()
+        .addListener(
+            left ->
+                source.execute(
+                    () ->
+                        target
+                            .register(channel)
+                            .addListener(arrived -> loop.execute(this::endMove))));
+  }
+
+  private void endMove() {
+    isMoving = false;
+    heldBytes = 0;
+    List<Runnable> calls = List.copyOf(afterMove);
+    afterMove.clear();
+    calls.forEach(Runnable::run);
+    flush();
+  }
+
+  /** For the channel's thread. */
+  void onRead(ByteBuf bytes) {
+    if (loop.inEventLoop()) {
+      trafficBytes += bytes.readableBytes();
+      reader.accept(bytes);
+    } else {
+      gathered.add(bytes);
+    }
+  }
+
+  /** For the channel's thread. All that it has read in a turn costs the loop one task. */
+  void onReadComplete() {
+    if (gathered.isEmpty()) {
+      return;
+    }
+    List<ByteBuf> read = gathered;
+    gathered = new ArrayList<>();
+    long bytes = read.stream().mapToLong(ByteBuf::readableBytes).sum();
+    if (undeliveredBytes.addAndGet(bytes) > MAX_UNDELIVERED_BYTES) {
+      setAutoRead();
+    }
+    loop.execute(() -> deliver(read, bytes));
+  }
+
+  private void deliver(List<ByteBuf> read, long bytes) {
+    trafficBytes += bytes;
+    read.forEach(reader);
+    long beforeBytes = undeliveredBytes.getAndAdd(-bytes);
+    if (beforeBytes > MAX_UNDELIVERED_BYTES && beforeBytes - bytes <= MAX_UNDELIVERED_BYTES) {
+      reviewReading();
+    }
+  }
+
+  /** For the channel's thread. Runs a task on the loop, after all that has been read. */
+  void afterReads(Runnable task) {
+    if (loop.inEventLoop()) {
+      task.run();
+    } else {
+      onReadComplete();
+      loop.execute(task);
+    }
+  }
+}

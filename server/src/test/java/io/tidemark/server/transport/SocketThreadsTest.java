@@ -1,0 +1,185 @@
+package io.tidemark.server.transport;
+
+import static io.tidemark.server.transport.PeerFixture.connect;
+import static io.tidemark.server.transport.PeerFixture.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.Channel;
+import io.tidemark.server.runtime.ClusterFile;
+import io.tidemark.server.runtime.SecurityConfig;
+import io.tidemark.server.runtime.SharedThreads;
+import io.tidemark.server.security.Credentials;
+import io.tidemark.server.transport.PeerFixture.Peer;
+import io.tidemark.time.Micros;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Tag("slow")
+class SocketThreadsTest {
+  private final SharedThreads others = new SharedThreads(2);
+  private final AtomicInteger lostConnections = new AtomicInteger();
+  @TempDir private Path folder;
+  private PeerFixture fixture;
+  private Peer a;
+  private Peer b;
+  private double loopShare;
+
+  private void start(boolean secure) throws Exception {
+    fixture = new PeerFixture(folder);
+    ClusterFile plain = fixture.file(3);
+    SecurityConfig security =
+        secure ? new Credentials(folder).create(plain.cluster(), plain.nodes()) : null;
+    var file = new ClusterFile("test", plain.cluster(), plain.nodes(), false, false, 1, security);
+    a = fixture.start(file, 0);
+    b = fixture.start(file, 1);
+    connect(a, 1, b);
+    connect(b, 0, a);
+    until(() -> a.network.connections() == 1 && b.network.connections() == 1);
+    on(b, () -> b.network.reportLostConnectionsTo(peer -> lostConnections.incrementAndGet()));
+  }
+
+  @AfterEach
+  void stop() {
+    others.close();
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messagesKeepTheirOrderWhileBothEndsKeepMoving(boolean secure) throws Exception {
+    start(secure);
+    for (Peer peer : List.of(a, b)) {
+      PeerSocket socket = socketOf(peer);
+      on(peer, () -> peer.loop.every(Micros.MILLI, () -> moveAnywhere(socket)));
+    }
+
+    for (int first = 0; first < 2_000; first += 40) {
+      for (int number = first; number < first + 40; number++) {
+        a.send(1, text(number));
+        b.send(0, text(number));
+      }
+      for (int number = first; number < first + 40; number++) {
+        assertThat(b.next()).isEqualTo("0:" + text(number));
+        assertThat(a.next()).isEqualTo("1:" + text(number));
+      }
+    }
+    assertThat(lostConnections).hasValue(0);
+  }
+
+  private void moveAnywhere(PeerSocket socket) {
+    if (ThreadLocalRandom.current().nextBoolean()) {
+      socket.moveTo(others.nextNodeLoop());
+    } else {
+      socket.moveBack();
+    }
+  }
+
+  @Test
+  void aStuckLoopPausesTheReadingAndLaterGetsAllBeforeTheEnd() throws Exception {
+    start(true);
+    Channel channel = ask(b, () -> b.network.link(0).connection().orElseThrow().channel());
+    moveAway(b);
+    var stuck = new CompletableFuture<Void>();
+    b.loop.execute(stuck::join);
+    String large = "x".repeat(2 * PeerSocket.MAX_UNDELIVERED_BYTES);
+    a.send(1, large);
+    until(() -> !channel.config().isAutoRead());
+    stuck.complete(null);
+    assertThat(b.next()).isEqualTo("0:" + large);
+
+    var stuckAgain = new CompletableFuture<Void>();
+    b.loop.execute(stuckAgain::join);
+    a.send(1, "last words");
+    on(a, a.network::close);
+    until(() -> !channel.isOpen());
+    stuckAgain.complete(null);
+    assertThat(b.next()).isEqualTo("0:last words");
+    until(() -> lostConnections.get() == 1);
+  }
+
+  @Test
+  void nothingIsDeliveredAfterTheLoopHasClosedASocketThatIsAway() throws Exception {
+    start(false);
+    PeerSocket socket = moveAway(b);
+    AtomicInteger delivered = new AtomicInteger();
+    on(
+        b,
+        () ->
+            b.network.deliverTo(
+                (from, message) -> {
+                  delivered.incrementAndGet();
+                  socket.close();
+                }));
+    byte[] message = "twice".getBytes(StandardCharsets.UTF_8);
+    on(a, () -> List.of(message, message).forEach(one -> a.network.send(1, one, 0)));
+
+    until(() -> lostConnections.get() == 1);
+    assertThat(delivered).hasValue(1);
+  }
+
+  @Test
+  void onlyAHeavyConnectionOfABusyLoopLeavesAndItComesBackWhenItIsLight() throws Exception {
+    start(false);
+    PeerSocket socket = socketOf(a);
+    var threads = new SocketThreads(List.of(others.nextNodeLoop()), () -> loopShare);
+    Supplier<Boolean> isAwayAfterReview =
+        () -> {
+          threads.review(List.of(socket));
+          return socket.isOffLoop();
+        };
+    String heavy = "x".repeat((int) SocketThreads.HEAVY_BYTES);
+
+    a.send(1, heavy);
+    b.next();
+    assertThat(ask(a, isAwayAfterReview)).isFalse();
+    loopShare = 0.9;
+    assertThat(ask(a, isAwayAfterReview)).isFalse();
+    a.send(1, heavy);
+    b.next();
+    assertThat(ask(a, isAwayAfterReview)).isTrue();
+    a.send(1, "it has moved");
+    b.next();
+
+    loopShare = 0.1;
+    for (int second = 1; second < SocketThreads.LIGHT_SECONDS; second++) {
+      assertThat(ask(a, isAwayAfterReview)).isTrue();
+    }
+    assertThat(ask(a, isAwayAfterReview)).isFalse();
+  }
+
+  private PeerSocket moveAway(Peer peer) throws InterruptedException {
+    PeerSocket socket = socketOf(peer);
+    on(peer, () -> socket.moveTo(others.nextNodeLoop()));
+    peer.send(0, "it has moved");
+    assertThat(a.next()).isEqualTo("1:it has moved");
+    return socket;
+  }
+
+  private static PeerSocket socketOf(Peer peer) {
+    return ask(peer, () -> peer.network.greetedSockets().get(0));
+  }
+
+  /** Some are larger than a socket's buffer. */
+  private static String text(int number) {
+    return number + "x".repeat(number % 97 == 0 ? 5_000_000 : number % 7 * 9_000);
+  }
+
+  private static void on(Peer peer, Runnable task) {
+    CompletableFuture.runAsync(task, peer.loop::execute).join();
+  }
+
+  private static <T> T ask(Peer peer, Supplier<T> question) {
+    return CompletableFuture.supplyAsync(question, peer.loop::execute).join();
+  }
+}
