@@ -8,7 +8,7 @@ import io.tidemark.wire.MalformedException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What is known of each event of a batch, from all its attempts together. */
@@ -56,9 +56,11 @@ final class BatchOutcomes {
 
   /** {@code frontierDecides} is false if another node's frontier may be further back. */
   void record(int @Nullable [] positions, @Nullable Receipts receipts, boolean frontierDecides) {
-    for (int i = 0; i < (positions == null ? count : positions.length); i++) {
+    int carried = positions == null ? count : positions.length;
+    Receipt[] each = receipts == null ? null : receipts.toArray(carried);
+    for (int i = 0; i < carried; i++) {
       int position = positions == null ? i : positions[i];
-      Receipt receipt = receipts == null ? null : receipts.get(i);
+      Receipt receipt = each == null ? null : each[i];
       if (receipt == null || receipt instanceof Receipt.Unknown) {
         doubtful.set(position);
       } else if (!frontierDecides && isBehindFrontier(receipt)) {
@@ -90,12 +92,24 @@ final class BatchOutcomes {
 
   /** The events to send again; null for all. */
   int @Nullable [] toResend() {
-    return wanted.cardinality() == count ? null : wanted.stream().toArray();
+    if (wanted.cardinality() == count) {
+      return null;
+    }
+    int[] positions = new int[wanted.cardinality()];
+    for (int i = 0, position = -1; i < positions.length; i++) {
+      position = wanted.nextSetBit(position + 1);
+      positions[i] = position;
+    }
+    return positions;
   }
 
   /** Whether no attempt that is still open could change the outcome. */
   boolean isCertain() {
-    return IntStream.range(0, count).allMatch(this::isCertain);
+    int position = 0;
+    while (position < count && isCertain(position)) {
+      position++;
+    }
+    return position == count;
   }
 
   /** Saved, or so wrong in itself that every node refuses every copy. */
@@ -108,12 +122,13 @@ final class BatchOutcomes {
 
   /** {@code trouble} is why the last attempt without receipts failed. */
   Receipts outcome(String trouble) {
-    EventCursor events = new EventCursor(run);
+    // Only an event in doubt is told its 'sent'.
+    EventCursor events = new EventCursor(run, 0, doubtful.isEmpty() ? 0 : run.length);
     Receipt usual = outcome(0, nextSent(events), trouble);
     Map<Integer, Receipt> exceptions = new HashMap<>();
     for (int position = 1; position < count; position++) {
       Receipt receipt = outcome(position, nextSent(events), trouble);
-      if (!receipt.equals(usual)) {
+      if (!Objects.equals(receipt, usual)) {
         exceptions.put(position, receipt);
       }
     }

@@ -88,9 +88,10 @@ final class BatchProducer {
    * busy keys are refused while their lines are full, since the caller has not waited for that.
    */
   void deliver(Destination to, byte[] run, int count, boolean mayShed, BatchListener listener) {
+    var batch = new PendingBatch(this, to, run, count, mayShed, listener);
+    batch.prepare();
     loop.execute(
         () -> {
-          var batch = new PendingBatch(this, to, run, count, mayShed, listener);
           if (!batch.startsInParts()) {
             limiter.join(batch);
           }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keys and partitions that nodes have lately refused as busy. Each has a line of its own, so
  * that other keys' events don't wait behind theirs, and together they get only part of the client's
- * room. It belongs to the loop, except for {@link #awaitRoom}.
+ * room. It belongs to the loop, but any thread may wait for room and look keys up.
  */
 final class BusyLines {
   /** A line takes new events for this long after its last refusal. */
@@ -26,7 +26,7 @@ final class BusyLines {
   private final long mostBytes;
   private final List<Line> lines = new CopyOnWriteArrayList<>();
   private long heldBytes;
-  private int opened;
+  private volatile int opened;
 
   BusyLines(Loop loop, IntSupplier partitions, long mostBytes) {
     this.loop = loop;
@@ -39,9 +39,9 @@ final class BusyLines {
     Line line = lines.stream().filter(one -> one.busy.equals(busy)).findFirst().orElse(null);
     if (line == null) {
       line = new Line(busy, refusal);
-      opened++;
       // A key's own line comes before its partition's.
       lines.add(busy.key() == null ? lines.size() : 0, line);
+      opened = opened() + 1;
     }
     line.refusedAtMicros = loop.nowMicros();
     return line;
@@ -63,13 +63,45 @@ final class BusyLines {
 
   /** The line for a key with this hash, or null if it is not busy. */
   @Nullable Line lineOf(long hash) {
-    int partition = KeyHash.partition(hash, partitions.getAsInt());
-    for (Line line : lines) {
-      if (line.busy.key() == null ? line.busy.partition() == partition : line.keyHash == hash) {
-        return line;
-      }
+    Finder finder = finder();
+    return finder.lineAt(finder.placeOf(hash));
+  }
+
+  /** Lines that have lapsed count until {@link #any} is asked. */
+  boolean isEmpty() {
+    return lines.isEmpty();
+  }
+
+  Finder finder() {
+    return new Finder(lines.toArray(new Line[0]), partitions.getAsInt());
+  }
+
+  /** The lines of one moment. Each has a place, and the last place is for all other keys. */
+  static final class Finder {
+    private final Line[] lines;
+    private final int partitions;
+
+    private Finder(Line[] lines, int partitions) {
+      this.lines = lines;
+      this.partitions = partitions;
     }
-    return null;
+
+    int places() {
+      return lines.length + 1;
+    }
+
+    int placeOf(long hash) {
+      int partition = KeyHash.partition(hash, partitions);
+      int place = 0;
+      while (place < lines.length && !lines[place].takes(hash, partition)) {
+        place++;
+      }
+      return place;
+    }
+
+    @Nullable Line lineAt(int place) {
+      return place < lines.length ? lines[place] : null;
+    }
   }
 
   synchronized boolean isFull() {
@@ -78,7 +110,7 @@ final class BusyLines {
 
   /** Waits while a key is busy and the lines are full. Every deadline makes room. */
   void awaitRoom(String key) {
-    if (lines.isEmpty() || lineOf(KeyHash.hash(key)) == null) {
+    if (isEmpty() || lineOf(KeyHash.hash(key)) == null) {
       return;
     }
     boolean interrupted = false;
@@ -115,6 +147,10 @@ final class BusyLines {
       this.busy = busy;
       this.refusal = refusal;
       keyHash = busy.key() == null ? 0 : KeyHash.hash(busy.key());
+    }
+
+    private boolean takes(long hash, int partition) {
+      return busy.key() == null ? busy.partition() == partition : keyHash == hash;
     }
 
     /** All nodes refuse these events alike, so each waits for the one that it was sent to. */

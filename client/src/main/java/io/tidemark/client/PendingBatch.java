@@ -18,6 +18,7 @@ final class PendingBatch implements InFlightLimiter.Waiter {
   private final BatchListener listener;
   private final long deadlineMicros;
   private int linesSeen;
+  private List<SplitBatch.Part> parts = List.of();
 
   PendingBatch(
       BatchProducer producer,
@@ -61,14 +62,23 @@ final class PendingBatch implements InFlightLimiter.Waiter {
     return new BatchDelivery(producer, to, run, count, run.length, deadlineMicros, listener);
   }
 
+  /** On the caller's thread, since splitting costs more than all else that the loop does. */
+  void prepare() {
+    if (!producer.busyLines().isEmpty()) {
+      split();
+    }
+  }
+
+  private void split() {
+    linesSeen = producer.busyLines().opened();
+    parts = SplitBatch.split(run, count, producer.busyLines(), listener);
+  }
+
   /** Does so if it has busy keys. */
   boolean startsInParts() {
-    BusyLines lines = producer.busyLines();
-    if (!lines.any() || lines.opened() == linesSeen) {
-      return false;
+    if (producer.busyLines().any() && producer.busyLines().opened() != linesSeen) {
+      split();
     }
-    linesSeen = lines.opened();
-    List<SplitBatch.Part> parts = SplitBatch.split(run, count, lines, listener);
     int bytesLeft = run.length;
     int eventsLeft = count;
     for (SplitBatch.Part part : parts) {
@@ -86,7 +96,7 @@ final class PendingBatch implements InFlightLimiter.Waiter {
       part.onSettled(new Receipts(part.line.refusal(), Map.of()));
       part.onDone();
     } else {
-      new BatchDelivery(producer, to, part.run(), part.count(), reservedBytes, deadlineMicros, part)
+      new BatchDelivery(producer, to, part.run, part.count(), reservedBytes, deadlineMicros, part)
           .start(part.line);
     }
   }

@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +18,12 @@ import org.jspecify.annotations.Nullable;
  * other keys. Its listener sees one batch, with the parts' tries as its attempts.
  */
 final class SplitBatch {
+  /** A part spells out the times that its first event had left out. */
+  private static final int SPARE_BYTES = 64;
+
+  private static final Receipts UNSETTLED =
+      new Receipts(new Receipt.Unknown("It has not settled."), Map.of());
+
   private final BatchListener listener;
   private final List<Part> parts = new ArrayList<>();
   private int settled;
@@ -28,31 +33,41 @@ final class SplitBatch {
     this.listener = listener;
   }
 
-  /** Empty if no event is busy, or if the run is broken, which is for a node to say. */
+  /**
+   * Empty if no event is busy, or if the run is broken, which is for a node to say. Any thread may
+   * call it, but the parts then belong to the loop.
+   */
   static List<Part> split(byte[] run, int count, BusyLines lines, BatchListener listener) {
-    SplitBatch batch = new SplitBatch(listener);
+    BusyLines.Finder finder = lines.finder();
+    EventWriter[] events = new EventWriter[finder.places()];
+    int[][] positions = new int[finder.places()][];
     int position = 0;
     try {
       for (EventCursor event = new EventCursor(run); event.next(); position++) {
-        long hash = KeyHash.hash(event.array(), event.keyOffset(), event.keyLength());
-        batch.partFor(lines.lineOf(hash)).add(position, event);
+        if (position == count) {
+          return List.of();
+        }
+        int place =
+            finder.placeOf(KeyHash.hash(event.array(), event.keyOffset(), event.keyLength()));
+        if (events[place] == null) {
+          events[place] = new EventWriter(run.length + SPARE_BYTES);
+          positions[place] = new int[count];
+        }
+        positions[place][events[place].count()] = position;
+        events[place].add(event);
       }
     } catch (MalformedException broken) {
       return List.of();
     }
-    boolean anyBusy = batch.parts.stream().anyMatch(part -> part.line != null);
-    return anyBusy && position == count ? batch.parts : List.of();
-  }
-
-  private Part partFor(BusyLines.@Nullable Line line) {
-    for (Part part : parts) {
-      if (part.line == line) {
-        return part;
+    SplitBatch batch = new SplitBatch(listener);
+    for (int place = 0; place < events.length; place++) {
+      if (events[place] != null) {
+        int[] its = Arrays.copyOf(positions[place], events[place].count());
+        batch.parts.add(batch.new Part(finder.lineAt(place), events[place].toBytes(), its));
       }
     }
-    Part part = new Part(line);
-    parts.add(part);
-    return part;
+    boolean anyBusy = batch.parts.stream().anyMatch(part -> part.line != null);
+    return anyBusy && position == count ? batch.parts : List.of();
   }
 
   /** The largest part's usual receipt is that of the whole. */
@@ -62,48 +77,53 @@ final class SplitBatch {
       largest = part.count() > largest.count() ? part : largest;
     }
     Receipt usual = largest.outcome.usual();
-    Map<Integer, Receipt> exceptions = new HashMap<>();
-    for (Part part : parts) {
-      for (int i = 0; i < part.count(); i++) {
-        if (!part.outcome.get(i).equals(usual)) {
-          exceptions.put(part.positions[i], part.outcome.get(i));
-        }
-      }
-    }
+    int others = parts.stream().mapToInt(Part::count).sum() - largest.count();
+    Map<Integer, Receipt> exceptions = new HashMap<>(2 * others);
+    parts.forEach(part -> part.addUnusual(usual, exceptions));
     return new Receipts(usual, exceptions);
   }
 
   /** Some of the events, in their order. */
   final class Part implements BatchListener {
     final BusyLines.@Nullable Line line;
-    private final EventWriter events = new EventWriter(1024);
-    private int[] positions = new int[16];
-    private Receipts outcome = new Receipts(new Receipt.Unknown("It has not settled."), Map.of());
+    final byte[] run;
+    private final int[] positions;
+    private Receipts outcome = UNSETTLED;
 
-    private Part(BusyLines.@Nullable Line line) {
+    private Part(BusyLines.@Nullable Line line, byte[] run, int[] positions) {
       this.line = line;
-    }
-
-    private void add(int position, EventCursor event) {
-      if (count() == positions.length) {
-        positions = Arrays.copyOf(positions, 2 * positions.length);
-      }
-      positions[count()] = position;
-      events.add(event);
+      this.run = run;
+      this.positions = positions;
     }
 
     int count() {
-      return events.count();
+      return positions.length;
     }
 
-    byte[] run() {
-      return events.toBytes();
+    private void addUnusual(Receipt usual, Map<Integer, Receipt> exceptions) {
+      if (!outcome.usual().equals(usual)) {
+        for (int position : positions) {
+          exceptions.put(position, outcome.usual());
+        }
+      }
+      outcome
+          .exceptions()
+          .forEach(
+              (i, receipt) -> {
+                if (i < positions.length) {
+                  exceptions.compute(
+                      positions[i], (at, old) -> receipt.equals(usual) ? null : receipt);
+                }
+              });
     }
 
     @Override
     public void onAttempt(int node, int @Nullable [] carried, @Nullable Receipts receipts) {
-      IntStream inPart = carried == null ? IntStream.range(0, count()) : IntStream.of(carried);
-      listener.onAttempt(node, inPart.map(i -> positions[i]).toArray(), receipts);
+      int[] inBatch = carried == null ? positions.clone() : new int[carried.length];
+      for (int i = 0; carried != null && i < carried.length; i++) {
+        inBatch[i] = positions[carried[i]];
+      }
+      listener.onAttempt(node, inBatch, receipts);
     }
 
     @Override

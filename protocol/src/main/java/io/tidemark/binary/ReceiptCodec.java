@@ -9,7 +9,9 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,26 +78,52 @@ public final class ReceiptCodec {
 
   public static Receipts read(WireReader in) {
     Receipt usual = readOne(in);
-    Map<Integer, Receipt> exceptions = new HashMap<>();
-    for (int left = in.count(); left > 0; left--) {
-      exceptions.put(in.natural(), readOne(in));
-    }
+    Map<Integer, Receipt> exceptions = readExceptions(in);
     Stamp ownClock = in.bool() ? readStamp(in) : null;
     int identity = in.int32();
     for (int left = in.count(); left > 0; left--) {
       int partition = in.natural();
       String key = in.string();
       BusyKeys busy = new BusyKeys(partition, key.isEmpty() ? null : key);
+      IdentityHashMap<Receipt, Receipt> named = new IdentityHashMap<>();
       for (int place : in.list(WireReader::natural)) {
         if (place == 0) {
           usual = naming(busy, usual);
         } else {
-          exceptions.put(place - 1, naming(busy, exceptions.get(place - 1)));
+          exceptions.put(
+              place - 1,
+              named.computeIfAbsent(exceptions.get(place - 1), one -> naming(busy, one)));
         }
       }
     }
     exceptions.replaceAll((position, receipt) -> with(identity, receipt));
     return new Receipts(with(identity, usual), exceptions, ownClock);
+  }
+
+  /**
+   * A busy key's refusals are all alike, so one that repeats the bytes before it is not made anew.
+   */
+  private static Map<Integer, Receipt> readExceptions(WireReader in) {
+    Map<Integer, Receipt> exceptions = new HashMap<>();
+    Receipt last = null;
+    int lastStart = 0;
+    int lastBytes = 0;
+    for (int left = in.count(); left > 0; left--) {
+      int position = in.natural();
+      int start = in.position();
+      if (last != null
+          && lastBytes <= in.remaining()
+          && Arrays.equals(
+              in.array(), start, start + lastBytes, in.array(), lastStart, lastStart + lastBytes)) {
+        in.skip(lastBytes);
+      } else {
+        last = readOne(in);
+        lastStart = start;
+        lastBytes = in.position() - start;
+      }
+      exceptions.put(position, last);
+    }
+    return exceptions;
   }
 
   private static Receipt with(int identity, Receipt receipt) {

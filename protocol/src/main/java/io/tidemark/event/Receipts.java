@@ -1,6 +1,7 @@
 package io.tidemark.event;
 
 import io.tidemark.time.Stamp;
+import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,19 @@ import org.jspecify.annotations.Nullable;
 public record Receipts(Receipt usual, Map<Integer, Receipt> exceptions, @Nullable Stamp ownClock) {
   public Receipts(Receipt usual, Map<Integer, Receipt> exceptions) {
     this(usual, exceptions, null);
+  }
+
+  /** Those of a batch of so many events. It is much quicker than asking for each. */
+  public Receipt[] toArray(int count) {
+    Receipt[] each = new Receipt[count];
+    Arrays.fill(each, usual);
+    exceptions.forEach(
+        (position, receipt) -> {
+          if (position < count) {
+            each[position] = receipt;
+          }
+        });
+    return each;
   }
 
   public Receipt get(int position) {

@@ -48,7 +48,7 @@ final class LoadProducer {
   void run() throws InterruptedException {
     for (int tick = 0; generator.reaches(tick); tick++) {
       List<GeneratedBatch> batches = generator.batches(tick);
-      List<byte[]> runs = batches.stream().map(GeneratedBatch::toBytes).toList();
+      List<byte[]> runs = batches.stream().map(GeneratedBatch::takeBytes).toList();
       int sampled =
           tick % ticksBetweenSamples == 0 && !batches.isEmpty()
               ? tick / ticksBetweenSamples % batches.size()

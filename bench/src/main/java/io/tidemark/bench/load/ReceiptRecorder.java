@@ -16,12 +16,11 @@ import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.time.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Enters one region's receipts in the receipt log, judges them, and times them. */
@@ -119,33 +118,31 @@ final class ReceiptRecorder {
         int node, int @Nullable [] positions, @Nullable Receipts replied, long nowMicros) {
       Receipts receipts = replied == null ? NO_RECEIPTS : replied;
       ownClock = receipts.ownClock();
-      int[] carried = positions == null ? IntStream.range(0, batch.size()).toArray() : positions;
-      boolean together = shareOneReceipt(carried, receipts);
-      if (together) {
-        enterShared(node, carried, receipts.usual(), nowMicros);
-      }
+      int count = positions == null ? batch.size() : positions.length;
+      Receipt[] each = receipts.toArray(count);
       LongArrayList doubtful = new LongArrayList();
-      Map<Stamp, LongArrayList> pieces = new HashMap<>();
-      for (int i = 0; i < carried.length; i++) {
-        int position = carried[i];
-        boolean sharesStamp = batch.sharesStamp(position);
-        if (together && sharesStamp) {
-          continue;
-        }
-        if (sharesStamp && receipts.get(i) instanceof Receipt.Saved saved) {
-          pieces
-              .computeIfAbsent(saved.stamp(), unused -> new LongArrayList(carried.length))
+      LongArrayList alike = new LongArrayList(count);
+      Receipt shared = null;
+      Map<Receipt, LongArrayList> others = new HashMap<>();
+      for (int i = 0; i < count; i++) {
+        int position = positions == null ? i : positions[i];
+        if (batch.sharesStamp(position) && (shared == null || Objects.equals(shared, each[i]))) {
+          shared = each[i];
+          alike.add(batch.serial(position));
+          tally(position, shared, nowMicros);
+        } else if (batch.sharesStamp(position)) {
+          tally(position, each[i], nowMicros);
+          others
+              .computeIfAbsent(each[i], unused -> new LongArrayList())
               .add(batch.serial(position));
-          acknowledge(position, nowMicros);
         } else {
-          enterSingle(node, position, receipts.get(i), nowMicros, doubtful);
+          enterSingle(node, position, each[i], nowMicros, doubtful);
         }
       }
-      pieces.forEach(
-          (stamp, serials) ->
-              seen.receiptLog()
-                  .savedPiece(
-                      batch.node(), batch.tick(), serials, stampedBy(node, stamp, nowMicros)));
+      if (shared != null) {
+        enterAlike(node, alike, shared, nowMicros);
+      }
+      others.forEach((receipt, serials) -> enterAlike(node, serials, receipt, nowMicros));
       if (!doubtful.isEmpty()) {
         unknowns.accept(new UnknownCopies(node, doubtful.toLongArray(), false));
       }
@@ -158,10 +155,11 @@ final class ReceiptRecorder {
       if (!batch.isResends()
           && (isOverloaded(outcome.usual())
               || outcome.exceptions().values().stream().anyMatch(ReceiptRecorder::isOverloaded))) {
-        shed.addAndGet(
-            IntStream.range(0, batch.size())
-                .filter(position -> isOverloaded(outcome.get(position)))
-                .count());
+        int count = 0;
+        for (Receipt receipt : outcome.toArray(batch.size())) {
+          count += isOverloaded(receipt) ? 1 : 0;
+        }
+        shed.addAndGet(count);
       }
     }
 
@@ -169,37 +167,26 @@ final class ReceiptRecorder {
       shed.addAndGet(batch.isResends() ? 0 : batch.size());
     }
 
-    private boolean shareOneReceipt(int[] carried, Receipts receipts) {
-      return batch.sharingStamp() > 0
-          && (carried.length == batch.size()
-              || Arrays.stream(carried).filter(batch::sharesStamp).count() == batch.sharingStamp())
-          && receipts.exceptions().keySet().stream().noneMatch(i -> batch.sharesStamp(carried[i]));
+    private void tally(int position, Receipt receipt, long nowMicros) {
+      if (receipt instanceof Receipt.Saved) {
+        acknowledge(position, nowMicros);
+      } else if (receipt instanceof Receipt.Refused refused) {
+        count(refused, position, nowMicros);
+      }
     }
 
-    private void enterShared(int node, int[] carried, Receipt receipt, long nowMicros) {
+    /** Plain events that got one receipt: all of the batch's, or a piece. */
+    private void enterAlike(int node, LongArrayList serials, Receipt receipt, long nowMicros) {
+      boolean isWhole = serials.size() == batch.sharingStamp();
       if (receipt instanceof Receipt.Saved saved) {
-        seen.receiptLog()
-            .savedBatch(batch.node(), batch.tick(), stampedBy(node, saved.stamp(), nowMicros));
-        for (int position : carried) {
-          if (batch.sharesStamp(position)) {
-            acknowledge(position, nowMicros);
-          }
+        CopyStamp copy = stampedBy(node, saved.stamp(), nowMicros);
+        if (isWhole) {
+          seen.receiptLog().savedBatch(batch.node(), batch.tick(), copy);
+        } else {
+          seen.receiptLog().savedPiece(batch.node(), batch.tick(), serials, copy);
         }
-      } else if (receipt instanceof Receipt.Refused refused) {
-        for (int position : carried) {
-          if (batch.sharesStamp(position)) {
-            count(refused, position, nowMicros);
-          }
-        }
-      } else {
-        unknowns.accept(
-            new UnknownCopies(
-                node,
-                Arrays.stream(carried)
-                    .filter(batch::sharesStamp)
-                    .mapToLong(batch::serial)
-                    .toArray(),
-                true));
+      } else if (receipt instanceof Receipt.Unknown) {
+        unknowns.accept(new UnknownCopies(node, serials.toLongArray(), isWhole));
       }
     }
 

@@ -2,6 +2,8 @@ package io.tidemark.bench.traffic;
 
 import io.tidemark.event.EventWriter;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Events for one node, ready to send, with what it takes to make sense of their receipts. */
 public final class GeneratedBatch {
@@ -10,7 +12,8 @@ public final class GeneratedBatch {
   private final int node;
   private final int tick;
   private final boolean resends;
-  private final EventWriter events;
+  private @Nullable EventWriter events;
+  private int size;
   private long[] serials;
   private int[] waits;
   private byte[] roles;
@@ -28,7 +31,7 @@ public final class GeneratedBatch {
 
   /** Makes room for one more event, which the caller must write to what this returns. */
   EventWriter add(long serial, EventCase role, int wait) {
-    int position = size();
+    int position = size++;
     if (position == serials.length) {
       serials = Arrays.copyOf(serials, 2 * position);
       waits = Arrays.copyOf(waits, 2 * position);
@@ -38,7 +41,7 @@ public final class GeneratedBatch {
     waits[position] = wait;
     roles[position] = (byte) role.ordinal();
     plain += sharesStamp(position) ? 1 : 0;
-    return events;
+    return writer();
   }
 
   public int node() {
@@ -55,11 +58,22 @@ public final class GeneratedBatch {
   }
 
   public int size() {
-    return events.count();
+    return size;
   }
 
   public byte[] toBytes() {
-    return events.toBytes();
+    return writer().toBytes();
+  }
+
+  /** The same, but only once: the batches that wait in a flood must not hold their events too. */
+  public byte[] takeBytes() {
+    byte[] run = toBytes();
+    events = null;
+    return run;
+  }
+
+  private EventWriter writer() {
+    return Objects.requireNonNull(events, "Its events have been taken.");
   }
 
   public long serial(int position) {
