@@ -1,0 +1,37 @@
+# The node's loop as the limit
+
+One thread runs a node's protocols, and also encrypted, wrote, read and decrypted all of its connections. **A loop that is nearly full now hands its busiest connections to other threads.**
+
+## The problem
+
+On 18 machines of 8 cores with TLS, at 2 million events a second, a hub node's loop took 0.42 to 0.66 of a core, and each owner's thread 0.1 to 0.2.
+On 36 machines at 8.5 million, the hubs' loops took 0.66 to 0.71, with 0.2 to 0.4 stolen on top. So they were full, while over half of each machine was idle.
+
+| Share of a hub node's loop, by its profile | 2 million | 8.5 million |
+|---|---|---|
+| Encrypting and writing to peers | 20% | 20% |
+| Reading and decrypting, gateways' bytes included | 17% | 20% |
+| Judging events and writing entries | 13% | 14% |
+| The rest: replication, feeds, frames, timers, waking other threads | 50% | 46% |
+
+**A wrong guess:** that ingest was the largest part, as it is on six nodes without TLS. A hub node takes in an eighteenth of the events, but follows, relays and owns a third of them each.
+
+## Options
+
+| Option | |
+|---|---|
+| Judge and encode batches on other threads | It gains at most 14%, and stamps and frontiers would have to cross threads. Not built |
+| All connections on other threads, always | Each message would cost two more wake-ups in calm too, and on shared machines a wake-up can take milliseconds. Not built |
+| Only stripes on other threads | The accepting end must still move its socket, and every byte would be copied once more to be put in order. Not built |
+| **Move a heavy connection while the loop is busy** | Chosen. In calm nothing changes |
+
+`SocketThreads` looks once a second. If the loop took over 0.6 of a core, each connection that carried 1 MB goes to the least loaded of the socket threads, of which there is one for every four cores.
+It comes back after 10 s with under half of that traffic. Frames are still checked and read on the loop, so no protocol knows of the move.
+
+Netty runs a call on the thread that had the channel when it was made. So `PeerSocket` holds calls back during a move. It also keeps its own mark of having closed,
+since another thread closes later than it is asked to, and may see the end before the loop has had the last bytes.
+
+## What is left
+
+- Gateways' and clients' connections stay on the loop. Theirs are small messages, for which a hand-over costs about as much as the system call.
+- With all of it moved, the profile leaves about 60% on the loop. Ingest is then the largest part.
