@@ -131,7 +131,9 @@ public final class LoadRun implements AutoCloseable {
         && alerts.stream().allMatch(AlertRecorder::isDone)
         && openSamples() == 0
         && scorers.stream().allMatch(Scorer::isDone)
-        && completeBeforeMicros() > seen.lastWindow();
+        && completeBeforeMicros() > seen.lastWindow()
+        // Parts in other processes may still be sending their backlogs.
+        && (sites.size() > 1 || subscribers.stream().allMatch(LoadSubscriber::hasSeenQuiet));
   }
 
   private void rethrowFailedProducer() throws InterruptedException {

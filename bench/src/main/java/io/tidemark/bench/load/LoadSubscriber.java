@@ -11,6 +11,7 @@ import io.tidemark.query.Subscription;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
+import io.tidemark.time.Micros;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ final class LoadSubscriber implements Subscription.Listener {
   private final Map<Long, long[]> lastBlocks = new HashMap<>();
 
   private volatile long completeBeforeMicros;
+  private volatile long lastBusyWindow = Micros.BEGINNING;
 
   LoadSubscriber(RegionClients site, Stage stage, Observations seen, ReceivedFinals finals) {
     this.part = site.part();
@@ -58,6 +60,12 @@ final class LoadSubscriber implements Subscription.Listener {
     return completeBeforeMicros;
   }
 
+  /** Whether no part seems to be sending any more. A client that is refused rests for less. */
+  boolean hasSeenQuiet() {
+    return completeBeforeMicros - seen.plan().settings().windowMicros() - lastBusyWindow
+        >= 2 * Micros.SECOND;
+  }
+
   @Override
   public void onFinal(ResultBlock block, int owner) {
     if (block.window() < completeBeforeMicros) {
@@ -76,6 +84,9 @@ final class LoadSubscriber implements Subscription.Listener {
             .computeIfAbsent(block.window(), window -> new long[2])[
             hotPartitions.get(block.partition()) ? 1 : 0] =
         WallClock.nowMicros();
+    if (block.cursor().next()) {
+      lastBusyWindow = Math.max(lastBusyWindow, block.window());
+    }
     finals.keep(part.region(), stage, block);
   }
 
