@@ -69,7 +69,7 @@ Three gateways shared one core of a very busy machine, with TLS. Each got 125 ba
 We guessed that the optimising compiler would not pay at so light a load. It does after a minute, so it stays on. In another run a gateway's process took at most 190 MB.
 
 A warm gateway wakes 225 times a second, and its profile is flat. So the cost follows batches and slots, and hardly events. 400 such gateways would take 18 cores, or 9 CPU s per million at 2 million a second.
-That is more than the whole cluster's aim, so on separate machines **the aim of 8 is unlikely to be met** without fewer wake-ups. Gateways that shared processes on the idle machine took 1.2% each, without TLS.
+That is more than the whole cluster's aim, so on separate machines **the aim of 8 is unlikely to be met** without fewer wake-ups. Gateways that shared processes on the idle machine took 1.2% each, without TLS. [It was not met.](a-gateways-cost.md)
 
 ## A second reading
 

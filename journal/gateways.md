@@ -97,6 +97,23 @@ Relays do pass each event through a hub's network cards once more, and those que
 
 A first step at 20 ms, and not 25, took pairs from 178 to 173 ms with free work. Under load it took them from 199 to 212: stamps are 18 ms wide then, so some authorization always needs the next step, at 40. The step stays.
 
+### What we tried to shorten it
+
+On [separate machines](where-the-time-goes.md) the logs of single windows gave this order. The last lane's commit reached us-west after 135 to 220 ms, where distance and clocks need about 105.
+The hops from there through a relay to the owners mostly took under 5 ms, computing 1 to 5, and delivery 15 to 30 within the region. A quiet mirror added about 5. **So relays and mirrors stay: the slowest home is what costs.**
+
+Four small changes were simulated with `--cores 8 --load 250 --fault NOISY_NEIGHBOURS --for 8`, on seed 1. Times are means in ms. Eight noisy windows vary too much to rank them, so only calm is shown. None was kept.
+
+| | Totals | Pairs | Stamped again, % | Messages for each node and second | Why not |
+|---|---|---|---|---|---|
+| As it is | 173 | 195 | 0 | 600 | |
+| Wait 5 ms for gateways, and not 10 | 174 | 194 | 2.1 | 615 | No gain |
+| A further step at 32 ms | 176 | 201 | 0.02 | 624 | Its messages delay the finals |
+| No steps at 80, 90 and 100 ms | 170 | 190 | 0.01 | 554 | Small clusters without gateways [need them](frontier-steps.md#shorter-steps-for-wide-stamps-on-a-small-grid), and the layout does not know of gateways |
+| No mirror for the soonest owner | 169 | 189 | 0.02 | 596 | A window would cross to a region once for each of its clients |
+
+What could gain more was not built. Gateways need only one lane in each region. If the other lanes promised their frontiers ahead while they take no events, a window would wait for six homes and not 18, and gateways could choose the quietest.
+
 ## Pitfalls
 
 - The wait runs from when the node first looks, and not from the slot. Silence is counted in ticks on both sides. So neither side blames the other for its own pause.
