@@ -13,9 +13,6 @@ final class BulkPacer {
   /** A late tick makes up for no more than this, so that a busy loop sends less. */
   private static final long MAX_SAVED_MICROS = 4 * TICK_MICROS;
 
-  /** Smaller turns would be mostly headers, and their acknowledgements would be delayed. */
-  private static final int MIN_TURN_BYTES = 16 << 10;
-
   private static final long REVIEW_MICROS = Timing.HEARTBEAT_MICROS;
 
   private static final long REST_MICROS = 60 * Micros.SECOND;
@@ -50,6 +47,7 @@ final class BulkPacer {
 
   private void tick() {
     long nowMicros = network.nowMicros();
+    rate.observe(waiting.stream().mapToLong(BulkLink::queueMicros).max().orElse(0));
     if (nowMicros - reviewedAtMicros >= REVIEW_MICROS) {
       review(nowMicros);
     }
@@ -58,7 +56,7 @@ final class BulkPacer {
     tickedAtMicros = nowMicros;
     for (int left = waiting.size(); left > 0 && allowedBytes > 0; left--) {
       BulkLink link = waiting.remove();
-      long bytes = link.send(Math.max(MIN_TURN_BYTES, allowedBytes));
+      long bytes = link.send(Math.max(BulkRate.MIN_TURN_BYTES, allowedBytes));
       allowedBytes -= bytes;
       sentBytes += bytes;
       network.counters().add(Counter.BULK_BYTES_SENT, bytes);
@@ -80,14 +78,11 @@ final class BulkPacer {
     long elapsedMicros = nowMicros - reviewedAtMicros;
     // After a rest, the sockets' figures are those of the last burst.
     if (elapsedMicros < Timing.REFRESH_MICROS && sentBytes > 0) {
-      long queueMicros = waiting.stream().mapToLong(BulkLink::queueMicros).max().orElse(0);
-      if (queueMicros > BulkRate.TARGET_QUEUE_MICROS) {
-        queueMicros = Math.min(queueMicros, network.longestLiveQueueMicros());
-      }
-      rate.review(sentBytes * Micros.SECOND / elapsedMicros, queueMicros);
+      rate.review(sentBytes * Micros.SECOND / elapsedMicros, network::longestLiveQueueMicros);
     } else if (elapsedMicros > REST_MICROS) {
       rate.startAfresh();
     }
+    rate.skipPeriod();
     reviewedAtMicros = nowMicros;
     sentBytes = 0;
   }

@@ -1,6 +1,7 @@
 package io.tidemark.server.transport;
 
 import io.tidemark.time.Micros;
+import java.util.function.LongSupplier;
 
 /**
  * How fast a node may send bulk, to all peers together. As in LEDBAT, it rises while no queue shows
@@ -16,10 +17,15 @@ final class BulkRate {
   /** The node's loop writes and encrypts it, and must have most of its time for live messages. */
   static final long MAX_BYTES_PER_SECOND = 256 << 20;
 
+  /** Smaller turns would be mostly headers. */
+  static final int MIN_TURN_BYTES = 16 << 10;
+
   private static final long FIRST_BYTES_PER_SECOND = 32 << 20;
 
   private long bytesPerSecond = FIRST_BYTES_PER_SECOND;
   private long lastQueueMicros;
+  private long newestQueueMicros;
+  private long leastQueueMicros = Long.MAX_VALUE;
 
   long bytesPerSecond() {
     return bytesPerSecond;
@@ -31,11 +37,32 @@ final class BulkRate {
     lastQueueMicros = 0;
   }
 
-  /** Takes what was sent in the last period, and how much longer round trips take at its end. */
-  void review(long sentBytesPerSecond, long queueMicros) {
+  /**
+   * Takes how much longer round trips take just now. It falls only if they did so throughout a period: a queue
+   * that bulk has built stands, and the delays of a machine that is short of its cores come and go.
+   */
+  void observe(long queueMicros) {
+    // A lone packet is acknowledged with the next. At a low rate that looks like a queue.
+    long betweenTurnsMicros = 2L * MIN_TURN_BYTES * Micros.SECOND / bytesPerSecond;
+    long ownMicros = Math.min(TcpState.DELAYED_ACK_MICROS, betweenTurnsMicros);
+    newestQueueMicros = Math.max(0, queueMicros - ownMicros);
+    leastQueueMicros = Math.min(leastQueueMicros, newestQueueMicros);
+  }
+
+  /**
+   * Ends a period, in which so much was sent. A long queue counts only as far as live connections
+   * have it too.
+   */
+  void review(long sentBytesPerSecond, LongSupplier liveQueueMicros) {
+    long queueMicros = newestQueueMicros;
     if (queueMicros > TARGET_QUEUE_MICROS) {
-      // A queue that is already draining needs no second cut.
-      if (queueMicros >= lastQueueMicros) {
+      queueMicros = Math.min(queueMicros, liveQueueMicros.getAsLong());
+    }
+    boolean hasStood = leastQueueMicros > TARGET_QUEUE_MICROS / 2;
+    skipPeriod();
+    if (queueMicros > TARGET_QUEUE_MICROS) {
+      // A queue that will have drained within a second needs no second cut.
+      if (hasStood && queueMicros - TARGET_QUEUE_MICROS > 10 * (lastQueueMicros - queueMicros)) {
         long usedBytesPerSecond = Math.min(bytesPerSecond, sentBytesPerSecond);
         bytesPerSecond = Math.max(bytesPerSecond / 4, usedBytesPerSecond * 2 / 3);
       }
@@ -44,5 +71,10 @@ final class BulkRate {
     }
     bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, Math.min(MAX_BYTES_PER_SECOND, bytesPerSecond));
     lastQueueMicros = queueMicros;
+  }
+
+  /** Ends a period that tells nothing. */
+  void skipPeriod() {
+    leastQueueMicros = Long.MAX_VALUE;
   }
 }

@@ -35,7 +35,7 @@ record TcpState(
   /** A path on which packets wait for longer is overloaded, and more would only add to that. */
   private static final long MAX_QUEUE_MICROS = 100 * Micros.MILLI;
 
-  private static final long DELAYED_ACK_MICROS = 40 * Micros.MILLI;
+  static final long DELAYED_ACK_MICROS = 40 * Micros.MILLI;
 
   private static final RawUnixChannelOption TCP_INFO =
       new RawUnixChannelOption("tcp_info", /* level= */ 6, /* optname= */ 11, /* length= */ 232);
