@@ -20,12 +20,15 @@ import io.tidemark.owner.state.SnapshotCursor;
 import io.tidemark.route.FeedPosition;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers other nodes' {@link SnapshotFetch}es. Of a stream it keeps only a cursor and its credit,
@@ -33,6 +36,8 @@ import java.util.function.IntFunction;
  * encoding is done in jobs.
  */
 final class SnapshotSource {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotSource.class);
+
   /** A job waits for several threads on its way, so it makes several chunks. */
   private static final int MAX_CHUNKS_IN_JOB = 8;
 
@@ -51,6 +56,14 @@ final class SnapshotSource {
   private static final int QUEUED_CHUNKS_IN_JOB = 4;
 
   private record Receiver(int node, int partition) {}
+
+  /** What a stream waits for. */
+  private enum Wait {
+    CREDIT,
+    JOB,
+    LINK,
+    REST
+  }
 
   /** What one job has made. */
   private record Made(List<byte[]> messages, SnapshotCursor next, boolean isLast) {}
@@ -141,8 +154,10 @@ final class SnapshotSource {
     private long allowed;
     private long sent;
 
-    /** Whether a job or a pause is under way. */
-    private boolean isWaiting;
+    private long sentBytes;
+    private Wait waitsFor = Wait.CREDIT;
+    private long waitsSinceMicros = host.loop().nowMicros();
+    private final Map<Wait, Long> waitedMillis = new EnumMap<>(Wait.class);
 
     Stream(Receiver receiver, ChunkRequest request) {
       this.receiver = receiver;
@@ -153,14 +168,14 @@ final class SnapshotSource {
     }
 
     void pump() {
-      if (isWaiting || sent >= allowed || streams.get(receiver) != this) {
+      if (waitsFor != Wait.CREDIT || sent >= allowed || streams.get(receiver) != this) {
         return;
       }
       Optional<PartitionGroup> group = fedGroupOf.apply(receiver.partition());
       if (group.isEmpty()) {
         refuse();
       } else if (host.network().bulkBacklogBytes(receiver.node()) > host.busyLinkBytes()) {
-        pause(Timing.QUEUE_MICROS);
+        pause(Wait.LINK, Timing.QUEUE_MICROS);
       } else {
         startJob(group.get());
       }
@@ -183,7 +198,7 @@ final class SnapshotSource {
       ShardHandle shard = group.flush(receiver.partition());
       boolean gaveSeam = shard.incarnation == request.incarnation();
       SnapshotCursor from = cursor;
-      isWaiting = true;
+      waitFor(Wait.JOB);
       shard.readSnapshot(
           ShardJobs.Line.SNAPSHOT,
           new Snapshot.Extent(from.completeBeforeMicros(), request.untilMicros(), MAX_PAGES_IN_JOB),
@@ -224,23 +239,46 @@ final class SnapshotSource {
       }
       made.messages().forEach(message -> host.network().sendBulk(receiver.node(), message));
       sent += made.messages().size();
+      sentBytes += bytesOf(made.messages());
       cursor = made.next();
       if (made.isLast()) {
         streams.remove(receiver);
+        waitFor(Wait.CREDIT);
+        reportIfLong();
       } else if (pauses) {
-        pause(restAfter(bytesOf(made.messages())));
+        pause(Wait.REST, restAfter(bytesOf(made.messages())));
       } else {
         resume();
       }
     }
 
-    private void pause(long micros) {
-      isWaiting = true;
+    private void reportIfLong() {
+      long millis = waitedMillis.values().stream().mapToLong(Long::longValue).sum();
+      if (millis * Micros.MILLI > Timing.REFRESH_MICROS) {
+        LOG.info(
+            "It has sent {} MB of partition {} to {} in {} ms. It waited for: {}.",
+            sentBytes >> 20,
+            receiver.partition(),
+            host.layout().cluster().name(receiver.node()),
+            millis,
+            waitedMillis);
+      }
+    }
+
+    private void waitFor(Wait next) {
+      long now = host.loop().nowMicros();
+      waitedMillis.merge(waitsFor, now / Micros.MILLI - waitsSinceMicros / Micros.MILLI, Long::sum);
+      waitsFor = next;
+      waitsSinceMicros = now;
+    }
+
+    private void pause(Wait why, long micros) {
+      waitFor(why);
       host.loop().schedule(micros, this::resume);
     }
 
     private void resume() {
-      isWaiting = false;
+      waitFor(Wait.CREDIT);
       pump();
     }
 
