@@ -15,11 +15,10 @@ import java.util.Map;
 /**
  * The receiving end of one source's chunks. They go to the shard in any order, but the cursor moves
  * only over those that follow on from it. Credit keeps what is on its way and what waits for the
- * shard within the shard's share of memory. A far link needs more than that on its way, so the
- * window grows beyond it for as long as the shard keeps up. Used on the node's loop.
+ * shard within the shard's share of memory. Used on the node's loop.
  */
 final class ChunkStream {
-  private static final int MAX_CHUNKS_ON_THE_WAY = 96;
+  private static final int MAX_CHUNKS_ON_THE_WAY = 32;
 
   /** The window then doubles with each round trip, as the chunks show how large they are. */
   private static final int FIRST_CHUNKS = 4;
@@ -39,10 +38,6 @@ final class ChunkStream {
 
   private SnapshotCursor cursor;
   private long largestBytes;
-
-  /** How far the window exceeds the shard's share. */
-  private long extraBytes;
-
   private long allowed;
   private long passed;
   private long activeAtMicros;
@@ -65,30 +60,15 @@ final class ChunkStream {
    * shard's queue is full, so the copy leaves them some of it.
    */
   private long shareBytes() {
-    return Math.min(
-        shard.context.memory.evenShareOf(Feeds.queueLimitBytes(host) * 3 / 4), mostBytes());
-  }
-
-  /** If the shard stops, all that is on its way still comes. */
-  private long mostBytes() {
-    return shard.context.memory.evenShareOf(host.memory().ceilingBytes(MemoryBudget.Use.LINKS) / 2);
-  }
-
-  /** The window doubles in a round trip while the queue is short, and ends in one if it is full. */
-  private void adaptWindow(long arrivedBytes) {
-    long shareBytes = shareBytes();
-    if (shard.backlogBytes() > shareBytes) {
-      extraBytes -= arrivedBytes;
-    } else if (shard.backlogBytes() < shareBytes / 2
-        && (allowed - passed) * largestBytes > shareBytes / 2) {
-      extraBytes += arrivedBytes;
-    }
-    extraBytes = Math.max(0, Math.min(extraBytes, mostBytes() - shareBytes));
+    return shard.context.memory.evenShareOf(
+        Math.min(
+            Feeds.queueLimitBytes(host) * 3 / 4,
+            host.memory().ceilingBytes(MemoryBudget.Use.LINKS) / 2));
   }
 
   /** A node that has a queue keeps the first window, in bytes, since its lanes need it more. */
   void giveCredit(boolean isQueued) {
-    long roomBytes = shareBytes() + extraBytes - shard.backlogBytes();
+    long roomBytes = shareBytes() - shard.backlogBytes();
     if (hasEnded || roomBytes < 0 || shard.isBehindWithSpills()) {
       return;
     }
@@ -117,7 +97,6 @@ final class ChunkStream {
     activeAtMicros = host.loop().nowMicros();
     host.counters().add(Counter.SNAPSHOT_BYTES_COPIED, chunk.events().sizeBytes());
     largestBytes = Math.max(largestBytes, chunk.events().sizeBytes());
-    adaptWindow(chunk.events().sizeBytes());
     shard.gather(chunk.events());
     early.put(after, new Step(chunk.next(), chunk.isLast()));
     for (Step step = early.remove(cursor); step != null; step = early.remove(cursor)) {
