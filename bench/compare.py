@@ -29,7 +29,7 @@ CASES = {
     "warm": Case("everyday", 2_000_000, "--nodes 6", warm=True),
     "warm-uuids": Case("uuids", 2_000_000, "--nodes 6", warm=True),
     "warm-long-keys": Case("long-keys", 2_000_000, "--nodes 6", warm=True),
-    "warm-own-stamps": Case("own-stamps", 200_000, "--nodes 6", warm=True),
+    "warm-own-stamps": Case("own-stamps", 200_000, "--nodes 6 --set grace=1s", warm=True),
     "warm-resends": Case("resend-storm", 1_000_000, "--nodes 6", warm=True),
     "warm-devices": Case("everyday", 2_000_000, "--nodes 6 --set match_device=true", warm=True),
     "warm-tls": Case("everyday", 2_000_000, "--nodes 6 --secure", warm=True),
