@@ -15,7 +15,8 @@ import java.util.List;
  * one loop over all of them, whatever their stamps, so that their waits for memory overlap.
  *
  * <ol>
- *   <li>Hash the keys and ids, and look for the ids.
+ *   <li>Hash the keys and ids. Look for the ids, unless repeats are so rare that it is cheaper to
+ *       find them when they are added.
  *   <li>Hold those that were seen against their copies in memory. That settles the usual cases.
  *   <li>Sort those that are kept by their windows.
  * </ol>
@@ -34,7 +35,7 @@ final class Arrivals {
   static final byte UNWANTED = 3;
 
   /** In all arrays that go by row. */
-  static final int ROW_BYTES = 39;
+  static final int ROW_BYTES = 31;
 
   private static final int FEW_COPIES = 4;
 
@@ -73,7 +74,6 @@ final class Arrivals {
   private final PartitionState state;
   private final IntArrayList matches = new IntArrayList();
   private final IntArrayList matchEnds = new IntArrayList();
-  private long[] heads = {};
   private boolean[] isInTable = {};
   private boolean[] isOlder = {};
   private int[] left = {};
@@ -95,7 +95,7 @@ final class Arrivals {
 
   /**
    * Holds one copy against those that the table has now. Its first verdict knew nothing of the
-   * copies that came in the same round.
+   * copies that came in the same round, and maybe of none in the table.
    */
   byte judgeAgain(int row) {
     matches.clear();
@@ -113,7 +113,6 @@ final class Arrivals {
     if (identities.length < count) {
       int capacity = count + count / 2;
       identities = new long[capacity];
-      heads = new long[capacity];
       keyHashes = new int[capacity];
       matchCounts = new int[capacity];
       isInTable = new boolean[capacity];
@@ -161,8 +160,12 @@ final class Arrivals {
     Arrays.fill(isInTable, 0, count, false);
     Arrays.fill(isOlder, 0, count, false);
     state.ids.probeOlder(
-        identities, count, Math.max(first, fromMicros), last, heads, matchCounts, isOlder);
-    state.ids.table().probe(identities, count, heads, matchCounts, isInTable);
+        identities, count, Math.max(first, fromMicros), last, matchCounts, isOlder);
+    if (state.ids.areRepeatsCommon()) {
+      state.ids.table().probe(identities, count, matchCounts, isInTable);
+    } else {
+      Arrays.fill(matchCounts, 0, count, 0);
+    }
   }
 
   /** After a failure most copies are resends, just when there is no time to spare. */

@@ -8,7 +8,6 @@ import io.tidemark.batch.Identities;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.ForkJoin;
-import io.tidemark.owner.archive.EventPage;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -40,6 +39,10 @@ public final class Intake {
       int firstLocator) {
     int indexOf(int place) {
       return firstIndex + place - from;
+    }
+
+    int placeOf(int locator) {
+      return from + locator - firstLocator;
     }
   }
 
@@ -91,9 +94,12 @@ public final class Intake {
     shares.forEach(this::judgeDeclined);
     pieces.clear();
     int repeats = 0;
+    int copies = 0;
     for (Arrivals arrivals : round) {
       repeats += arrivals.repeats;
+      copies += arrivals.events.count();
     }
+    state.ids.noteRound(copies, repeats + suspects.size());
     if (repeats > 0) {
       counters.add(Counter.REPEATED_COPIES, repeats);
     }
@@ -191,8 +197,8 @@ public final class Intake {
   }
 
   /**
-   * Its id is not remembered yet: it is a suspect, or another copy has come in the same round. Then
-   * it may be in the totals already, which nobody has read since.
+   * Its id is not remembered yet: it is a suspect, or has a match that nobody knew of. Then it may
+   * be in the totals already, which nobody has read since.
    */
   private void judgeDeclined(Piece piece, int place) {
     Arrivals arrivals = piece.arrivals();
@@ -223,52 +229,64 @@ public final class Intake {
 
     private final int number;
     private final Identities hasher = new Identities();
-    private int[] places = {};
-    private long[] identities = {};
-    private long[] heads = {};
+    private final NewIds ids = new NewIds();
 
     Share(int number) {
       this.number = number;
     }
 
     void rememberIds(int of) {
-      IdTable table = state.ids.table();
       for (int p = 0; p < pieces.size(); p++) {
         Piece piece = pieces.get(p);
         Arrivals arrivals = piece.arrivals();
-        int count = chooseOwn(piece, of);
-        if (of > 1) {
-          // Another thread has probed for them, so their buckets are not in this one's cache.
-          table.readHeads(identities, count, heads);
+        chooseOwn(piece, of);
+        if (!arrivals.allCount) {
+          declineSuspects(p);
         }
-        int shift = piece.firstLocator() - piece.from();
-        for (int n = 0; n < count; n++) {
-          int row = arrivals.order[places[n]];
-          if (arrivals.verdicts[row] == SUSPECT
-              || !table.addProbed(identities[n], shift + places[n], arrivals.matchCounts[row])) {
-            declined.add(p);
-            declined.add(places[n]);
-          }
+        state
+            .ids
+            .table()
+            .addAll(ids, one -> arrivals.matchCounts[arrivals.order[piece.placeOf(one)]]);
+        for (int n = 0; n < ids.count; n++) {
+          decline(p, ids.locators[n]);
         }
       }
     }
 
-    private int chooseOwn(Piece piece, int of) {
-      if (places.length < piece.to() - piece.from()) {
-        places = new int[Math.min(EventPage.MAX_EVENTS, 2 * (piece.to() - piece.from()))];
-        identities = new long[places.length];
-        heads = new long[places.length];
-      }
+    private void chooseOwn(Piece piece, int of) {
+      ids.reset(piece.to() - piece.from());
       long[] all = piece.arrivals().identities;
       int[] order = piece.arrivals().order;
+      long[] identities = ids.identities;
+      int[] locators = ids.locators;
+      int shift = piece.firstLocator() - piece.from();
       int count = 0;
       for (int place = piece.from(), to = piece.to(); place < to; place++) {
         long identity = all[order[place]];
-        places[count] = place;
         identities[count] = identity;
-        count += ((IdTable.shareOf(identity, of) ^ number) - 1) >>> 31;
+        locators[count] = shift + place;
+        count += of == 1 ? 1 : ((IdTable.shareOf(identity, of) ^ number) - 1) >>> 31;
       }
-      return count;
+      ids.count = count;
+    }
+
+    private void declineSuspects(int p) {
+      Piece piece = pieces.get(p);
+      Arrivals arrivals = piece.arrivals();
+      int count = ids.count;
+      ids.count = 0;
+      for (int n = 0; n < count; n++) {
+        if (arrivals.verdicts[arrivals.order[piece.placeOf(ids.locators[n])]] == SUSPECT) {
+          decline(p, ids.locators[n]);
+        } else {
+          ids.add(ids.identities[n], ids.locators[n]);
+        }
+      }
+    }
+
+    private void decline(int p, int locator) {
+      declined.add(p);
+      declined.add(pieces.get(p).placeOf(locator));
     }
 
     void fillPages(int of) {
@@ -292,7 +310,7 @@ public final class Intake {
     }
 
     long memoryBytes() {
-      return 20L * places.length + (long) Integer.BYTES * declined.elements().length;
+      return ids.memoryBytes() + (long) Integer.BYTES * declined.elements().length;
     }
   }
 }

@@ -41,6 +41,11 @@ final class RecentIds {
   private static final long KEY_FACTOR = 0x9E3779B97F4A7C15L;
   private static final long KIND_FACTOR = 0xBF58476D1CE4E5B9L;
 
+  /** Taking back so many copies costs about as much as a second visit to the table for all. */
+  private static final int COMMON_REPEATS_ONE_IN = 64;
+
+  private static final int WARY_ROUNDS = 16;
+
   /** A run, and what spares most new ids the read. */
   record Filtered(Run run, BloomFilter filter) {}
 
@@ -66,6 +71,7 @@ final class RecentIds {
   private int generations;
   private long filterBytes;
   private long lastProbedMicros = Micros.BEGINNING;
+  private int waryRounds;
   private boolean isDamaged;
 
   RecentIds(
@@ -101,11 +107,10 @@ final class RecentIds {
       int count,
       long fromMicros,
       long toMicros,
-      long[] heads,
       int[] scratch,
       boolean[] isSeen) {
     if (frozen != null) {
-      frozen.table().probe(identities, count, heads, scratch, isSeen);
+      frozen.table().probe(identities, count, scratch, isSeen);
     }
     filters.forEach(
         (run, filter) -> {
@@ -115,6 +120,16 @@ final class RecentIds {
             }
           }
         });
+  }
+
+  /** Whether new copies should be looked for in the table before they get their places. */
+  boolean areRepeatsCommon() {
+    return waryRounds > 0;
+  }
+
+  /** Of so many copies that came together, so many were known already. */
+  void noteRound(int copies, int known) {
+    waryRounds = known > copies / COMMON_REPEATS_ONE_IN ? WARY_ROUNDS : Math.max(0, waryRounds - 1);
   }
 
   /** The copies that now come start at about this time. */

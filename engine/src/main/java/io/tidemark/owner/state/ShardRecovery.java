@@ -140,15 +140,17 @@ public final class ShardRecovery {
 
     PageSlot slot = new PageSlot(view);
     IdTable table = state.ids.table();
-    int[] matchCounts = new int[view.count()];
-    boolean[] isSeen = new boolean[view.count()];
-    table.probe(identities, view.count(), new long[view.count()], matchCounts, isSeen);
+    NewIds ids = new NewIds();
+    ids.reset(view.count());
     int firstLocator = table.expect(slot, view.count());
     for (int i = 0; i < view.count(); i++) {
-      if (isSeen[i] || !table.addProbed(identities[i], firstLocator + i, matchCounts[i])) {
-        table.add(identities[i], slot, i);
-        thin(state, new SavedCopy(CopyPlace.in(slot, i), events, i, view.marks()), identities[i]);
-      }
+      ids.add(identities[i], firstLocator + i);
+    }
+    table.addAll(ids, locator -> 0);
+    for (int n = 0; n < ids.count; n++) {
+      int i = IdTable.indexOf(ids.locators[n]);
+      table.add(identities[i], slot, i);
+      thin(state, new SavedCopy(CopyPlace.in(slot, i), events, i, view.marks()), identities[i]);
     }
   }
 

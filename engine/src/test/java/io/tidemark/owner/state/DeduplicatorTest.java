@@ -45,6 +45,49 @@ class DeduplicatorTest {
         .isEqualTo(reads == 1 ? secondAt : Micros.NEVER);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    // The same copy; a resend; one into the next window; an earlier one; one with another amount.
+    "500000, 500000, 1, 1",
+    "600000, 600000, 1, 1",
+    "990000, 1020000, 1, 1",
+    "400000, 400000, 7, 7",
+    "600000, 600000, 7, 1"
+  })
+  void aRepeatCountsOnceWhetherOrNotItWasLookedForFirst(
+      long earliest, long latest, long amount, long sum) {
+    for (boolean areCommon : new boolean[] {false, true}) {
+      TestPartition partition = new TestPartition(Settings.DEFAULTS, new TableHash(1));
+      partition.take(copy(500_000, 1));
+      partition.state.ids.noteRound(1, areCommon ? 1 : 0);
+      assertThat(partition.state.ids.areRepeatsCommon()).isEqualTo(areCommon);
+      partition.take(
+          List.of(Event.authorization("a", "m", amount).withStamp(new Stamp(earliest, latest))));
+
+      assertThat(partition.totals(0).of("m")).isEqualTo(new Totals(1, sum, sum, sum, 0));
+      assertThat(partition.state.windows.all.tailMap(1L).values())
+          .allMatch(later -> later.totals().of("m").equals(Totals.ZERO));
+    }
+  }
+
+  @Test
+  void idsAreLookedForFirstOnlyWhileRepeatsAreCommon() {
+    TestPartition partition = new TestPartition(Settings.DEFAULTS, new TableHash(1));
+    List<Event> events =
+        LongStream.range(0, 20_000)
+            .mapToObj(n -> Event.authorization("a" + n, "m", 1).withStamp(new Stamp(0, 0)))
+            .toList();
+    partition.take(events.subList(0, 1_000)).take(events.subList(999, 1_200));
+    assertThat(partition.state.ids.areRepeatsCommon()).isFalse();
+
+    partition.take(events.subList(0, 2_000));
+    assertThat(partition.state.ids.areRepeatsCommon()).isTrue();
+
+    partition.take(events.subList(2_000, 20_000));
+    assertThat(partition.state.ids.areRepeatsCommon()).isFalse();
+    assertThat(partition.totals(0).of("m").count()).isEqualTo(20_000);
+  }
+
   @Test
   void checksThatComeJustAfterAReadShareTheNextAndHoldTheFrontierMeanwhile() throws IOException {
     TestPartition partition = new TestPartition(LONG_WINDOWS, new TableHash(1));

@@ -1,5 +1,8 @@
 package io.tidemark.owner.state;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.owner.archive.CopyFlags;
@@ -7,6 +10,8 @@ import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,19 +36,21 @@ class IdTableTest {
     PageSlot page = page(second * Micros.SECOND);
     long[] identities =
         random.longs(EventPage.MAX_EVENTS).map(identity -> identity & ~0x1F0L).toArray();
-    int[] matchCounts = new int[identities.length];
-    table.probe(
-        identities,
-        identities.length,
-        new long[identities.length],
-        matchCounts,
-        new boolean[identities.length]);
+    assertThat(addAll(page, 0, identities)).isEmpty();
     for (int i = 0; i < identities.length; i++) {
-      assertThat(table.addProbed(identities[i], table.expect(page, 1) + i, matchCounts[i]))
-          .isTrue();
       places.put(identities[i], CopyPlace.in(page, i));
     }
     table.expireBefore(page.window - REMEMBERED);
+  }
+
+  /** Returns those that were declined. */
+  private long[] addAll(PageSlot page, int knownMatches, long... identities) {
+    NewIds ids = new NewIds();
+    ids.reset(identities.length);
+    int first = table.expect(page, identities.length);
+    IntStream.range(0, identities.length).forEach(i -> ids.add(identities[i], first + i));
+    table.addAll(ids, locator -> knownMatches);
+    return Arrays.copyOf(ids.identities, ids.count);
   }
 
   private List<CopyPlace> find(long identity) {
@@ -90,14 +97,16 @@ class IdTableTest {
   }
 
   @Test
-  void aRepeatIsDeclinedOnlyForACopyThatItsProbeDidNotSee() {
+  void aRepeatIsDeclinedOnlyForAMatchThatTheCallerDoesNotKnowOf() {
     PageSlot page = page(0);
     table.add(0, page, 0);
     int[] matchCounts = new int[2];
-    table.probe(new long[2], 2, new long[2], matchCounts, new boolean[2]);
+    table.probe(new long[2], 2, matchCounts, new boolean[2]);
 
-    assertThat(table.addProbed(0, table.expect(page, 1) + 1, matchCounts[0])).isTrue();
-    assertThat(table.addProbed(0, table.expect(page, 1) + 2, matchCounts[1])).isFalse();
+    assertThat(matchCounts).containsExactly(1, 1);
+    assertThat(addAll(page(0), 0, 0, 0)).containsExactly(0, 0);
+    assertThat(addAll(page(0), 1, 0, 0)).containsExactly(0);
+    assertThat(find(0)).hasSize(2);
   }
 
   @Test
@@ -122,22 +131,50 @@ class IdTableTest {
   }
 
   @Test
-  void aSecondCopyAmongThoseThatWereProbedTogetherIsDeclined() {
-    for (int between = 0; between < 100; between++) {
+  void oneOfTwoCopiesThatComeTogetherIsDeclined() {
+    for (int between = 0; between < 300; between++) {
       long[] identities = random.longs(between + 2).map(identity -> identity << 9).toArray();
       identities[between + 1] = identities[0];
-      int[] matchCounts = new int[identities.length];
-      table.probe(
-          identities,
-          identities.length,
-          new long[identities.length],
-          matchCounts,
-          new boolean[identities.length]);
-      int first = table.expect(page(0), identities.length);
-      for (int i = 0; i < identities.length; i++) {
-        assertThat(table.addProbed(identities[i], first + i, matchCounts[i]))
-            .isEqualTo(i <= between);
+      assertThat(addAll(page(0), 0, identities)).containsExactly(identities[0]);
+      assertThat(Arrays.stream(identities).allMatch(one -> find(one).size() == 1)).isTrue();
+    }
+  }
+
+  /** Two small tables, so that buckets overflow, wrap round, and are rebuilt at many sizes. */
+  @Test
+  void agreesWithAListWhileTheRateJumpsAndCopiesAreRemoved() {
+    record Copy(long identity, CopyPlace place) {}
+    List<Copy> all = new ArrayList<>();
+    for (int second = 0; second < 200; second++) {
+      PageSlot page = page(second * Micros.SECOND);
+      int count = 1 + random.nextInt(second / 25 % 2 == 0 ? 20 : 400);
+      long[] identities = random.longs(count).map(identity -> identity & ~0x1FEL).toArray();
+      assertThat(addAll(page, 0, identities)).isEmpty();
+      for (int i = 0; i < count; i++) {
+        all.add(new Copy(identities[i], CopyPlace.in(page, i)));
       }
+      for (int i = count; i < count + count / 4; i++) {
+        Copy again =
+            new Copy(all.get(random.nextInt(all.size())).identity(), CopyPlace.in(page, i));
+        assertThat(addAll(page, 0, again.identity())).hasSize(1);
+        table.add(again.identity(), page, i);
+        all.add(again);
+        Copy gone = all.remove(random.nextInt(all.size()));
+        table.remove(gone.identity(), gone.place());
+        assertThat(table.has(gone.identity(), gone.place())).isFalse();
+      }
+      long from = page.window - REMEMBERED;
+      table.expireBefore(from);
+
+      var byIdentity =
+          all.stream().collect(groupingBy(Copy::identity, mapping(Copy::place, toList())));
+      byIdentity.forEach(
+          (identity, copies) -> {
+            copies.removeIf(place -> place.window() < from);
+            List<CopyPlace> found = find(identity);
+            assertThat(found.size() == copies.size() && found.containsAll(copies)).isTrue();
+          });
+      all.removeIf(copy -> copy.place().window() < from);
     }
   }
 
