@@ -91,6 +91,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [steering-by-the-wait.md](steering-by-the-wait.md) | How do finals stay quick under overload, and why did 400 machines collapse? |
 | [threads-in-a-partition.md](threads-in-a-partition.md) | How does one key use all of a machine's cores? |
 | [the-nodes-loop.md](the-nodes-loop.md) | What fills a node's one loop, and how does it give work away? |
+| [pairs-before-the-end.md](pairs-before-the-end.md) | Why did pairs come 100 ms after totals, and how are they counted while the window is open? |
 | [hot-owner.md](hot-owner.md) | What does the owner of a key with millions of events a second spend? |
 | [replay-stalls.md](replay-stalls.md) | Why did some replays of the lanes never end, and who says so if one can't? |
 | [owner-on-columns.md](owner-on-columns.md) | How does an owner take an event cheaply, and what does it do with what does not fit? |

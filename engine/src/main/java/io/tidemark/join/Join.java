@@ -35,19 +35,30 @@ public final class Join {
   }
 
   public void reset(int keys) {
-    this.keys = keys;
-    if (spans.length < keys * WIDTH) {
-      spans = new long[(keys + keys / 4) * WIDTH];
-      sums = new long[spans.length];
+    this.keys = 0;
+    addKeysUpTo(keys);
+    counter.authorizations.clear();
+    counter.signals.clear();
+  }
+
+  /** Adds keys without events, until there are so many. */
+  public void addKeysUpTo(int count) {
+    if (spans.length < count * WIDTH) {
+      spans = Arrays.copyOf(spans, (count + count / 4) * WIDTH);
+      sums = Arrays.copyOf(sums, spans.length);
     }
-    Arrays.fill(sums, 0, keys * WIDTH, 0);
-    for (int at = 0; at < keys * WIDTH; at += WIDTH) {
+    Arrays.fill(sums, keys * WIDTH, count * WIDTH, 0);
+    for (int at = keys * WIDTH; at < count * WIDTH; at += WIDTH) {
       spans[at + FROM] = Micros.NEVER;
       spans[at + TO] = Micros.BEGINNING;
       spans[at + DIGEST] = 0;
     }
-    counter.authorizations.clear();
-    counter.signals.clear();
+    keys = count;
+  }
+
+  /** What the keys' spans and counts take. */
+  public long keyBytes() {
+    return 2L * Long.BYTES * spans.length;
   }
 
   /** {@code hash} stands for all that matters to a pair, apart from the stamp. */

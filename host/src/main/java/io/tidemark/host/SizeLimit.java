@@ -65,6 +65,8 @@ public enum SizeLimit {
   ANSWER_WINDOWS(256, 2),
   /** A window with more finals than this, in one partition, keeps them in parts of this size. */
   FINALS_PART_BYTES(8 << 20, 1),
+  /** An open window with so many events in one partition has its pairs counted as it goes. */
+  RUNNING_JOIN_EVENTS(4096, 1),
 
   /** The highest ceiling of {@link MemoryBudget.Use#LINKS}. */
   LINK_MEMORY_BYTES(128 << 20),

@@ -276,7 +276,8 @@ record Scenario(
       boolean comesLater =
           size == SizeLimit.FINALS_PART_BYTES
               || size == SizeLimit.FORK_BACKLOG_BYTES
-              || size == SizeLimit.FORK_JOIN_EVENTS;
+              || size == SizeLimit.FORK_JOIN_EVENTS
+              || size == SizeLimit.RUNNING_JOIN_EVENTS;
       if (tiny && size.least() < size.usual() && !comesLater && draws.oneIn(2) && !limitsPace) {
         sizes.put(
             size,
@@ -305,6 +306,9 @@ record Scenario(
     if (draws.oneIn(2)) {
       sizes.put(SizeLimit.FORK_BACKLOG_BYTES, SizeLimit.FORK_BACKLOG_BYTES.least());
       sizes.put(SizeLimit.FORK_JOIN_EVENTS, SizeLimit.FORK_JOIN_EVENTS.least());
+    }
+    if (tiny) {
+      sizes.put(SizeLimit.RUNNING_JOIN_EVENTS, SizeLimit.RUNNING_JOIN_EVENTS.least());
     }
     return sizes;
   }

@@ -5,13 +5,11 @@ import io.tidemark.host.TableHash;
 import io.tidemark.join.Join;
 import io.tidemark.join.StampRuns;
 import io.tidemark.owner.archive.Archive;
-import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.result.PairCounts;
 import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
 import io.tidemark.window.WindowTotals;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -33,9 +31,9 @@ public final class WindowJoin {
   private final TableHash hash;
 
   /** The events of a page that are being added. Their keys are rows of the totals. */
-  private final StampRuns chosen = new StampRuns();
+  private final StampRuns chosen;
 
-  private int[] keyHashes = {};
+  private final PageChooser chooser;
 
   private Join join;
   private JoinGroups devices;
@@ -86,6 +84,8 @@ public final class WindowJoin {
   public WindowJoin(Settings settings, TableHash hash) {
     this.hash = hash;
     this.settings = settings;
+    chooser = new PageChooser(hash);
+    chosen = chooser.chosen;
     join = new Join(settings.withinMicros());
     devices = new JoinGroups(settings, hash);
   }
@@ -281,7 +281,11 @@ public final class WindowJoin {
   private void addAuthorizations(
       WindowTotals totals, PageView view, EventPage page, boolean digests, boolean pairs) {
     long start = totals.startMicros();
-    choose(view, page, 0, start, start + settings.windowMicros() - 1);
+    chooser.choose(
+        view,
+        page,
+        PageChooser.AUTHORIZATIONS,
+        StampFilter.ALL.midpointIn(start, start + settings.windowMicros() - 1));
     findRows(totals, view, page);
     if (digests) {
       devices.hashAll(page, chosen);
@@ -305,7 +309,8 @@ public final class WindowJoin {
   /** Returns whether any was in reach of its key's authorizations. */
   private boolean addSignals(
       WindowTotals totals, PageView view, EventPage page, Reach reach, boolean digests) {
-    choose(view, page, 1, reach.fromMicros, reach.toMicros);
+    chooser.choose(
+        view, page, PageChooser.SIGNALS, StampFilter.touching(reach.fromMicros, reach.toMicros));
     findRows(totals, view, page);
     join.keepInReach(chosen);
     if (digests) {
@@ -337,56 +342,13 @@ public final class WindowJoin {
     certainToAll[group]++;
   }
 
-  /**
-   * Chooses the counted events of one kind for a closed range: authorizations whose midpoints are
-   * in it, or signals that touch it. It reads one row of each run.
-   */
-  private void choose(PageView view, EventPage page, int signal, long fromMicros, long toMicros) {
-    chosen.reset(view.count());
-    int[] places = chosen.places;
-    int[] runs = chosen.runs;
-    CopyFlags marks = view.marks();
-    int count = 0;
-    for (int first = 0, end; first < view.count(); first = end) {
-      end = Math.min(view.count(), page.runEnd(first));
-      if (page.signal(first) != signal) {
-        continue;
-      }
-      long earliest = page.earliest(first);
-      long latest = page.latest(first);
-      long low = signal == 1 ? earliest : Stamp.midpoint(earliest, latest);
-      long high = signal == 1 ? latest : low;
-      if (high >= fromMicros && low <= toMicros) {
-        int run = chosen.addRun(earliest, latest);
-        int i = first;
-        do {
-          places[count] = i;
-          runs[count] = run;
-          count += marks.weight(i);
-        } while (++i != end);
-      }
-    }
-    chosen.count = count;
-  }
-
   /** Drops those whose keys the totals lack. */
   private void findRows(WindowTotals totals, PageView view, EventPage page) {
-    int[] places = chosen.places;
-    int count = chosen.count;
     int[] known = pagesHaveRows && view.window() == totals.startMicros() ? page.rows() : null;
     if (known != null) {
-      for (int n = 0; n < count; n++) {
-        chosen.keys[n] = known[places[n]];
-      }
-      return;
+      chooser.takeRows(known);
+    } else {
+      chooser.findRows(totals, view, page);
     }
-    if (keyHashes.length < view.count()) {
-      keyHashes = new int[view.count()];
-    }
-    for (int n = 0; n < count; n++) {
-      keyHashes[places[n]] = (int) hash.of(page.events.keys(), places[n]);
-    }
-    totals.keys().find(page.events.keys(), keyHashes, places, count, chosen.keys);
-    chosen.dropUnknownKeys();
   }
 }

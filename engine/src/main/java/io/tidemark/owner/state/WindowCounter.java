@@ -57,11 +57,14 @@ final class WindowCounter {
     }
   }
 
+  final EarlyPairs early;
+
   private final ShardContext context;
   private final Settings settings;
   private final ParallelJoin join;
 
   WindowCounter(ShardContext context) {
+    this.early = new EarlyPairs(context);
     this.context = context;
     this.settings = context.settings;
     this.join =
@@ -80,7 +83,12 @@ final class WindowCounter {
     long limitBytes = Math.min(WindowJoin.mostBytes(views), context.memory.countingBytes());
     MemoryBudget.Account work = charge(views, USUAL_EVENT_BYTES, limitBytes);
     try {
-      WindowTotals.PairWriter pairs = join.count(totals, views, archive, limitBytes);
+      WindowTotals.PairWriter pairs = early.finish(totals, views, archive);
+      if (pairs == null) {
+        pairs = join.count(totals, views, archive, limitBytes);
+      } else {
+        join.release();
+      }
       if (totals.encodedBytes() > partBytes()) {
         return new Counted(plus(none(window), totals.encodeInParts(pairs, partBytes())), null);
       }

@@ -144,8 +144,10 @@ public final class WindowFinalizer {
             state.windows.all.ceilingKey(marks.finalBeforeMicros()), Micros.NEVER);
     Range uncached = state.windows.uncached();
     marks.finishBefore(Math.min(closedBefore, Math.min(next, uncached.from())));
-    if (marks.finalBeforeMicros() == closedBefore
-        || unstoredBytes > context.memory.unhinderedBytes()) {
+    if (marks.finalBeforeMicros() == closedBefore) {
+      countEarly(state.windows.all.get(closedBefore));
+      return;
+    } else if (unstoredBytes > context.memory.unhinderedBytes()) {
       return;
     } else if (marks.finalBeforeMicros() < next) {
       findNext(Math.min(closedBefore, Math.min(next, uncached.until())));
@@ -156,6 +158,20 @@ public final class WindowFinalizer {
       countFromTotals(window);
     } else {
       countFromPages(window);
+    }
+  }
+
+  private void countEarly(@Nullable WindowState open) {
+    ShardJobs.Reading<Boolean> job = open == null ? null : counter.early.dueJob(state, open);
+    if (job != null) {
+      counting = true;
+      jobs.read(
+          ShardJobs.Line.COUNT,
+          job,
+          goesOn -> {
+            counting = false;
+            onProgress.run();
+          });
     }
   }
 
