@@ -6,6 +6,7 @@ import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.PageScope;
 import io.tidemark.owner.archive.PageView;
+import io.tidemark.owner.pairs.ParallelJoin;
 import io.tidemark.owner.pairs.RunningJoin;
 import io.tidemark.time.Micros;
 import io.tidemark.window.WindowTotals;
@@ -25,6 +26,9 @@ final class EarlyPairs {
 
   /** If over one in so many parts of a window is left at its end, all of it is counted anew. */
   private static final int MOST_LEFT_PARTS = 3;
+
+  /** A window whose join would get so many is not begun early. */
+  private static final int MANY_THREADS = 4;
 
   private final ShardContext context;
   private final Settings settings;
@@ -51,6 +55,10 @@ final class EarlyPairs {
         || frontier - last < Math.min(LONGEST_STRIDE_MICROS, (window.endMicros - last) / 2)
         || window.endMicros - frontier < LAST_START_MICROS
         || (isFirst && !isBusy(window))) {
+      return null;
+    } else if (isFirst && isForSeveralThreads(window, frontier)) {
+      windowMicros = window.startMicros;
+      isRunning = false;
       return null;
     }
     RunningJoin running = join != null ? join : new RunningJoin(settings, context.host.tableHash());
@@ -100,8 +108,21 @@ final class EarlyPairs {
   }
 
   private boolean isBusy(WindowState window) {
-    return window.pages.stream().mapToLong(slot -> slot.page().count()).sum()
-        >= context.host.tuning().get(SizeLimit.RUNNING_JOIN_EVENTS);
+    return eventsOf(window) >= context.host.tuning().get(SizeLimit.RUNNING_JOIN_EVENTS);
+  }
+
+  /**
+   * These jobs have one thread. With devices or own stamps a hot key would fill it, and the finals
+   * would wait for it. A {@link ParallelJoin} at the end takes hardly longer than the edges.
+   */
+  private boolean isForSeveralThreads(WindowState window, long frontier) {
+    double perSecond = (double) eventsOf(window) * Micros.SECOND / (frontier - window.startMicros);
+    double wanted = perSecond / context.host.tuning().get(SizeLimit.FORK_JOIN_EVENTS);
+    return Math.min(wanted, context.host.forkJoin().threads()) >= MANY_THREADS;
+  }
+
+  private static long eventsOf(WindowState window) {
+    return window.pages.stream().mapToLong(slot -> slot.page().count()).sum();
   }
 
   private void releaseIfLarge() {
