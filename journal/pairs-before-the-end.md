@@ -31,3 +31,12 @@ Pairs followed totals by 44 ms, and then by 23. CPU s per million were 8.5 and 8
 ## What is left
 
 The step at 25 ms, or at 40 if a stamp at the window's end is over 30 ms wide. Then each key's result is copied, digested and cut for its readers.
+
+## A second reading
+
+It found no wrong answer. It went through the borders of head, jobs and tail, jobs that are run again, dropped totals, and verdicts that change beside a running job.
+Six real nodes in one process took 5.6 million copies twice, with a tenth of resends, a cut and widened clocks: once with `match_device`, and once with `memory_mb=24` and `within=100ms`.
+`bench` and the audit found every final right, and so did 120 new seeds. It did not compare digests with 0.3.0's, or kill a process.
+
+One thing was changed. These jobs have one thread, and a join takes 130 ns an event with `match_device` and 300 with own stamps. So by computation a key with 3 to 8 million events a second would fill that thread, and its finals would wait for a job whose work is then thrown away.
+A partition with over 1.2 million a second, on four cores or more, now leaves its pairs to [several threads](threads-in-a-partition.md) at the window's end.
