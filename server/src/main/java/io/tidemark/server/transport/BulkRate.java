@@ -38,8 +38,9 @@ final class BulkRate {
   }
 
   /**
-   * Takes how much longer round trips take just now. It falls only if they did so throughout a period: a queue
-   * that bulk has built stands, and the delays of a machine that is short of its cores come and go.
+   * Takes how much longer round trips take just now. It falls only if they did so throughout a
+   * period: a queue that bulk has built stands, and the delays of a machine that is short of its
+   * cores come and go.
    */
   void observe(long queueMicros) {
     // A lone packet is acknowledged with the next. At a low rate that looks like a queue.
