@@ -9,5 +9,6 @@
 **Cause.** The number of partitions is fixed at the founding, and is 8 unless `partitions` says more.
 
 **Fix.** Not built. [Splitting partitions](../splitting-partitions.md) has the design. A cluster that is founded with enough partitions does not have the fault.
+[A partition can use all of its node's cores](../threads-in-a-partition.md#growth), and at 36 nodes the busiest computes 1.5 times what it would if founded so.
 
 **Test.** `GrownClusterTest.itsBusiestOwnerComputesAtMostTwiceAsMuch`, which is expected to fail.

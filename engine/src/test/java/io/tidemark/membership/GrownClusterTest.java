@@ -41,6 +41,18 @@ class GrownClusterTest {
   }
 
   @Test
+  void atThirtySixNodesItsBusiestOwnerComputesAtMostHalfAsMuchAgain() {
+    double founded = busiestShare(new Layout(Cluster.standard(36, Settings.DEFAULTS)));
+    Layout joined = joined(Settings.DEFAULTS, 36);
+    Layout withHubs =
+        after(
+            joined, new MemberChange.Configure(Map.of("survive", "auto", "owner_regions", "auto")));
+
+    assertThat(busiestShare(joined)).isLessThanOrEqualTo(founded);
+    assertThat(busiestShare(withHubs)).isLessThanOrEqualTo(1.5 * founded);
+  }
+
+  @Test
   void itSaysThatItCouldSurviveMoreUntilItIsConfigured() {
     assertThat(joined(Settings.DEFAULTS, 9).couldSurvive()).isEmpty();
     assertThat(joined(Settings.DEFAULTS, 10).couldSurvive()).contains(Survive.TWO_NODES);
