@@ -79,3 +79,7 @@ Some windows after the load's end went unchecked, since the subscribers had left
 
 Hubs' nodes computed for 24% of their time, were in the kernel for 17%, waited for the host for 22%, and were idle for 37%. Three single threads were full all the same:
 the hot partition's at 0.8 of a core, hubs' loops at 0.7, and the client's in each generator at 0.7 to 0.8. Collections took 100 to 290 ms while heaps grew from 1 GB to between 6 and 18.
+
+## After the work on speed
+
+**The question.** Do the changes that followed shorten the phases that they aimed at, on noisy machines, and do 36 nodes now hold the peak? Machines differ too much to compare with the runs above, so both builds run in turn on one set.
