@@ -49,6 +49,8 @@ enum MeasuredFault {
   ALL_SLUGGISH,
   /** Nothing fails, but all machines also lose time to other tenants, as in a busy cloud. */
   NOISY_NEIGHBOURS,
+  /** Each node loses more time as it does more, some far more than others. Use {@code --load}. */
+  CROWDED_HOSTS,
   /** The disk has 200 MB free. */
   NEARLY_FULL_DISK,
   /** The process dies, and starts again with an empty disk. */
@@ -152,6 +154,13 @@ enum MeasuredFault {
                 .toList();
         return () -> hiccups.forEach(Hiccups::cancel);
       }
+      case CROWDED_HOSTS -> {
+        List<Hiccups> hiccups = world.machines().stream().map(Hiccups::crowdedHost).toList();
+        return () -> {
+          hiccups.forEach(Hiccups::cancel);
+          world.machines().forEach(one -> one.disk().setDelay(SimulatedDisk.USUAL_DELAY_MICROS));
+        };
+      }
       case NEARLY_FULL_DISK -> {
         machine.disk().fill(NEARLY_FULL_BYTES);
         return machine.disk()::repair;
@@ -240,7 +249,7 @@ enum MeasuredFault {
       case KILL, SHUTDOWN, POWER_CUT, PAUSE, SLOW, STARVED, WIPE, ROLLBACK -> node == victim;
       case SLOW_DISK, SLOW_QUORUM, ALL_DISKS_SLOW, ALL_STARVED, NEARLY_FULL_DISK -> false;
       case CLOCK_JUMP, CLOCK_FREEZE, CLOCK_DRIFT, CLOCK_WIDEN -> false;
-      case COLLECTIONS, SLUGGISH, ALL_SLUGGISH, NOISY_NEIGHBOURS -> false;
+      case COLLECTIONS, SLUGGISH, ALL_SLUGGISH, NOISY_NEIGHBOURS, CROWDED_HOSTS -> false;
       case REGION_CUT, GRADUAL_CUT -> isNear;
       case PACKET_LOSS, REGION_KILL, ATTRITION, ADD_NODES, NO_PRODUCERS -> false;
       case GATEWAYS_KILLED, GATEWAYS_POWER_CUT, GATEWAYS_SHUTDOWN, GATEWAYS_PAUSED -> false;
