@@ -85,6 +85,7 @@ public final class SelfCheck {
   private Trouble impairment = Trouble.NONE;
   private boolean spared;
   private long sparedAtMicros = Micros.BEGINNING;
+  private long missedAtMicros = Micros.BEGINNING;
   private int impairments;
   private long forgivenAtMicros;
 
@@ -197,7 +198,9 @@ public final class SelfCheck {
   }
 
   private boolean isSluggish(long nowMicros) {
+    boolean wasLatelyMissed = nowMicros - missedAtMicros < BACKOFF_DECAY_MICROS;
     return mayJudge(Trouble.SLUGGISH, nowMicros)
+        && (!wasLatelyMissed || strain.waitMillis() >= GRAVE_WAIT_MILLIS)
         && strain.isSluggish()
         && hasRoomWithout(node -> detector.isAway(node) || detector.isImpaired(node));
   }
@@ -237,7 +240,7 @@ public final class SelfCheck {
       setImpairment(Trouble.NONE, nowMicros);
     } else if (spared && grave == Trouble.NONE && strain.isMissedByNeighbours()) {
       LOG.info("Its neighbours can't do without this node, so it takes its work back.");
-      strain.spareNobodyForAWhile();
+      missedAtMicros = nowMicros;
       setImpairment(Trouble.NONE, nowMicros);
     } else if (hasLasted(left == Trouble.NONE, returnWaitMicros(), nowMicros)) {
       recover(nowMicros);
@@ -251,7 +254,9 @@ public final class SelfCheck {
   private void recover(long nowMicros) {
     // Neither a full disk nor a slow link looks any better without work.
     boolean isCertain = impairment == Trouble.DISK_FULL || impairment == Trouble.SLOW_LINK;
-    if (spared || isCertain || strain.spares() == 0 || strain.isRegionSmall()) {
+    // A small region misses a node more, so a first spell is forgiven there.
+    boolean isForgiven = strain.isRegionSmall() && impairments == 1;
+    if (spared || isCertain || isForgiven || strain.spares() == 0) {
       LOG.info("This node is no worse off than most any more, and takes its work back.");
       setImpairment(Trouble.NONE, nowMicros);
     } else {

@@ -153,7 +153,11 @@ final class StrainCheck {
 
   /** Whether a node's work is a large part of what each of its neighbours has. */
   boolean isRegionSmall() {
-    return region().length < NODES_PER_SPARE;
+    return isInSmallRegion(host.layout(), host.self());
+  }
+
+  static boolean isInSmallRegion(Layout layout, int node) {
+    return layout.nodesIn(layout.cluster().region(node)).length < NODES_PER_SPARE;
   }
 
   void noteSteppingAside() {
@@ -166,15 +170,11 @@ final class StrainCheck {
     return roundAtMicros - leftAtMicros <= host.layout().settings().paced(CATCH_UP_MICROS);
   }
 
-  /** Whether a neighbour has failed, or waits much longer with this node's work than this did. */
+  /** Whether a neighbour has failed, or waits much longer with this node's work than this does. */
   boolean isMissedByNeighbours() {
+    int bearableMillis = 2 * Math.max(leftAtMillis, own.waitMillis());
     return isRegionSmall()
-        && neighbours()
-            .anyMatch(node -> isOut(node) || strain(node).waitMillis() > 2 * leftAtMillis);
-  }
-
-  void spareNobodyForAWhile() {
-    maintainedAtMicros = host.loop().nowMicros();
+        && neighbours().anyMatch(node -> isOut(node) || strain(node).waitMillis() > bearableMillis);
   }
 
   /**

@@ -26,7 +26,7 @@ public enum Trouble {
     this.description = description;
   }
 
-  /** Whether a node that is impaired by this gets stand-ins as an owner too. */
+  /** Whether another owner of its partitions would do better, so that readers turn to one. */
   public boolean movesPartitions() {
     return this != NONE && this != BUSY;
   }

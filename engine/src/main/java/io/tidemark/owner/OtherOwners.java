@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Availability;
 import io.tidemark.gossip.FailureDetector;
-import io.tidemark.gossip.Trouble;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
@@ -68,11 +67,10 @@ final class OtherOwners {
 
   /**
    * The nodes that should compute a partition now, which may include this one. An impaired owner
-   * gets a stand-in, and goes on computing. One that is {@link Trouble#BUSY} gets none.
+   * goes on computing, whether or not it gets a stand-in.
    */
   int[] placed(int partition) {
-    IntPredicate stays =
-        node -> node == host.self() || !failureDetector.impairment(node).movesPartitions();
+    IntPredicate stays = node -> node == host.self() || !failureDetector.wantsStandInAsOwner(node);
     return host.layout()
         .owners(
             partition,

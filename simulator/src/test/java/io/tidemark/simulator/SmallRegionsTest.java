@@ -47,6 +47,44 @@ class SmallRegionsTest {
   }
 
   @Test
+  void itsNeighboursDoNotComputeItsPartitions() {
+    spareVictim();
+
+    assertThat(world.layout().partitionsOf(VICTIM)).isNotEmpty();
+    for (int node : cluster.running()) {
+      assertThat(cluster.node(node).status().copies().partitions())
+          .containsExactlyInAnyOrderElementsOf(
+              IntStream.of(world.layout().partitionsOf(node)).boxed().toList());
+    }
+  }
+
+  @Test
+  void aNodeThatIsStarvedAgainGetsOnlyItsOwnLaneBackAtFirst() {
+    for (int spell = 0; spell < 2; spell++) {
+      assertThat(impaired()).isEmpty();
+      Cancellable cure = world.machine(VICTIM).starve(200 * MILLI, 20 * MILLI);
+      world.runFor(10 * SECOND);
+      cure.cancel();
+      world.runFor(25 * SECOND);
+    }
+
+    assertThat(lanesOf(VICTIM)).containsExactly(VICTIM);
+    assertThat(cluster.node(VICTIM).status().copies().notReady()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatWasMissedIsSparedAgainAfterTwoMinutes() {
+    spareVictim();
+    Cancellable cure = world.machine(NEIGHBOUR).starve(83 * MILLI, 5 * MILLI);
+    world.runFor(8 * SECOND);
+    assertThat(impaired()).doesNotContainKey("node-" + VICTIM);
+
+    cure.cancel();
+    world.runFor(130 * SECOND);
+    assertThat(impaired()).isEqualTo(Map.of("node-" + VICTIM, Trouble.SLUGGISH));
+  }
+
+  @Test
   void itReturnsWhenANeighbourDies() {
     spareVictim();
     world.machine(NEIGHBOUR).kill();

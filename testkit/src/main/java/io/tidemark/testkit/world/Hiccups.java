@@ -79,7 +79,8 @@ public final class Hiccups implements Cancellable {
     return robbed(machine, new CrowdedHost(machine), 800);
   }
 
-  private static Hiccups robbed(SimulatedMachine machine, IntSupplier stolenPercent, long stopMicrosPerPercent) {
+  private static Hiccups robbed(
+      SimulatedMachine machine, IntSupplier stolenPercent, long stopMicrosPerPercent) {
     Theft theft = new Theft(machine, stolenPercent, stopMicrosPerPercent);
     return new Hiccups(machine, 0, theft::stopMicros, theft::runMicros);
   }
@@ -139,7 +140,9 @@ public final class Hiccups implements Cancellable {
       if (now - countedAtMicros >= Micros.SECOND) {
         double cores = (workNanos() - countedNanos) / 1e3 / (now - countedAtMicros);
         percent = (int) Math.max(1, Math.min(MOST_STOLEN_PERCENT, cores * percentPerCore));
-        machine.disk().setDelay(SimulatedDisk.USUAL_DELAY_MICROS + percent * DISK_MICROS_PER_PERCENT);
+        machine
+            .disk()
+            .setDelay(SimulatedDisk.USUAL_DELAY_MICROS + percent * DISK_MICROS_PER_PERCENT);
         countedAtMicros = now;
         countedNanos = workNanos();
       }
@@ -160,7 +163,7 @@ public final class Hiccups implements Cancellable {
     private int percent;
 
     Theft(SimulatedMachine machine, IntSupplier stolenPercent, long stopMicrosPerPercent) {
- this.stopMicrosPerPercent = stopMicrosPerPercent;
+      this.stopMicrosPerPercent = stopMicrosPerPercent;
       this.machine = machine;
       this.stolenPercent = stolenPercent;
       random = machine.random.split();
