@@ -41,6 +41,11 @@ public final class ConnectedGateways {
     return session;
   }
 
+  /** Whether gateways are connected, and this node has no other producers. */
+  public boolean areTheOnlyProducers() {
+    return !sessions.isEmpty() && !ingest.hasOwnProducers();
+  }
+
   /** One for each connection, by name. */
   public List<GatewayStatus> status() {
     return sessions.stream()

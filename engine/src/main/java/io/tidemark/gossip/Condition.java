@@ -10,7 +10,7 @@ import io.tidemark.wire.WireWriter;
  * @param diskLevel the same for the time of its journal's writes
  * @param linkLevel the same for its {@link LinkDelay}
  * @param impairment the trouble for which it has asked to be replaced, if any
- * @param spared whether it is impaired, but keeps its own lane
+ * @param keepsLane whether it is impaired, but keeps its own lane
  */
 record Condition(
     int loopLevel,
@@ -19,7 +19,7 @@ record Condition(
     boolean diskFull,
     Strain strain,
     Trouble impairment,
-    boolean spared) {
+    boolean keepsLane) {
   /** Gossip leaves out the nodes of which this is true. */
   static final Condition WELL = new Condition(0, 0, 0, false, Strain.NONE, Trouble.NONE, false);
 
@@ -36,7 +36,7 @@ record Condition(
 
   void writeTo(WireWriter out) {
     strain.writeTo(out.varint(loopLevel).varint(diskLevel).varint(linkLevel).bool(diskFull));
-    out.int8(impairment.ordinal()).bool(spared);
+    out.int8(impairment.ordinal()).bool(keepsLane);
   }
 
   boolean isImpaired() {

@@ -32,8 +32,9 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * <p>So trouble that many nodes share, such as overload, impairs none of them. A <i>spared</i> node
- * keeps its own lane, so its clients notice nothing. Where no node can be spared, one that has
- * recovered is well at once, and so is any if too many are out.
+ * keeps its own lane, so its clients notice nothing, unless they are all gateways, which move to a
+ * neighbour by themselves. Where no node can be spared, one that has recovered is well at once, and
+ * so is any if too many are out.
  */
 public final class SelfCheck {
   private static final Logger LOG = LoggerFactory.getLogger(SelfCheck.class);
@@ -124,6 +125,20 @@ public final class SelfCheck {
         .filter(kind -> has(own, kind))
         .findFirst()
         .orElse(impairment.isMild() ? impairment : Trouble.NONE);
+  }
+
+  /** Says whether this node's own lane can move without any producer noticing. */
+  public void mayMoveLaneWhile(BooleanSupplier servesOnlyGateways) {
+    strain.mayMoveLaneWhile(servesOnlyGateways);
+  }
+
+  public boolean mayMoveLane() {
+    return strain.mayMoveLane();
+  }
+
+  /** Whether it is impaired so mildly that this is routine, and it counts as ready. */
+  public boolean isSpared() {
+    return spared;
   }
 
   public boolean isImpaired() {
@@ -355,7 +370,7 @@ public final class SelfCheck {
         diskFull.getAsBoolean(),
         strain.own(),
         impairment,
-        spared);
+        spared && !strain.mayMoveLane());
   }
 
   private static boolean has(Condition condition, Trouble kind) {

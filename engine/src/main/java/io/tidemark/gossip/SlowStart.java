@@ -93,7 +93,7 @@ public final class SlowStart {
       return false;
     }
     return lane == host.self()
-        ? stepsTaken == 0 && !failureDetector.isSpared(lane)
+        ? stepsTaken == 0 && !failureDetector.keepsLane(lane)
         : stepsTaken <= 1 + otherLanes().takeWhile(other -> other != lane).count() / lanesInStep();
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -53,6 +54,7 @@ final class StrainCheck {
   private final Load ownerLoad;
   private final Load laneLoad;
   private final long startedAtMicros;
+  private BooleanSupplier mayMoveLane = () -> false;
   private long roundAtMicros;
   private long waitingSinceMicros = Micros.NEVER;
   private long maintainedAtMicros = Micros.BEGINNING;
@@ -93,6 +95,14 @@ final class StrainCheck {
     laneLoad = new Load(journalBytes);
     startedAtMicros = host.loop().nowMicros();
     roundAtMicros = startedAtMicros;
+  }
+
+  void mayMoveLaneWhile(BooleanSupplier condition) {
+    mayMoveLane = condition;
+  }
+
+  boolean mayMoveLane() {
+    return mayMoveLane.getAsBoolean();
   }
 
   void noteWrite(long delayMicros) {
@@ -142,11 +152,13 @@ final class StrainCheck {
   /**
    * How many nodes this one's region can do without. None for a while after a planned stop or a
    * change of placement, since an operator then waits for every node to be whole. Nor outside the
-   * hubs, where finals wait only for a node's own lane.
+   * hubs, where finals wait only for a node's own lane, unless that may move.
    */
   int spares() {
+    boolean isInHub =
+        IntStream.of(region()).anyMatch(node -> host.layout().partitionsOf(node).length > 0);
     return host.loop().nowMicros() - maintainedAtMicros < Timing.BACKGROUND_MICROS
-            || IntStream.of(region()).allMatch(node -> host.layout().partitionsOf(node).length == 0)
+            || !(isInHub || mayMoveLane())
         ? 0
         : Math.max(region().length / NODES_PER_SPARE, region().length < LEAST_REGION ? 0 : 1);
   }

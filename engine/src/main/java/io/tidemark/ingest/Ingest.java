@@ -80,6 +80,7 @@ public final class Ingest {
 
   private final IntakeSteering steering;
   private boolean shuttingDown;
+  private long producerSeenAtMicros = Micros.BEGINNING;
   private LongSupplier allLanesPassed = () -> Micros.BEGINNING;
 
   /** See {@link #limitByOtherHolders}. */
@@ -140,6 +141,7 @@ public final class Ingest {
 
   /** If the batch is broken it throws, and nothing of it is saved. */
   public int submit(EventBatch events, Consumer<Receipts> done) {
+    producerSeenAtMicros = host.loop().nowMicros();
     return submit(events, clock.read(), null, (receipts, accepted) -> done.accept(receipts));
   }
 
@@ -271,6 +273,7 @@ public final class Ingest {
 
   /** Returns null once the hold is in place. */
   public Receipt.@Nullable Refused hold(String name, long fromMicros, String token) {
+    producerSeenAtMicros = host.loop().nowMicros();
     if (shuttingDown) {
       return SHUTTING_DOWN;
     }
@@ -313,6 +316,16 @@ public final class Ingest {
   /** Why this node takes no events now, overload apart, or null if it does. */
   public Receipt.@Nullable Refused blocker() {
     return blocker(clock.read());
+  }
+
+  /** Whether a refusal says only that this node does not lead its own lane. */
+  public static boolean isForLackOfLane(Receipt.Refused refusal) {
+    return LaneWriter.NOT_LEADING.equals(refusal);
+  }
+
+  /** Whether events or a hold have come in the last minute other than through a gateway. */
+  public boolean hasOwnProducers() {
+    return producerSeenAtMicros > host.loop().nowMicros() - 60 * Micros.SECOND;
   }
 
   /** Gives a time that every lane's frontier has passed. Restored holds are judged by it. */

@@ -233,7 +233,7 @@ final class NodeHealth {
 
   private List<Symptom> spared() {
     String text = failureDetector.impairment(host.self()).description();
-    return failureDetector.isSpared(host.self())
+    return selfCheck.isSpared()
         ? List.of(Kind.SLUGGISH.of(text + ", or did until lately, so others do some of its work."))
         : List.of();
   }
@@ -249,7 +249,7 @@ final class NodeHealth {
     changes.disagreement().map(Kind.CONFLICT::of).ifPresent(reasons::add);
     identity.awaitedRecords().map(Kind.CATCHING_UP::of).ifPresent(reasons::add);
     Receipt.Refused blocker = ingest.blocker();
-    if (blocker != null) {
+    if (blocker != null && !(Ingest.isForLackOfLane(blocker) && hasLentItsLane())) {
       reasons.add(kindOf(blocker, verdict).of(blocker.detail()));
     }
     addTroubles(reasons);
@@ -282,7 +282,7 @@ final class NodeHealth {
     Trouble impairment = failureDetector.impairment(host.self());
     if (store.diskFull()) {
       reasons.add(Kind.DISK_FULL.of(Trouble.DISK_FULL.description() + "."));
-    } else if (failureDetector.givesUp(host.self(), host.self())) {
+    } else if (selfCheck.isImpaired() && !selfCheck.isSpared()) {
       Kind kind = store.isStalled() ? Kind.DISK_HUNG : Kind.IMPAIRED;
       reasons.add(
           0,
@@ -362,8 +362,13 @@ final class NodeHealth {
    */
   private boolean isMoving(Lane lane) {
     return (host.layout().movingFrom().isPresent() || selfCheck.wasLatelySpared())
-        && lane.id() != host.self()
+        && (lane.id() != host.self() || hasLentItsLane())
         && IntStream.of(lane.holders()).noneMatch(holder -> holder == host.self());
+  }
+
+  /** Behind gateways a spared node does without its lane, until a producer comes to it. */
+  private boolean hasLentItsLane() {
+    return selfCheck.wasLatelySpared() && selfCheck.mayMoveLane();
   }
 
   private List<Lane> begunLanes() {

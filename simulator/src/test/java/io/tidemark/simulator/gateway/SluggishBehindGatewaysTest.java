@@ -1,0 +1,98 @@
+package io.tidemark.simulator.gateway;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.Member;
+import io.tidemark.cluster.Regions;
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.gossip.Trouble;
+import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.survey.ReplicaStatus;
+import io.tidemark.testkit.world.World;
+import io.tidemark.time.Cancellable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Four regions of three nodes. One node is sluggish, and its region has six gateways. */
+@Tag("slow")
+class SluggishBehindGatewaysTest {
+  private static final int VICTIM = 9;
+  private static final int GATEWAYS = 6;
+
+  private final List<Member> members =
+      IntStream.range(0, 12).mapToObj(node -> new Member("n" + node, node % 4)).toList();
+  private final World world =
+      new World(1, new Cluster(members, Regions.STANDARD, Settings.of(Map.of())));
+  private final SimulatedCluster nodes = new SimulatedCluster(world);
+  private final List<Receipt> receipts = new ArrayList<>();
+  private Cancellable cure = Cancellable.NOTHING;
+  private int sent;
+
+  @BeforeEach
+  void spareVictim() {
+    nodes.boot(64 << 20);
+    for (int i = 0; i < GATEWAYS; i++) {
+      nodes.addGateway(VICTIM % 4, world.random().split()).machine().start();
+    }
+    world.runFor(20 * SECOND);
+    world.loop().every(50 * MILLI, this::sendThroughGateway);
+    cure = world.machine(VICTIM).starve(37 * MILLI, 3 * MILLI);
+  }
+
+  @Test
+  void itGivesUpItsOwnLaneAndNoProducerOrLoadBalancerNotices() {
+    world.loop().every(100 * MILLI, () -> assertThat(nodes.notReady(VICTIM)).isEmpty());
+    world.runFor(35 * SECOND);
+    assertThat(nodes.status(0).impaired()).isEqualTo(Map.of("n" + VICTIM, Trouble.SLUGGISH));
+    assertThat(votesInItsLane()).isFalse();
+
+    cure.cancel();
+    world.runFor(50 * SECOND);
+    assertThat(votesInItsLane()).isFalse();
+    world.runFor(40 * SECOND);
+    assertThat(votesInItsLane()).isTrue();
+    assertThat(receipts).hasSizeGreaterThan(2_400).allMatch(Receipt.Saved.class::isInstance);
+  }
+
+  @Test
+  void itTakesItsLaneBackForAProducerOfItsOwn() {
+    world.runFor(35 * SECOND);
+    assertThat(votesInItsLane()).isFalse();
+
+    nodes.submit(VICTIM, List.of(nextEvent()), refused -> {});
+    world.runFor(10 * SECOND);
+    List<Receipt> own = new ArrayList<>();
+    nodes.submit(VICTIM, List.of(nextEvent()), given -> own.add(given.get(0)));
+    world.runFor(SECOND);
+
+    assertThat(own).singleElement().isInstanceOf(Receipt.Saved.class);
+    assertThat(nodes.status(0).impaired()).containsOnlyKeys("n" + VICTIM);
+  }
+
+  private void sendThroughGateway() {
+    nodes
+        .gateways()
+        .get(sent % GATEWAYS)
+        .submit(List.of(nextEvent()), given -> receipts.add(given.get(0)));
+  }
+
+  private Event nextEvent() {
+    return Event.signal("e" + ++sent, "m" + sent % 50).withSent(world.nowMicros());
+  }
+
+  private boolean votesInItsLane() {
+    return nodes.status(VICTIM).copies().lanes().stream()
+        .filter(ReplicaStatus.HeldLane::votes)
+        .anyMatch(held -> held.lane() == VICTIM);
+  }
+}
