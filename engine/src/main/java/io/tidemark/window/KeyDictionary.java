@@ -90,7 +90,11 @@ public final class KeyDictionary {
     for (int n = 0; n < count; n++) {
       int start = starts[chosen[n]];
       int length = starts[chosen[n] + 1] - start;
-      long difference = difference(numbers[n], text, start, length);
+      // As in firstWord and secondWord, but a column has room after its last value.
+      int head = Math.min(length, HEAD_BYTES);
+      long first = LittleEndian.getFirstOfWord(text, start, head) << 8 | Math.min(length, 0xFF);
+      long second = LittleEndian.getFirstOfWord(text, start + 7, head - 7);
+      long difference = (heads[2 * numbers[n]] ^ first) | (heads[2 * numbers[n] + 1] ^ second);
       numbers[n] |= (int) ((difference | -difference) >> 63);
       longest = Math.max(longest, length);
     }

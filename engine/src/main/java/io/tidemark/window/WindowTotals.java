@@ -93,12 +93,11 @@ public final class WindowTotals {
   }
 
   /**
-   * Sets {@code rows[n]} to the row of the key of the event {@code chosen[n]}, made if need be.
+   * Sets {@code rows[n]} to the row of the key {@code chosen[n]}, made if need be.
    *
-   * @param keyHashes by event, as for {@link #row}
+   * @param keyHashes by name, as for {@link #row}
    */
-  public void rows(EventColumns events, int[] keyHashes, int[] chosen, int count, int[] rows) {
-    ByteColumn names = events.keys();
+  public void rows(ByteColumn names, int[] keyHashes, int[] chosen, int count, int[] rows) {
     keys.guess(names, keyHashes, chosen, count, rows);
     for (int n = 0; n < count; n++) {
       if (rows[n] < 0) {

@@ -17,7 +17,8 @@ public final class BlockReader {
 
   private static final PartitionRange NONE = new PartitionRange(0, 0);
 
-  private final ByteColumn listedKeys = new ByteColumn();
+  /** For callers that do not want them. */
+  private final BlockKeys ownKeys = new BlockKeys();
 
   /** Of the block's rows and its authorizations: how many precede the wanted ones. */
   private int rowsBefore;
@@ -27,12 +28,21 @@ public final class BlockReader {
 
   /** What it keeps from one block to the next. */
   public long memoryBytes() {
-    return listedKeys.memoryBytes();
+    return ownKeys.memoryBytes();
   }
 
   /** Adds the next block, which has one partition's events, to the columns. */
   public void read(WireReader in, EventColumns into) {
     read(in, ONLY, ONLY, into);
+  }
+
+  /**
+   * The same, and it goes on with the list of those columns' keys. After a failure that list is of
+   * no use.
+   */
+  public void read(WireReader in, EventColumns into, BlockKeys keys) {
+    keys.listRest(into);
+    read(in, ONLY, ONLY, into, keys);
   }
 
   /**
@@ -50,8 +60,18 @@ public final class BlockReader {
   /** Adds the events of the wanted partitions, from the next block of a section. */
   public void read(
       WireReader in, PartitionRange section, PartitionRange wanted, EventColumns into) {
+    ownKeys.clear();
+    read(in, section, wanted, into, ownKeys);
+  }
+
+  private void read(
+      WireReader in,
+      PartitionRange section,
+      PartitionRange wanted,
+      EventColumns into,
+      BlockKeys keys) {
     try {
-      readBlock(in, section, wanted, into);
+      readBlock(in, section, wanted, into, keys);
     } finally {
       // Drops any names that were added without their rows.
       into.truncate(into.count());
@@ -59,7 +79,11 @@ public final class BlockReader {
   }
 
   private void readBlock(
-      WireReader in, PartitionRange section, PartitionRange wanted, EventColumns into) {
+      WireReader in,
+      PartitionRange section,
+      PartitionRange wanted,
+      EventColumns into,
+      BlockKeys keys) {
     int events = in.below(Math.min(BlockWriter.MAX_EVENTS, in.remaining()) + 1);
     int runs = in.below(events + 1);
     int stamps = in.below(runs + 1);
@@ -82,9 +106,10 @@ public final class BlockReader {
     int from = rowsBefore;
     int to = from + wantedRows;
     if ((has & BlockWriter.HAS_KEY_NUMBERS) != 0) {
-      listedKeys.truncate(0);
-      listedKeys.read(in, in.below(events + 1), 1, Event.MAX_KEY_BYTES);
-      into.keys().addNumbered(listedKeys, IntColumn.read(in, events), from, to);
+      int first = keys.names().count();
+      keys.names().read(in, in.below(events + 1), 1, Event.MAX_KEY_BYTES);
+      int end = keys.addNumbers(IntColumn.read(in, events), from, to, first);
+      into.keys().addNumbered(keys.names(), keys.numbers(), end - wantedRows, end);
     } else {
       into.keys().read(in, events, 1, Event.MAX_KEY_BYTES, from, to);
     }

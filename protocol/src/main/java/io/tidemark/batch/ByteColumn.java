@@ -131,12 +131,12 @@ public final class ByteColumn {
   }
 
   /** Adds the listed values that the numbers name, from the index {@code from} up to {@code to}. */
-  void addNumbered(ByteColumn listed, IntColumn numbers, int from, int to) {
+  void addNumbered(ByteColumn listed, int[] numbers, int from, int to) {
     int at = reserve(to - from, 0);
     int[] theirStarts = listed.starts;
     int shift = count + 1 - from;
     for (int i = from; i < to; i++) {
-      int number = numbers.getWithin(i, 0, listed.count - 1);
+      int number = numbers[i];
       int length = theirStarts[number + 1] - theirStarts[number];
       if (length > bytes.length - SPARE_BYTES - at) {
         grow(0, Math.addExact(at, length + SPARE_BYTES));

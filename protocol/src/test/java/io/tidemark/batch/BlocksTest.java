@@ -67,6 +67,29 @@ class BlocksTest {
   }
 
   @Test
+  void eachRowHasTheNumberOfItsKeyWhetherOrNotItsBlockListedThem() {
+    EventColumns read = new EventColumns();
+    BlockKeys keys = new BlockKeys();
+    BlockReader reader = new BlockReader();
+    int[] distinctKeys = {3, 100, 100, 1, 7, 100};
+    for (int block = 0; block < distinctKeys.length; block++) {
+      EventColumns events = new EventColumns();
+      for (int i = 0; i < 100; i++) {
+        String key = "key-" + (block + i) % distinctKeys[block];
+        events.add(Event.signal("id" + i, key).withStamp(new Stamp(NOW, NOW)));
+      }
+      WireWriter out = new WireWriter(0);
+      new BlockWriter().write(events, out);
+      reader.read(new WireReader(out.toBytes()), read, keys);
+    }
+    keys.listRest(read);
+
+    assertThat(keys.names().count()).isBetween(311, 400);
+    assertThat(rows(read).map(row -> keys.names().text(keys.numbers()[row])).toList())
+        .isEqualTo(rows(read).map(read.keys()::text).toList());
+  }
+
+  @Test
   void rowsAreGatheredWhetherOrNotTheyLieTogether() {
     EventColumns all = new EventColumns();
     for (int row = 0; row < 300; row++) {

@@ -291,7 +291,7 @@ public final class CountFromPages {
           chosen[count++] = i;
         }
       }
-      totals.rows(page.events, hashes, chosen, count, rows);
+      totals.rows(page.events.keys(), hashes, chosen, count, rows);
       for (int n = 0; n < count; n++) {
         int i = chosen[n];
         totals.add(

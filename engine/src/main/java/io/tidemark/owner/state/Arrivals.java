@@ -1,5 +1,6 @@
 package io.tidemark.owner.state;
 
+import io.tidemark.batch.BlockKeys;
 import io.tidemark.batch.EventColumns;
 import io.tidemark.host.TableHash;
 import io.tidemark.owner.archive.EventPage;
@@ -34,8 +35,8 @@ final class Arrivals {
   /** It has been here, or bears on nothing. */
   static final byte UNWANTED = 3;
 
-  /** In all arrays that go by row. */
-  static final int ROW_BYTES = 31;
+  /** In all arrays that go by row or by listed key. */
+  static final int ROW_BYTES = 43;
 
   private static final int FEW_COPIES = 4;
 
@@ -43,6 +44,7 @@ final class Arrivals {
   record Span(long window, int from, int to) {}
 
   final EventColumns events;
+  final BlockKeys keys = new BlockKeys();
   final List<Span> spans = new ArrayList<>();
 
   // By row.
@@ -50,6 +52,11 @@ final class Arrivals {
   int[] keyHashes = {};
   int[] matchCounts = {};
   byte[] verdicts = {};
+
+  /** By listed key: its hash, and the lower half of that. */
+  private long[] listedHashes = {};
+
+  int[] listedLowHashes = {};
 
   /** The rows that are kept, window after window, and for each its key's row in the totals. */
   int[] order = {};
@@ -83,8 +90,14 @@ final class Arrivals {
     this.events = events;
   }
 
+  void clear() {
+    events.clear();
+    keys.clear();
+  }
+
   /** Those before {@code fromMicros} have been here, or bear on nothing. */
   void screen(long fromMicros) {
+    keys.listRest(events);
     reserve(events.count());
     repeats = 0;
     hash();
@@ -105,6 +118,7 @@ final class Arrivals {
 
   long memoryBytes() {
     return events.memoryBytes()
+        + keys.memoryBytes()
         + (long) ROW_BYTES * identities.length
         + (long) Integer.BYTES * matches.elements().length;
   }
@@ -114,6 +128,8 @@ final class Arrivals {
       int capacity = count + count / 2;
       identities = new long[capacity];
       keyHashes = new int[capacity];
+      listedHashes = new long[capacity];
+      listedLowHashes = new int[capacity];
       matchCounts = new int[capacity];
       isInTable = new boolean[capacity];
       isOlder = new boolean[capacity];
@@ -126,8 +142,13 @@ final class Arrivals {
 
   private void hash() {
     TableHash hash = state.hash;
+    for (int n = 0, count = keys.names().count(); n < count; n++) {
+      listedHashes[n] = hash.of(keys.names(), n);
+      listedLowHashes[n] = (int) listedHashes[n];
+    }
+    int[] numbers = keys.numbers();
     for (int i = 0, count = events.count(); i < count; i++) {
-      long keyHash = hash.of(events.keys(), i);
+      long keyHash = listedHashes[numbers[i]];
       keyHashes[i] = (int) keyHash;
       identities[i] = RecentIds.identity(hash, events, i, keyHash);
     }

@@ -24,9 +24,11 @@ public final class DeliveryReader {
   private static final int ROUND_EVENTS = 16 << 10;
 
   /**
-   * The most that an event takes beyond its part of a block: its rows, a key and three prefixes.
+   * The most that an event takes beyond its part of a block: its rows, its key twice, and three
+   * prefixes.
    */
-  private static final int MOST_DECODED_BYTES = 44 + Arrivals.ROW_BYTES + Event.MAX_KEY_BYTES + 96;
+  private static final int MOST_DECODED_BYTES =
+      44 + Arrivals.ROW_BYTES + 2 * Event.MAX_KEY_BYTES + 96;
 
   private final PartitionState state;
   private final Intake intake;
@@ -45,9 +47,9 @@ public final class DeliveryReader {
     final List<SavedBatch> blocks = new ArrayList<>();
 
     void decodeAndScreen(long fromMicros) {
-      arrivals.events.clear();
+      arrivals.clear();
       for (SavedBatch block : blocks) {
-        reader.read(block.blocks(), arrivals.events);
+        reader.read(block.blocks(), arrivals.events, arrivals.keys);
       }
       blocks.clear();
       arrivals.screen(fromMicros);
@@ -70,11 +72,11 @@ public final class DeliveryReader {
     next = first;
     Part part = part(0);
     EventColumns events = part.arrivals.events;
-    events.clear();
+    part.arrivals.clear();
     while (events.count() < USUAL_EVENTS
         && events.roughSizeBytes() < EventPage.FULL_BYTES
         && hasBlock(batches)) {
-      part.reader.read(blocks(batches), events);
+      part.reader.read(blocks(batches), events, part.arrivals.keys);
     }
     hasBlock(batches);
     part.arrivals.screen(fromMicros);

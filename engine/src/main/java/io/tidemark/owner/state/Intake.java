@@ -9,8 +9,10 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.ForkJoin;
 import io.tidemark.time.Micros;
+import io.tidemark.window.WindowTotals;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -58,6 +60,9 @@ public final class Intake {
   // Of one span: its rows, and their keys' rows in the totals.
   private int[] chosen = {};
   private int[] keyRows = {};
+
+  /** By listed key, its row in the totals. */
+  private int[] listedRows = {};
 
   private long reachMicros = Micros.BEGINNING;
 
@@ -118,7 +123,7 @@ public final class Intake {
 
   /** What the arrays take that are kept from one call to the next. */
   long buffersBytes() {
-    long bytes = 2L * Integer.BYTES * chosen.length;
+    long bytes = 3L * Integer.BYTES * chosen.length;
     for (Share share : shares) {
       bytes += share.memoryBytes();
     }
@@ -128,6 +133,7 @@ public final class Intake {
   void dropBuffers() {
     chosen = new int[0];
     keyRows = new int[0];
+    listedRows = new int[0];
     shares.clear();
   }
 
@@ -150,21 +156,48 @@ public final class Intake {
     if (chosen.length < arrivals.events.count()) {
       chosen = new int[arrivals.order.length];
       keyRows = new int[chosen.length];
+      listedRows = new int[chosen.length];
     }
     for (Arrivals.Span span : arrivals.spans) {
       WindowState window = state.windows.open(span.window());
       int count = span.to() - span.from();
-      System.arraycopy(arrivals.order, span.from(), chosen, 0, count);
       if (window.totals != null) {
-        window.totals.rows(arrivals.events, arrivals.keyHashes, chosen, count, keyRows);
-        System.arraycopy(keyRows, 0, arrivals.keyRows, span.from(), count);
+        findKeyRows(window.totals, arrivals, span);
+        System.arraycopy(arrivals.keyRows, span.from(), keyRows, 0, count);
       }
+      System.arraycopy(arrivals.order, span.from(), chosen, 0, count);
       int counted = arrivals.allCount ? count : keepCounted(arrivals.verdicts, count);
       state.windows.add(window, arrivals.events, chosen, keyRows, counted, 1);
       if (arrivals.lastLatest >= window.endMicros) {
         state.windows.tally(
             window.endMicros, arrivals.events, arrivals.keyHashes, chosen, counted, 1);
       }
+    }
+  }
+
+  /** Looks for each listed key of the span once. */
+  private void findKeyRows(WindowTotals totals, Arrivals arrivals, Arrivals.Span span) {
+    int[] numbers = arrivals.keys.numbers();
+    int[] order = arrivals.order;
+    int listed = arrivals.keys.names().count();
+    boolean isAll = span.to() - span.from() == arrivals.events.count();
+    // Until they are found, 1 marks those that are wanted.
+    Arrays.fill(listedRows, 0, listed, isAll ? 1 : 0);
+    for (int place = span.from(); !isAll && place < span.to(); place++) {
+      listedRows[numbers[order[place]]] = 1;
+    }
+    int count = 0;
+    for (int number = 0; number < listed; number++) {
+      chosen[count] = number;
+      count += listedRows[number];
+    }
+
+    totals.rows(arrivals.keys.names(), arrivals.listedLowHashes, chosen, count, keyRows);
+    for (int n = 0; n < count; n++) {
+      listedRows[chosen[n]] = keyRows[n];
+    }
+    for (int place = span.from(); place < span.to(); place++) {
+      arrivals.keyRows[place] = listedRows[numbers[order[place]]];
     }
   }
 

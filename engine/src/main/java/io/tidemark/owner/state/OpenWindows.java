@@ -182,7 +182,7 @@ final class OpenWindows {
       WindowState window = open(start);
       if (window.totals != null) {
         rows = rows.length < count ? new int[chosen.length] : rows;
-        window.totals.rows(events, keyHashes, chosen, count, rows);
+        window.totals.rows(events.keys(), keyHashes, chosen, count, rows);
       }
       add(window, events, chosen, rows, count, weight);
       start = window.endMicros;
