@@ -8,19 +8,42 @@ import java.util.Arrays;
  * Numbers byte strings from 0, in the order they are first seen. The caller brings the hash.
  *
  * <p>Each name's length and first 15 bytes are also kept as two words, so that for nearly all names
- * a match costs one cache miss and no loop.
+ * a match costs one cache miss and no loop. The caller's own words for the name may follow those
+ * two in its <i>record</i>, and then cost no further miss.
  */
 public final class KeyDictionary {
   private static final int HEAD_BYTES = 15;
+  private static final int HEAD_WORDS = 2;
 
+  private final int recordWords;
   private long[] slots = new long[8];
-  private long[] heads = new long[8];
+  private long[] records;
   private int[] offsets = new int[5];
   private byte[] bytes = new byte[64];
   private int size;
 
   /** Kept only so that the compiler keeps the reads that fill the cache. */
   long touched;
+
+  public KeyDictionary() {
+    this(0);
+  }
+
+  /** Each name gets so many words in {@link #values}, which are 0 at first. */
+  KeyDictionary(int valueWords) {
+    recordWords = HEAD_WORDS + valueWords;
+    records = new long[recordWords * offsets.length];
+  }
+
+  /** The live array, until the next name is added. */
+  long[] values() {
+    return records;
+  }
+
+  /** Where a name's words begin in {@link #values}. */
+  int valuesAt(int number) {
+    return recordWords * number + HEAD_WORDS;
+  }
 
   /** The name's number, or -1. */
   public int find(int hash, byte[] name, int offset, int length) {
@@ -81,7 +104,8 @@ public final class KeyDictionary {
     // In a loop this short, many more reads wait for memory at once.
     long sum = 0;
     for (int n = 0; n < count; n++) {
-      sum += heads[2 * numbers[n]];
+      int at = recordWords * numbers[n];
+      sum += records[at] + records[at + recordWords - 1];
     }
     touched += sum;
     byte[] text = names.bytes();
@@ -94,7 +118,7 @@ public final class KeyDictionary {
       int head = Math.min(length, HEAD_BYTES);
       long first = LittleEndian.getFirstOfWord(text, start, head) << 8 | Math.min(length, 0xFF);
       long second = LittleEndian.getFirstOfWord(text, start + 7, head - 7);
-      long difference = (heads[2 * numbers[n]] ^ first) | (heads[2 * numbers[n] + 1] ^ second);
+      long difference = difference(numbers[n], first, second);
       numbers[n] |= (int) ((difference | -difference) >> 63);
       longest = Math.max(longest, length);
     }
@@ -134,7 +158,8 @@ public final class KeyDictionary {
   }
 
   private boolean is(int number, byte[] name, int offset, int length) {
-    return difference(number, name, offset, length) == 0
+    return difference(number, firstWord(name, offset, length), secondWord(name, offset, length))
+            == 0
         && (length <= HEAD_BYTES || isWhole(number, name, offset, length));
   }
 
@@ -143,9 +168,9 @@ public final class KeyDictionary {
         bytes, offsets[number], offsets[number + 1], name, offset, offset + length);
   }
 
-  private long difference(int number, byte[] name, int offset, int length) {
-    return (heads[2 * number] ^ firstWord(name, offset, length))
-        | (heads[2 * number + 1] ^ secondWord(name, offset, length));
+  private long difference(int number, long first, long second) {
+    int at = recordWords * number;
+    return (records[at] ^ first) | (records[at + 1] ^ second);
   }
 
   /** No name is empty, so it is never 0. */
@@ -163,12 +188,17 @@ public final class KeyDictionary {
       bytes = Arrays.copyOf(bytes, 2 * (end + length));
     }
     if (size + 1 == offsets.length) {
-      offsets = Arrays.copyOf(offsets, 2 * size + 2);
-      heads = Arrays.copyOf(heads, 2 * offsets.length);
+      offsets = Arrays.copyOf(offsets, size + size / 2 + 2);
+      records = Arrays.copyOf(records, recordWords * offsets.length);
     }
     System.arraycopy(name, offset, bytes, end, length);
-    heads[2 * size] = firstWord(name, offset, length);
-    heads[2 * size + 1] = secondWord(name, offset, length);
+    int at = recordWords * size;
+    records[at] = firstWord(name, offset, length);
+    records[at + 1] = secondWord(name, offset, length);
+    // The array may have been used before. Emptying it all at once would fetch it twice.
+    for (int word = HEAD_WORDS; word < recordWords; word++) {
+      records[at + word] = 0;
+    }
     offsets[++size] = end + length;
   }
 
@@ -209,13 +239,13 @@ public final class KeyDictionary {
   }
 
   long memoryBytes() {
-    return 8L * (slots.length + heads.length) + 4L * offsets.length + bytes.length;
+    return 8L * (slots.length + records.length) + 4L * offsets.length + bytes.length;
   }
 
   public void clear() {
     Arrays.fill(slots, 0);
     // A guess that finds no slot is held against this one.
-    heads[0] = 0;
+    records[0] = 0;
     size = 0;
   }
 }

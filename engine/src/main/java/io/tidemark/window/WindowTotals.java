@@ -44,10 +44,12 @@ public final class WindowTotals {
   private static final int WIDTH = 4;
 
   private final TableHash hash;
-  private final KeyDictionary keys = new KeyDictionary();
 
-  /** What every event changes. It is kept narrow, since each cache line is waited for. */
-  private long[] cells = new long[4 * WIDTH];
+  /**
+   * Its values are the <i>cells</i>: what every event changes. They are kept narrow, since each
+   * cache line is waited for.
+   */
+  private final KeyDictionary keys = new KeyDictionary(WIDTH);
 
   /** What only new keys change, and events that straddle an edge. */
   private long[] edges = new long[4 * WIDTH];
@@ -78,13 +80,11 @@ public final class WindowTotals {
     int known = keys.size();
     int row = keys.intern(keyHash, key, offset, length);
     if (row == known) {
-      if (row * WIDTH == cells.length) {
-        cells = Arrays.copyOf(cells, (row + row / 2 + 1) * WIDTH);
-        edges = Arrays.copyOf(edges, cells.length);
+      if (row * WIDTH == edges.length) {
+        edges = Arrays.copyOf(edges, (row + row / 2 + 1) * WIDTH);
       }
-      // The arrays may be another window's. Emptying them all at once would fetch them twice.
+      // The array may be another window's. Emptying it all at once would fetch it twice.
       for (int at = row * WIDTH; at < (row + 1) * WIDTH; at++) {
-        cells[at] = 0;
         edges[at] = 0;
       }
       edges[row * WIDTH + KEY_HASH] = KeyHash.hash(key, offset, length);
@@ -107,15 +107,14 @@ public final class WindowTotals {
     }
   }
 
-  /** Adds the chosen events, whose {@link #rows} those are. */
+  /** Adds the chosen events. Finding their {@link #rows} has brought the cells into the cache. */
   public void add(
       EventColumns events, int[] chosen, int[] rows, int count, int weight, long version) {
     long[] earliest = events.earliest();
     long[] latest = events.latest();
     long[] amounts = events.amounts();
-    fetch(cells, rows, count);
     if (count > 0 && (earliest[chosen[0]] < startMicros || latest[chosen[0]] >= endMicros)) {
-      fetch(edges, rows, count);
+      fetchEdges(rows, count);
     }
     for (int n = 0; n < count; n++) {
       int i = chosen[n];
@@ -124,10 +123,10 @@ public final class WindowTotals {
   }
 
   /** In a loop this short, many more reads wait for memory at once. */
-  private void fetch(long[] table, int[] rows, int count) {
+  private void fetchEdges(int[] rows, int count) {
     long sum = 0;
     for (int n = 0; n < count; n++) {
-      sum += table[rows[n] * WIDTH] + table[rows[n] * WIDTH + WIDTH - 1];
+      sum += edges[rows[n] * WIDTH] + edges[rows[n] * WIDTH + WIDTH - 1];
     }
     touched += sum;
   }
@@ -140,9 +139,11 @@ public final class WindowTotals {
    */
   public void add(
       int row, long earliest, long latest, int signal, long amount, int weight, long version) {
-    int at = row * WIDTH;
-    cells[at + VERSION] = version;
+    long[] cells = keys.values();
+    int cell = keys.valuesAt(row);
+    cells[cell + VERSION] = version;
     if (earliest < startMicros || latest >= endMicros) {
+      int at = row * WIDTH;
       long midpoint = Stamp.midpoint(earliest, latest);
       long filed = midpoint >= startMicros && midpoint < endMicros ? weight : 0;
       addCents(edges, at + LOW, weight * Math.min(amount, 0) - filed * amount);
@@ -152,8 +153,8 @@ public final class WindowTotals {
         return;
       }
     }
-    cells[at + COUNT + signal] += weight;
-    addCents(cells, at + SUM, weight * amount);
+    cells[cell + COUNT + signal] += weight;
+    addCents(cells, cell + SUM, weight * amount);
     // No time is anywhere near 2^62, so a signal's can't be the highest.
     lastLatest = Math.max(lastLatest, latest - ((long) signal << 62));
   }
@@ -186,18 +187,21 @@ public final class WindowTotals {
   }
 
   public Totals of(String key) {
-    int at = find(key) * WIDTH;
-    return at < 0 ? Totals.ZERO : totalsAt(at);
+    int row = find(key);
+    return row < 0 ? Totals.ZERO : totalsOf(row);
   }
 
-  private Totals totalsAt(int at) {
-    BigInteger sum = cents(cells, at + SUM);
+  private Totals totalsOf(int row) {
+    long[] cells = keys.values();
+    int cell = keys.valuesAt(row);
+    int at = row * WIDTH;
+    BigInteger sum = cents(cells, cell + SUM);
     return Totals.of(
-        cells[at + COUNT],
+        cells[cell + COUNT],
         sum,
         sum.add(cents(edges, at + LOW)),
         sum.add(cents(edges, at + HIGH)),
-        cells[at + SIGNALS]);
+        cells[cell + SIGNALS]);
   }
 
   /** Writes a row's pairs after its totals. */
@@ -280,7 +284,8 @@ public final class WindowTotals {
 
   /** The wanted keys that changed after {@code version}, even if they went back to zero. */
   public byte[] encodeChanges(long version, KeyFilter filter, PairWriter pairs) {
-    return encode(row -> cells[row * WIDTH + VERSION] > version, version == 0, filter, pairs);
+    return encode(
+        row -> keys.values()[keys.valuesAt(row) + VERSION] > version, version == 0, filter, pairs);
   }
 
   /** How many rows encoding reads: it looks up the named keys, unless a scan is shorter. */
@@ -289,8 +294,10 @@ public final class WindowTotals {
   }
 
   private boolean isTouched(int row) {
+    long[] cells = keys.values();
+    int cell = keys.valuesAt(row);
     int at = row * WIDTH;
-    return cells[at + COUNT] + cells[at + SIGNALS] + edges[at + OVERLAPPING] > 0;
+    return cells[cell + COUNT] + cells[cell + SIGNALS] + edges[at + OVERLAPPING] > 0;
   }
 
   private byte[] encode(IntPredicate due, boolean mostAre, KeyFilter filter, PairWriter pairs) {
@@ -315,22 +322,24 @@ public final class WindowTotals {
   }
 
   private void write(int row, PairWriter pairs, ResultWriter out) {
+    long[] cells = keys.values();
+    int cell = keys.valuesAt(row);
     int at = row * WIDTH;
     if (carries.isEmpty()
-        && ResultWriter.isSmall(cells[at + SUM])
+        && ResultWriter.isSmall(cells[cell + SUM])
         && ResultWriter.isSmall(edges[at + LOW])
         && ResultWriter.isSmall(edges[at + HIGH])) {
       out.totals(
           keys.array(),
           keys.offset(row),
           keys.length(row),
-          cells[at + COUNT],
-          cells[at + SUM],
-          cells[at + SUM] + edges[at + LOW],
-          cells[at + SUM] + edges[at + HIGH],
-          cells[at + SIGNALS]);
+          cells[cell + COUNT],
+          cells[cell + SUM],
+          cells[cell + SUM] + edges[at + LOW],
+          cells[cell + SUM] + edges[at + HIGH],
+          cells[cell + SIGNALS]);
     } else {
-      out.totals(keys.array(), keys.offset(row), keys.length(row), totalsAt(at));
+      out.totals(keys.array(), keys.offset(row), keys.length(row), totalsOf(row));
     }
     pairs.write(row, out);
   }
@@ -345,12 +354,12 @@ public final class WindowTotals {
   }
 
   public long memoryBytes() {
-    return keys.memoryBytes() + 16L * cells.length;
+    return keys.memoryBytes() + 8L * edges.length;
   }
 
   /** Whether most of its room went unused, so that it is not worth using again. */
   public boolean isOversized() {
-    return cells.length > 4 * WIDTH * (keys.size() + 16);
+    return edges.length > 4 * WIDTH * (keys.size() + 16);
   }
 
   /** Empties the table for another window, keeping its arrays. */
