@@ -97,6 +97,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [owner-on-columns.md](owner-on-columns.md) | How does an owner take an event cheaply, and what does it do with what does not fit? |
 | [after-the-columns.md](after-the-columns.md) | Where does the CPU go once events are in columns, and what did tuning gain? |
 | [runs-queues-and-digests.md](runs-queues-and-digests.md) | What did a join by runs gain, and why are the table of ids, the parser and the digests as they were? |
+| [one-visit-for-an-id.md](one-visit-for-an-id.md) | How did ids and keys get cheaper, and what still keeps an event's cost from its aim? |
 | [where-the-cpu-is-now.md](where-the-cpu-is-now.md) | What is each of an event's nanoseconds spent on, and what did buckets of ids and listed keys gain? |
 | [late-work.md](late-work.md) | How do late resends, and readers that are behind, stay cheap? |
 | [stalls-and-memory.md](stalls-and-memory.md) | Does memory stay bounded in a long stall, a long run and under a hot merchant? |
