@@ -79,7 +79,10 @@ These were sketches, and are not committed.
 ## A second reading
 
 It covered the first two changes: the buckets' bits, and each order of two copies in one round. It found no fault. Six real nodes then took 1.4 million events with 1% resends up to 9 s late, two kills and a pause, and the audit matched.
-It did not try spilled ids on real processes, `match_device`, or a folder of 0.3.0.
+It did not try spilled ids on real processes, or a folder of 0.3.0.
+
+A later one covered the two changes to keys, and found no fault: listed and unlisted blocks in turn, and the carries of cells and edges.
+Six real nodes took a million events with long keys, `match_device`, own stamps, 5% resends and a kill, and the audit matched. Sums beyond 64 bits were left to the unit tests.
 
 ## What stands in the way
 
