@@ -23,6 +23,8 @@ That is limited to 128 turns a second, so a crowd can't hold the events up. Crow
 
 `LiveStreamTurnsTest` puts five windows' events in line at once. Its readers had the first window after all five were taken, and now have it before the second.
 
+No run under a peak has shown the gain by itself.
+
 ## What is left
 
 A question still reaches the loop behind the events that wait, once for each window. With a backlog of over a second, readers fall behind again.

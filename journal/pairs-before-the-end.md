@@ -27,6 +27,7 @@ Two things stood in the way.
 
 Six nodes in one process on four cores, two partitions with 125,000 events a second each, one run of each. The join after the frontier took 16 ms at the median before, and 5 after.
 Pairs followed totals by 44 ms, and then by 23. CPU s per million were 8.5 and 8.6.
+With 400 gateways and 18 nodes [on one machine](timely-collections.md#on-one-machine), that join fell from 41 to 45 ms to 8 to 11. Pairs followed totals by 30 to 39 ms, in place of 71 to 80.
 
 ## What is left
 
