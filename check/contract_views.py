@@ -20,7 +20,7 @@ from visitor import Visitor, same
 from web import MS, SECOND, now
 
 sys.path.append(str(ROOT / "reference"))
-reference = importlib.import_module("views")
+reference, frames = importlib.import_module("views"), importlib.import_module("frames")
 
 Json = dict[str, Any]
 Evidence = Iterator[tuple[bool, object]]
@@ -62,6 +62,18 @@ LONELY = view(
     "n >= 3 OR odd > 300",
     f"a.kind = 'authorization' AND a.card IS NOT NULL AND NOT {NEAR('s.card = a.card AND s.score > 0')}",
 ).replace("SECOND)) WHERE", "SECOND)) AS a WHERE")
+EACH = {
+    "again": (
+        "CREATE OR REPLACE VIEW again AS SELECT * FROM (SELECT card, amount, COUNT(*) OVER w AS n, "
+        "COUNT(DISTINCT key) OVER w AS shops, AVG(amount) OVER w AS mean, MAX(score) OVER w AS worst FROM events "
+        "WHERE card IS NOT NULL WINDOW w AS (PARTITION BY card ORDER BY event_time "
+        "RANGE BETWEEN INTERVAL '5' SECOND PRECEDING AND CURRENT ROW)) WHERE n >= 4 AND (amount > mean OR shops > 4)"
+    ),
+    "silent": (
+        "CREATE OR REPLACE VIEW silent AS SELECT card, score FROM events a "
+        f"WHERE a.kind = 'authorization' AND a.card IS NOT NULL AND NOT {NEAR('s.card = a.card AND s.score > 0')}"
+    ),
+}
 
 
 def run_sql(cluster: Cluster, text: str) -> dict[str, int]:
@@ -222,14 +234,24 @@ def judge(
     yield from min((list(verdicts(texts)) for texts in choices), key=lambda all_: sum(not kept for kept, _ in all_))
 
 
+def judge_each(text: str, since: int, events: list[Json], alerts: list[Json]) -> Evidence:
+    frames.TEXT_COLUMNS.add("card")
+    right = [each for each in frames.results(reference.plain(text), events, [], since) if each["grade"] != "none"]
+    yield len(alerts) > 50, f"only {len(alerts)} alerts: {text}"
+    for got, wanted in itertools.zip_longest(alerts, sorted(right, key=frames.place)):
+        yield same("the next event's alert", got, wanted)
+
+
 def through_faults(v: Visitor) -> Evidence:
     cluster, users = v.cluster, Users(v)
     first, second = SPREE("n >= 4 AND shops >= 4"), SPREE("total > 1500 OR COUNT(DISTINCT score) > 3")
     fields = "".join(f"ALTER TABLE events ADD {field}; " for field in ("card STRING", "score INT", "vpn BOOLEAN"))
-    since = run_sql(cluster, f"{fields}{first}; {REFUNDS}; {SHAPES}; {LONELY}")
+    since = run_sql(cluster, f"{fields}{first}; {REFUNDS}; {SHAPES}; {LONELY}; {'; '.join(EACH.values())}")
     spree, refunds, shapes, late = (Subscriber(cluster, name) for name in ("spree", "refunds", "shapes", "spree"))
     lonely = Subscriber(cluster, "lonely")
-    with repeating(spree.listen, refunds.listen, shapes.listen, lonely.listen, users.ask):
+    singles = {name: Subscriber(cluster, name) for name in EACH}
+    early = (spree, refunds, shapes, lonely, *singles.values())
+    with repeating(*(each.listen for each in early), users.ask):
         with repeating(users.send, users.flood):
             time.sleep(6)
             asked = now()
@@ -238,7 +260,7 @@ def through_faults(v: Visitor) -> Evidence:
             fail_in_turn(cluster, v.random)
         end = now() + 9 * SECOND
         with repeating(late.listen):
-            subscribers = (spree, refunds, shapes, lonely, late)
+            subscribers = (*early, late)
             yield web.eventually(lambda: all(each.has_passed(end) for each in subscribers)), "alerts stall"
     yield same("alerts that are computed again", late.alerts, spree.alerts)
     for each in users.read:
@@ -256,6 +278,8 @@ def through_faults(v: Visitor) -> Evidence:
     yield from judge("refunds", [{since["refunds"]: REFUNDS}], events, refunds.alerts, users.read)
     yield from judge("shapes", [{since["shapes"]: SHAPES}], events, shapes.alerts, users.read)
     yield from judge("lonely", [{since["lonely"]: LONELY}], events, lonely.alerts, users.read)
+    for name, subscriber in singles.items():
+        yield from judge_each(EACH[name], since[name], events, subscriber.alerts)
 
 
 def one_name(v: Visitor) -> Evidence:

@@ -22,6 +22,7 @@ from expressions import (
 )
 
 CONSTANT, LINEAR = ("constant",), ("linear",)
+INEQUALITIES = ("<", "<=", ">", ">=")
 FEW = 16
 UNBOUNDED = [-math.inf, math.inf]
 
@@ -153,8 +154,8 @@ class Window:
 
     def span(self, tree: Tree) -> Span:
         kind, *parts = tree
-        if kind == "literal":
-            return span_of(parts)
+        if kind in ("literal", "own"):
+            return span_of(parts if kind == "literal" else parts[0])
         if form(tree) == LINEAR:
             surely_known, maybe_known = self.has_needed(tree)
             return Span(list(set.union(*self.totals(tree))) if maybe_known else [], not surely_known)
@@ -176,12 +177,12 @@ class Window:
 
     def verdicts(self, having: Tree) -> tuple[bool, bool]:
         """Whether it surely holds, and whether it may."""
-        kind, left, right = having
+        kind, *sides = having
         if kind in ("AND", "OR"):
-            surely, maybe = zip(self.verdicts(left), self.verdicts(right), strict=True)
+            surely, maybe = zip(*map(self.verdicts, sides), strict=True)
             return apply(kind, list(surely)), apply(kind, list(maybe))
-        difference = ("-", left, right)
-        if form(difference) in (None, CONSTANT):
+        difference = ("-", *sides)
+        if kind not in INEQUALITIES or form(difference) in (None, CONSTANT):
             outcomes = self.span(having).outcomes()
             return all(outcomes), any(outcomes)
         found, idle = self.totals(difference)
@@ -208,7 +209,8 @@ class Window:
             outcomes = [bool(of_events(comparison, choice)) for choice in choices]
             (surely, maybe), difference = self.verdicts(comparison), ("-", *comparison[1:])
             assert (all(outcomes) or not surely) and (maybe or not any(outcomes)), comparison
-            if form(difference) and (self.has_needed(difference)[0] or len(aggregates(difference)) == 1):
+            is_linear = comparison[0] in INEQUALITIES and form(difference)
+            if is_linear and (self.has_needed(difference)[0] or len(aggregates(difference)) == 1):
                 assert (surely, maybe) == (all(outcomes), any(outcomes)), comparison
 
 

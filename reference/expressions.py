@@ -134,6 +134,8 @@ def is_decimal(tree: Tree) -> bool:
     kind, *parts = tree
     if kind == "literal":
         return isinstance(parts[0], Fraction)
+    if kind == "own":
+        return bool(parts[1])
     if kind == "aggregate":
         return parts[0] in ("AVG", "STDDEV_SAMP") or (parts[0] in ("SUM", "MIN", "MAX") and is_decimal(parts[1]))
     results = [*parts[1::2], parts[-1]] if kind == "CASE" else parts if kind in ("+", "-", "*", "COALESCE") else []
@@ -212,6 +214,8 @@ def squared_deviations(numbers: list[Any]) -> Any:
 
 def of_events(tree: Tree, events: list[Event]) -> Any:
     kind, *parts = tree
+    if kind == "own":
+        return parts[0][0]
     if kind != "aggregate":
         return parts[0] if kind == "literal" else apply(kind, [of_events(part, events) for part in parts])
     function, given = parts[0], operands(tree, events)

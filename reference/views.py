@@ -3,7 +3,7 @@
 
 Usage: views.py rows|alerts STATEMENTS.sql < records.ndjson
 It trusts the statements to be lawful. expressions.py gives their values, bounds.py their bounds and grades,
-and subqueries.py what EXISTS may be.
+subqueries.py what EXISTS may be, and frames.py the views without GROUP BY.
 """
 
 import json
@@ -13,35 +13,14 @@ import sys
 from collections.abc import Iterator
 from typing import Any
 
+import frames
 from bounds import Window
-from expressions import SECONDS, STRINGS, Event, Tree, is_decimal, of_event, of_events, parse, rounded
-from results import counted, midpoint
+from expressions import SECONDS, STRINGS, Event, Tree, of_event, parse
+from results import WINDOW, counted, midpoint
+from selected import bounds, items
 from subqueries import cases
 
 VIEW = r"VIEW (\w+) AS SELECT (.*) FROM TABLE(.*?)(?: WHERE (.*))? GROUP BY (.*?)(?: HAVING (.*))?$"
-
-
-def items(text: str) -> list[str]:
-    """Divides a list at the commas that are outside all brackets."""
-    found: list[str] = []
-    for piece in text.split(","):
-        is_open = found and found[-1].count("(") > found[-1].count(")")
-        found.append(f"{found.pop()},{piece}" if is_open else piece.strip())
-    return found
-
-
-def shown(number: Any, tree: Tree) -> int | float | None:
-    """A decimal gets six places, and then at most 15 digits."""
-    if number is None or abs(number) == math.inf:
-        return None
-    if is_decimal(tree):
-        number = rounded(rounded(number), 15 - len(str(int(abs(rounded(number))))))
-    return int(number) if number == int(number) else float(number)
-
-
-def bounds(tree: Tree, window: Window) -> dict[str, int | float | None]:
-    low, high = window.span(tree).range() or (None, None)
-    return {"value": shown(of_events(tree, window.filed), tree), "low": shown(low, tree), "high": shown(high, tree)}
 
 
 def results(
@@ -127,11 +106,17 @@ def main(wanted: str, sql_file: str) -> None:
     with open(sql_file, encoding="utf-8") as file:
         sql = plain(file.read())
     fields = re.findall(r"ADD COLUMN (\w+)", sql, re.I)
+    frames.TEXT_COLUMNS.update(re.findall(rf"ADD COLUMN (\w+) (?:{'|'.join(frames.TEXTS)})", sql, re.I))
     records = [{k: v for k, v in json.loads(line).items() if v is not None} for line in sys.stdin.buffer]
     events = list(counted(records, fields))
-    views = [statement.strip() for statement in sql.split(";") if re.search(VIEW, statement, re.I)]
-    found = [(rank, r) for rank, view in enumerate(views) for kind, r in results(view, events) if kind == wanted]
-    for _, result in sorted(found, key=lambda each: (each[1]["window_end"], each[0], each[1]["key"])):
+    found: list[tuple[int, int, list[Any], Event]] = []
+    for rank, view in enumerate(each.strip() for each in sql.split(";") if re.search(r"VIEW \w+ AS", each, re.I)):
+        if re.search(VIEW, view, re.I):
+            found += [(r["window_end"], rank, r["key"], r) for kind, r in results(view, events) if kind == wanted]
+        else:
+            rows = [r for r in frames.results(view, events, fields) if wanted == "rows" or r["grade"] != "none"]
+            found += [((r["latest"] // WINDOW + 1) * WINDOW, rank, frames.place(r), r) for r in rows]
+    for *_, result in sorted(found, key=lambda each: each[:3]):
         print(json.dumps(result))
 
 

@@ -356,8 +356,8 @@ paths:
         - {name: Last-Event-ID, in: header, description: Wins over `from`., schema: {type: string}}
       responses:
         "200":
-          description: The `data` of each event without a type is a result whose grade differs from that of the window before.
-          content: {text/event-stream: {schema: {$ref: "#/components/schemas/ViewResult"}}}
+          description: The `data` of each event without a type is a result whose grade differs from that of the window before. In a view without GROUP BY, it is the result of an event that has a grade.
+          content: {text/event-stream: {schema: {oneOf: [{$ref: "#/components/schemas/ViewResult"}, {$ref: "#/components/schemas/EventResult"}]}}}
         "204": {description: "`Last-Event-ID` is already at `to`."}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -974,8 +974,10 @@ components:
           since: {$ref: "#/components/schemas/Time", description: Events with earlier midpoints are left out.}
           step: {type: integer, format: int64, description: "From one window's end to the next, in microseconds."}
           size: {type: integer, format: int64, description: "A window's length, in microseconds."}
-          key: {type: array, items: {type: string}, description: The columns that it groups by.}
-          values: {type: array, items: {type: string}, description: The names of its aggregates.}
+          key: {type: array, items: {type: string}, description: The columns that it groups or partitions by.}
+          values: {type: array, items: {type: string}, description: The names of its values.}
+          per_event: {const: true, description: "Present if it gives a result for each event. That comes with the step which holds the event's `latest`."}
+          range: {type: integer, format: int64, description: "Only with `per_event`: how far OVER looks back in microseconds, or 0."}
 
     Receipt:
       type: object
@@ -1053,6 +1055,27 @@ components:
             required: [value, low, high]
             properties: {value: {type: [number, "null"]}, low: {type: [number, "null"]}, high: {type: [number, "null"]}}
         complete_before: {$ref: "#/components/schemas/CompleteBefore"}
+    EventResult:
+      type: object
+      required: [view, version, id, key, kind, earliest, latest, status, grade, values]
+      properties:
+        view: {type: string}
+        version: {type: integer}
+        id: {type: string}
+        key: {$ref: "#/components/schemas/Key"}
+        kind: {type: string}
+        earliest: {$ref: "#/components/schemas/Time"}
+        latest: {$ref: "#/components/schemas/Time"}
+        status: {$ref: "#/components/schemas/Finality"}
+        grade: {enum: [certain, likely, possible]}
+        partial: {const: true, description: "Present if its frame starts before the view's `since`."}
+        values:
+          type: object
+          additionalProperties:
+            type: object
+            description: A string has no bounds.
+            required: [value]
+            properties: {value: {type: [number, string, "null"]}, low: {type: [number, "null"]}, high: {type: [number, "null"]}}
 
     KeyTotals:
       type: object

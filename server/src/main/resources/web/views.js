@@ -33,9 +33,10 @@ function button(text, onClick) {
   return made;
 }
 
-function describe({ name, size, step, since, sql }) {
+function describe({ name, size, step, since, sql, per_event }) {
   for (const one of byId("views").children) one.setAttribute("aria-pressed", one.textContent === name);
-  say("views-note", `Windows of ${duration(size)}, every ${duration(step)}, since ${isoTime(since)}.`);
+  const results = per_event ? "A result for each event" : `Windows of ${duration(size)}, every ${duration(step)}`;
+  say("views-note", `${results}, since ${isoTime(since)}.`);
   if (byId("view-sql").textContent !== sql) say("view-sql", sql);
 }
 
@@ -50,13 +51,14 @@ function chooseView(view) {
   );
   byId("plot-value").replaceChildren(...view.values.map((name) => html("option", {}, name)));
   ["alerts", "alerts-note", "plot", "plot-result"].forEach((id) => say(id, ""));
-  say("plot-note", "Choose an alert, or type a key.");
+  byId("plot-form").hidden = Boolean(view.per_event);
+  say("plot-note", view.per_event ? "Choose an alert." : "Choose an alert, or type a key.");
 }
 
 export async function refreshAlerts(frontier) {
   const asked = feed;
   if (!asked || !frontier) return;
-  const { name, first_window_end, step, offset, key } = asked.view;
+  const { name, first_window_end, step, offset, key, per_event } = asked.view;
   const to = frontier - ((frontier - offset) % step) + 1;
   const from = Math.max(asked.next, frontier - Math.min(RECENT_MICROS, MOST_WINDOWS * step));
   const first = Math.max(from, first_window_end);
@@ -67,23 +69,32 @@ export async function refreshAlerts(frontier) {
   if (skips) Object.assign(feed, { alerts: [], from });
   const all = events.filter(({ type }) => type === "message").map(({ data }) => data);
   // The last window of a view that it has replaced may have other keys.
-  const alerts = all.filter((alert) => alert.key.length === key.length);
+  const alerts = all.filter((alert) => ("id" in alert ? per_event : !per_event && alert.key.length === key.length));
   feed.next = Math.max(from, to);
   feed.incomplete ||= all.length < events.length;
   feed.alerts = [...alerts.reverse(), ...feed.alerts].slice(0, MOST_ALERTS);
   if (skips || alerts.length > 0) byId("alerts").replaceChildren(...feed.alerts.map(rowOf));
-  const usual = feed.alerts.length > 0 ? "" : `No grade has changed since ${timeOfDay(feed.from)} UTC.`;
+  const quiet = per_event ? "No event has had a grade" : "No grade has changed";
+  const usual = feed.alerts.length > 0 ? "" : `${quiet} since ${timeOfDay(feed.from)} UTC.`;
   say("alerts-note", feed.incomplete ? "Alerts may be missing or wrong: a loss of events was accepted." : usual);
-  if (!plot && alerts.length > 0 && typedKey().join("") === "") chooseKey(alerts[0].key);
+  if (!per_event && !plot && alerts.length > 0 && typedKey().join("") === "") chooseKey(alerts[0].key);
 }
 
 const nameOf = (key) => key.map((value) => (value === "" ? '""' : value)).join(", ");
 const tag = (word) => html("span", { class: `tag ${word}` }, word);
 const typedKey = () => [...byId("plot-key").children].map((input) => input.value);
 
-function rowOf({ key, window_end, grade }) {
-  const cells = [button(nameOf(key), () => chooseKey(key)), timeOfDay(window_end), tag(grade)];
+function rowOf(alert) {
+  const { id, key, window_end, latest, grade } = alert;
+  const name = id ? button(nameOf([key, id]), () => showEvent(alert)) : button(nameOf(key), () => chooseKey(key));
+  const cells = [name, timeOfDay(window_end ?? latest), tag(grade)];
   return html("tr", {}, ...cells.map((cell) => html("td", {}, cell)));
+}
+
+function showEvent({ id, key, status, grade, values }) {
+  const shown = Object.entries(values).map(([name, one]) => `${name} ${"low" in one ? withBounds(one) : one.value}`);
+  byId("plot-result").replaceChildren(html("b", {}, nameOf([key, id])), ` ${shown.join("; ")} `, tag(status), " ", tag(grade));
+  say("plot-note", "");
 }
 
 function chooseKey(key) {

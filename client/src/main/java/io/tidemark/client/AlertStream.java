@@ -23,7 +23,10 @@ public final class AlertStream implements AutoCloseable {
      */
     default void onView(ViewOutline view) {}
 
-    /** Once for each alert, ordered by the window's end and then by key. */
+    /**
+     * Once for each alert, ordered by the window's end and then by key. In a view without GROUP BY,
+     * each names its {@link ViewResult#event}.
+     */
     void onAlert(ViewResult alert);
 
     /**

@@ -110,6 +110,9 @@ public final class ViewReader {
   }
 
   static ViewKey keyOf(ViewOutline outline, List<?> key) {
+    if (outline.whyNoKeys() != null) {
+      throw new IllegalArgumentException(outline.whyNoKeys());
+    }
     List<Field> columns = outline.keyColumns();
     if (key.size() != columns.size() || key.stream().anyMatch(Objects::isNull)) {
       throw new IllegalArgumentException(

@@ -2,16 +2,20 @@ package io.tidemark.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.EventShape;
 import io.tidemark.cluster.ValueType;
 import io.tidemark.event.Field;
 import io.tidemark.result.AlertGrade;
 import io.tidemark.result.Bounds;
+import io.tidemark.result.JudgedEvent;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
+import io.tidemark.time.Stamp;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.connect.data.Struct;
 import org.junit.jupiter.api.Test;
 
@@ -63,5 +67,40 @@ class AlertRecordsTest {
     assertThat(value.getStruct("values").getStruct("none").getInt64("high")).isEqualTo(10);
     assertThat(value.getStruct("values").getStruct("mean").getFloat64("value")).isEqualTo(0.333333);
     assertThat(value.getString("error")).contains(huge.toString());
+  }
+
+  @Test
+  void anAlertForOneEventNamesItAndHasItsStrings() {
+    var view =
+        new ViewOutline(
+            "third",
+            1,
+            0,
+            0,
+            1,
+            12,
+            0,
+            List.of(new Field("card", Field.Type.STRING)),
+            List.of("n"),
+            List.of(ValueType.INTEGER),
+            new EventShape(10, List.of("card")));
+    var event =
+        new JudgedEvent("p/1", "shop", "authorization", new Stamp(20, 24), Map.of("card", "c1"));
+    var alert =
+        new ViewResult(
+            event,
+            25,
+            Status.FINAL,
+            AlertGrade.LIKELY,
+            List.of(Bounds.of(3, 2, 3)),
+            new ViewResult.Origin(2, List.of("n"), false));
+
+    Struct value = new AlertRecords(view).toValue(alert);
+
+    value.validate();
+    assertThat(AlertRecords.toKey(alert)).isEqualTo("shop/authorization/p%2F1");
+    assertThat(value)
+        .hasToString(
+            "Struct{view=third,version=2,id=p/1,key=shop,kind=authorization,earliest=20,latest=24,partial=false,status=final,grade=likely,values=Struct{card=Struct{value=c1},n=Struct{value=3,low=2,high=3}}}");
   }
 }

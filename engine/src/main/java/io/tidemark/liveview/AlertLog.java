@@ -31,7 +31,7 @@ final class AlertLog {
   private static final int MOST_WINDOWS_AHEAD = 256;
 
   /** An alert's origin follows from its end, so it is not stored. */
-  private static final ViewResult.Origin UNSTORED = new ViewResult.Origin(0, List.of(), false);
+  static final ViewResult.Origin UNSTORED = new ViewResult.Origin(0, List.of(), false);
 
   private final ViewScratch.Share scratch;
   private final NavigableMap<Long, Run> byEnd = new TreeMap<>();
@@ -151,7 +151,10 @@ final class AlertLog {
     }
 
     void add(ViewKey key, AlertGrade grade, List<Bounds> values) throws IOException {
-      ViewResult alert = new ViewResult(key, endMicros, Status.FINAL, grade, values, UNSTORED);
+      add(new ViewResult(key, endMicros, Status.FINAL, grade, values, UNSTORED));
+    }
+
+    void add(ViewResult alert) throws IOException {
       unsorted.add(alert);
       count++;
       bytes += alert.memoryBytes();

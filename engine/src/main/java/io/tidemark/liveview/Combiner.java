@@ -14,6 +14,7 @@ final class Combiner implements Run.Entries {
   private static final long MOST_BYTES = 1 << 20;
 
   private final Run.Entries next;
+  private final boolean combines;
   private final Entry.Readers readers = new Entry.Readers();
   private final Partial merged = new Partial();
   private final WireWriter out = new WireWriter();
@@ -27,13 +28,16 @@ final class Combiner implements Run.Entries {
   private long firstStep;
   private int held;
 
-  Combiner(Run.Entries next) {
+  /** {@code combines} is false for the entries of single events, which must stay apart. */
+  Combiner(boolean combines, Run.Entries next) {
     this.next = next;
+    this.combines = combines;
   }
 
   @Override
   public void add(long hash, long step, byte[] entry, int offset, int length) throws IOException {
-    if (held > 0
+    if (combines
+        && held > 0
         && hash == firstHash
         && step == firstStep
         && merged.heapBytes() < MOST_BYTES

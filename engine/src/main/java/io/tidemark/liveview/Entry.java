@@ -2,6 +2,7 @@ package io.tidemark.liveview;
 
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.result.ViewKey;
+import io.tidemark.views.EventRecord;
 import io.tidemark.views.Partial;
 import io.tidemark.views.View;
 import io.tidemark.wire.MalformedException;
@@ -15,6 +16,9 @@ import java.util.Arrays;
  * <pre>
  * key:bytes  partial
  * </pre>
+ *
+ * In a view that judges single events, each has one whole {@link EventRecord}, which begins with a
+ * partial.
  */
 final class Entry {
   /** Gives the partials of many entries that lie in few arrays, with one reader for each array. */
@@ -69,11 +73,21 @@ final class Entry {
         values++;
       }
       boolean hasKey = in.position() == keyEnd && values == view.keyColumns().size();
-      Partial.check(in, view);
-      if (!hasKey || in.position() != end) {
+      if (!view.isPerEvent()) {
+        Partial.check(in, view);
+      } else if (end > in.position()) {
+        int length = end - in.position();
+        new EventRecord(listed, in.skip(length), length).check(view);
+      }
+      if (!hasKey || keyEnd >= end || in.position() != end) {
         throw new MalformedException("An entry does not fit the view " + view.name() + ".");
       }
     }
+  }
+
+  static EventRecord event(byte[] entry, int offset, int length) {
+    int start = keyEnd(entry, offset);
+    return new EventRecord(entry, start, offset + length - start);
   }
 
   static WireReader partial(byte[] entry, int offset, int length) {

@@ -3,6 +3,7 @@ package io.tidemark.liveview;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.join.RadixSort;
 import io.tidemark.owner.archive.Run;
+import io.tidemark.views.View;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
@@ -66,9 +67,9 @@ final class EntrySorter {
   }
 
   /** Passes all on in the order of their hashes, and forgets them. */
-  void drain(long step, Run.Entries to) throws IOException {
+  void drain(View view, long step, Run.Entries to) throws IOException {
     sort.reset(count).sortBy(entry -> entries[entry] >>> Integer.SIZE);
-    Combiner combiner = new Combiner(to);
+    Combiner combiner = new Combiner(!view.isPerEvent(), to);
     for (int place = 0; place < count; place++) {
       int entry = sort.item(place);
       int start = startOf(entry);
@@ -84,11 +85,12 @@ final class EntrySorter {
   }
 
   /** The same, into a piece for each of so many shares that has any. */
-  List<Partials.Piece> drainByShare(long step, int shares) throws IOException {
+  List<Partials.Piece> drainByShare(View view, long step, int shares) throws IOException {
     while (byShare.size() < shares) {
       byShare.add(new WireWriter(0));
     }
     drain(
+        view,
         step,
         (hash, sameStep, entry, offset, length) -> {
           int share =

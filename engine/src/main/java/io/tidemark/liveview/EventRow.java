@@ -9,6 +9,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.AddedFields;
 import io.tidemark.result.ViewKey;
 import io.tidemark.time.Stamp;
+import io.tidemark.views.EventRecord;
 import io.tidemark.views.MergedView;
 import io.tidemark.views.PairedView;
 import io.tidemark.views.Partial;
@@ -153,6 +154,10 @@ final class EventRow implements Partial.Values {
 
   void writePartial(int roles, WireWriter out) {
     Partial.writeEvent(view, objects, this, roles, out);
+  }
+
+  void writeRecord(@Nullable PairedView paired, WireWriter out) {
+    EventRecord.write(view, paired, new Stamp(earliest(), latest()), objects, this, out);
   }
 
   boolean isTakenBy(PairedView paired) {

@@ -276,7 +276,9 @@ final class FreshAnswers {
     ViewOutline view = shard.plan().outline;
     Settings settings = shard.plan().settings;
     Event event = wanted.inHand();
-    if (!view.fits(wanted.key())
+    if (view.whyNoKeys() != null) {
+      return view.whyNoKeys();
+    } else if (!view.fits(wanted.key())
         || view.partitionOf(wanted.key(), host.layout().partitions()) != shard.partition) {
       return "That is no key of the view in partition " + shard.partition + ".";
     } else if (shard.plan().hasSubqueries) {

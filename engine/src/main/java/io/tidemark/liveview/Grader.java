@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>So all of this is a cache. A new grader can take over at any moment, and gives the same
  * alerts. Used by one job at a time.
  */
-final class Grader {
+final class Grader implements StepGrader {
   private final ViewContext context;
   private final ViewPlan plan;
   private final StepStore store;
@@ -88,14 +88,14 @@ final class Grader {
     for (Run run : held) {
       made.reserve(run.count(), holding.limitBytes() / 4 * 3);
       holding.set(made.heapBytes());
-      sweep(
+      Prefetcher.sweep(
           run,
           made,
           (hash, step, entry, offset, length) ->
               made.add((int) hash, readers.partial(entry, offset)));
     }
     for (Run run : tried) {
-      sweep(
+      Prefetcher.sweep(
           run,
           made,
           (hash, step, entry, offset, length) -> {
@@ -107,25 +107,15 @@ final class Grader {
     return made;
   }
 
-  private static void sweep(Run run, AlertScreen through, Run.Entries entries) throws IOException {
-    Prefetcher batches = new Prefetcher(through, entries);
-    for (Run.Cursor cursor = run.read(0, Long.MAX_VALUE); cursor.next(); ) {
-      cursor.passTo(batches);
-    }
-    batches.flush();
-  }
-
-  /**
-   * If not, a new one must take over. That is also worthwhile once there is room for a finer
-   * screen.
-   */
-  boolean serves(AlertRule wanted) {
+  /** A new one is also worthwhile once there is room for a finer screen. */
+  @Override
+  public boolean serves(AlertRule wanted) {
     return rule.equals(wanted)
         && !(screen.isCoarse() && holding.limitBytes() > 4 * screenLimitBytes);
   }
 
-  /** Returns what takes up to so many entries of the open step, in the order of their hashes. */
-  Prefetcher entering(int count) throws IOException {
+  @Override
+  public Prefetcher entering(int count) throws IOException {
     letOldestLeave();
     lastEntered = count;
     reserve(count);
@@ -162,7 +152,7 @@ final class Grader {
     }
     hasOldestLeft = true;
     for (Run run : store.steps(oldestStep(), oldestStep())) {
-      sweep(
+      Prefetcher.sweep(
           run,
           screen,
           (hash, step, entry, offset, length) -> {
@@ -185,8 +175,8 @@ final class Grader {
     return one;
   }
 
-  /** Does ahead of time what the next round and the step's end would have to. */
-  void prepare() throws IOException {
+  @Override
+  public void prepare() throws IOException {
     letOldestLeave();
     reserve(2L * lastEntered);
     watchSuspects();
@@ -208,8 +198,8 @@ final class Grader {
     charge();
   }
 
-  /** Grades the window that ends with the open step, which must be whole, and opens the next. */
-  void closeStep(AlertLog.Window alerts) throws IOException {
+  @Override
+  public void closeStep(AlertLog.Window alerts) throws IOException {
     letOldestLeave();
     // A key that is no longer watched would be graded again with a suspect of the same hash.
     if (!suspects.isEmpty()) {

@@ -196,7 +196,9 @@ final class PartialMaker {
                 || wanted.get(KeyHash.partition(KeyHash.hash(key.array(), 0, key.size()), shares));
     if (isWanted) {
       WireWriter out = sorter.out().varint(key.size()).raw(key.array(), 0, key.size());
-      if (slice == null) {
+      if (plan.view.isPerEvent()) {
+        row.writeRecord(slice == null ? null : slice.view, out);
+      } else if (slice == null) {
         row.writePartial(roles, out);
       } else {
         row.writePartial(slice.view, roles, out);
@@ -206,7 +208,7 @@ final class PartialMaker {
   }
 
   private void drain(EntrySorter sorter, long step) throws IOException {
-    for (Partials.Piece piece : sorter.drainByShare(step, shares)) {
+    for (Partials.Piece piece : sorter.drainByShare(plan.view, step, shares)) {
       pieces.add(piece);
       bytes += piece.entries().length;
     }

@@ -26,6 +26,15 @@ final class Prefetcher implements Run.Entries {
     this.next = next;
   }
 
+  /** Passes on a whole run of one step. */
+  static void sweep(Run run, AlertScreen through, Run.Entries entries) throws IOException {
+    Prefetcher batches = new Prefetcher(through, entries);
+    for (Run.Cursor cursor = run.read(0, Long.MAX_VALUE); cursor.next(); ) {
+      cursor.passTo(batches);
+    }
+    batches.flush();
+  }
+
   @Override
   public void add(long hash, long sameStep, byte[] entry, int offset, int length)
       throws IOException {

@@ -2,7 +2,6 @@ package io.tidemark.liveview;
 
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
 
 /**
  * A stretch of time within one round, and the events that belong to it, as {@link Partials} says.
@@ -42,7 +41,7 @@ final class RoundPart {
     return earliest >= leastEarliest
         && earliest < beforeMicros
         && latest >= stepStart
-        && Stamp.midpoint(earliest, latest) >= plan.outline.sinceMicros();
+        && plan.view.filedAt(earliest, latest) >= plan.outline.sinceMicros();
   }
 
   /** Of a stamp that it {@link #has}. */

@@ -220,13 +220,13 @@ final class StepStore {
    * Does one merge, if any is due. One job at a time may call it. It runs {@code pause} now and
    * then, since a merge may take minutes.
    */
-  boolean merge(Runnable pause) throws IOException {
+  boolean merge(boolean combines, Runnable pause) throws IOException {
     Optional<Merge> due = nextMerge();
     if (due.isPresent()) {
       Run run =
           scratch.write(
               writer -> {
-                Combiner combiner = new Combiner(writer);
+                Combiner combiner = new Combiner(combines, writer);
                 long[] bytesSincePause = {0};
                 Run.readMerged(
                     due.get().runs(),

@@ -34,7 +34,7 @@ final class Stepper {
   private final ViewContext context;
   private final ViewMemory.Holding holding;
   private final long firstGradedStep;
-  private @Nullable Grader grader;
+  private @Nullable StepGrader grader;
   private long openStep;
 
   /** It is given the events from that time on, and finds the alerts from that end on. */
@@ -136,9 +136,10 @@ final class Stepper {
   }
 
   /** Does one merge and writes back, as far as each is due. It may run beside its other jobs. */
-  boolean tidy(Runnable pace) throws IOException {
+  boolean tidy(ViewPlan plan, Runnable pace) throws IOException {
     scratch.writeBack();
     return store.merge(
+        !plan.view.isPerEvent(),
         () -> {
           scratch.writeBack();
           pace.run();
@@ -158,7 +159,7 @@ final class Stepper {
   private void storePending(ViewPlan plan) throws IOException {
     List<Partials.Piece> pieces = pending.getOrDefault(openStep, List.of());
     while (!pieces.isEmpty()) {
-      Grader current = graderFor(plan);
+      StepGrader current = graderFor(plan);
       EntrySorter sorter = context.memory.borrowSorter();
       int taken = 0;
       while (taken < pieces.size() && sorter.sizeBytes() < context.memory.jobBytes()) {
@@ -171,6 +172,7 @@ final class Stepper {
           scratch.write(
               writer ->
                   sorter.drain(
+                      plan.view,
                       openStep,
                       (hash, step, entry, offset, length) -> {
                         writer.add(hash, step, entry, offset, length);
@@ -190,7 +192,7 @@ final class Stepper {
 
   private void closeStep(ViewPlan plan) throws IOException {
     long endMicros = plan.startOf(openStep + 1);
-    Grader current = graderFor(plan);
+    StepGrader current = graderFor(plan);
     if (current != null) {
       try (AlertLog.Window window = alerts.new Window(endMicros, context.memory.jobBytes())) {
         current.closeStep(window);
@@ -215,7 +217,7 @@ final class Stepper {
   }
 
   /** Null if the open step can have no alerts that are wanted. */
-  private @Nullable Grader graderFor(ViewPlan plan) throws IOException {
+  private @Nullable StepGrader graderFor(ViewPlan plan) throws IOException {
     AlertRule rule = plan.ruleOf(openStep);
     if (openStep < firstGradedStep
         || plan.startOf(openStep) >= plan.lastEndMicros
@@ -223,7 +225,10 @@ final class Stepper {
       dropGrader();
     } else if (grader == null || !grader.serves(rule)) {
       dropGrader();
-      grader = new Grader(context, plan, store, holding, openStep, plan.ruleOf(openStep - 1));
+      grader =
+          plan.view.isPerEvent()
+              ? new EventGrader(context, plan, store, holding, openStep)
+              : new Grader(context, plan, store, holding, openStep, plan.ruleOf(openStep - 1));
     }
     return grader;
   }

@@ -184,7 +184,11 @@ public final class ViewOwner {
     int partitions = host.layout().partitions();
     long end;
     if (query instanceof Query.KeyOfView one) {
-      if (!view.fits(one.key()) || view.partitionOf(one.key(), partitions) != one.partition()) {
+      String fault = view.whyNoKeys();
+      if (fault != null) {
+        return new Answer.Invalid(fault);
+      } else if (!view.fits(one.key())
+          || view.partitionOf(one.key(), partitions) != one.partition()) {
         return new Answer.Invalid(
             "That is no key of the view in partition " + one.partition() + ".");
       }

@@ -208,7 +208,8 @@ final class ViewPlan {
 
   /** From when on events are needed for the alerts at that end: those of the window before too. */
   long neededFromMicros(long endMicros) {
-    long firstEarliest = outline.sinceMicros() - settings.maxUncertaintyMicros() / 2 - 1;
+    long firstEarliest =
+        outline.sinceMicros() - view.filedAt(0, settings.maxUncertaintyMicros()) - 1;
     return Math.max(
         roundEnd(firstEarliest) - roundMicros,
         endMicros - outline.sizeMicros() - outline.stepMicros());

@@ -315,10 +315,11 @@ final class ViewShard {
   private void merge() {
     if (!isMerging && !isClosed && stepper.needsTidying()) {
       isMerging = true;
+      ViewPlan present = plan;
       context.jobs.<Boolean>runInSteps(
           ViewJobs.Line.MERGE,
           plan.outline.name(),
-          pace -> () -> stepper.tidy(pace),
+          pace -> () -> stepper.tidy(present, pace),
           merged -> {
             isMerging = false;
             merge();

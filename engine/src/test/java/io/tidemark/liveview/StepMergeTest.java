@@ -30,7 +30,7 @@ class StepMergeTest {
     store.advance(1, 0, 0, 0);
 
     AtomicInteger pauses = new AtomicInteger();
-    store.merge(pauses::incrementAndGet);
+    store.merge(true, pauses::incrementAndGet);
 
     List<ViewKey> merged = new ArrayList<>();
     Run.readMerged(

@@ -106,11 +106,12 @@ public final class AlertReplay {
         Target target = targets.get(index);
         View view = views.get(index).view();
         inlet.offerAsSignal(index, stamp, row);
-        if (stamp.midpoint() >= target.view().sinceMicros()
+        if (view.filedAt(stamp.earliest(), stamp.latest()) >= target.view().sinceMicros()
             && stamp.latest() >= target.neededFromMicros()
             && stamp.earliest() < target.lastEndMicros()
             && inlet.mayTake(index, row)
-            && isWantedKey.test(view.keyOf(row))) {
+            && ((view.hasFrame() && !view.keyColumns().equals(List.of(ViewCatalog.KEY)))
+                || isWantedKey.test(view.keyOf(row)))) {
           inlet.add(index, stamp, target.lastEndMicros(), row);
         }
       }
@@ -151,11 +152,30 @@ public final class AlertReplay {
           };
       sorted =
           ExternalSorter.sorted(
-              KeySweep.all(steps, catalog.fields(), views, wanted, resources, workers).results());
+              KeySweep.all(
+                      steps,
+                      catalog.fields(),
+                      views,
+                      settings.maxUncertaintyMicros(),
+                      wanted,
+                      resources,
+                      workers)
+                  .results());
     }
     ResultRows decoder = new ResultRows(catalog);
     for (byte[] next; (next = sorted.next()) != null; ) {
-      ResultRows.Row row = decoder.decode(next);
+      ResultRows.Decoded decoded = decoder.decode(next);
+      if (decoded instanceof ResultRows.OfEvent one) {
+        ViewResult result = one.result();
+        if (isWantedKey.test(result.ownKey())) {
+          handovers.take(
+              one.view(),
+              true,
+              result.with(targets.get(one.view()).view().originAt(result.endMicros())));
+        }
+        continue;
+      }
+      var row = (ResultRows.Row) decoded;
       MergedView view = views.get(row.view());
       var hop = view.view().hop();
       long edgeMicros = hop.startOf(row.endMicros()) + hop.sizeMicros();

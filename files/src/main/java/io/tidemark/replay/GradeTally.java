@@ -26,9 +26,7 @@ final class GradeTally {
       return false;
     }
     last = grade;
-    alerts++;
-    alertedKeys += keyHasAlerted ? 0 : 1;
-    keyHasAlerted = true;
+    countAlert();
     if (grade == AlertGrade.NONE) {
       incidents[highest.ordinal()]++;
       highest = grade;
@@ -36,6 +34,22 @@ final class GradeTally {
       highest = grade;
     }
     return true;
+  }
+
+  /**
+   * In a view that judges single events, each with a grade is an alert, and an incident of its own.
+   */
+  void countEvent(AlertGrade grade) {
+    if (grade != AlertGrade.NONE) {
+      countAlert();
+      incidents[grade.ordinal()]++;
+    }
+  }
+
+  private void countAlert() {
+    alerts++;
+    alertedKeys += keyHasAlerted ? 0 : 1;
+    keyHasAlerted = true;
   }
 
   ReplayReport.ViewSummary summary(String view) {

@@ -10,13 +10,14 @@ import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
 import io.tidemark.views.ViewTotals;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Moves one view's window over each key's steps, on one thread, and keeps the wanted results. */
-final class KeySweep {
+final class KeySweep implements ViewSweep {
   interface Wanted {
     boolean test(int view, long endMicros, boolean isRow, boolean isAlert);
 
@@ -53,6 +54,7 @@ final class KeySweep {
       Shuffle steps,
       List<Field> fields,
       List<MergedView> views,
+      long widestMicros,
       Wanted wanted,
       ReplayResources resources,
       Workers workers)
@@ -68,8 +70,13 @@ final class KeySweep {
           ExternalSorter mine =
               results.computeIfAbsent(
                   thread, unused -> new ExternalSorter(resources.scratch(), shareBytes));
-          List<KeySweep> sweeps =
-              views.stream().map(view -> new KeySweep(view, resources, wanted, mine)).toList();
+          List<ViewSweep> sweeps = new ArrayList<>();
+          for (MergedView view : views) {
+            sweeps.add(
+                view.view().isPerEvent()
+                    ? new EventSweep(sweeps.size(), view, widestMicros, resources, wanted, mine)
+                    : new KeySweep(view, resources, wanted, mine));
+          }
           for (StepRows keys = new StepRows(sorted, catalog); keys.nextKey(); ) {
             sweeps.get(keys.viewIndex()).sweep(keys);
           }
@@ -80,8 +87,8 @@ final class KeySweep {
     return new Swept(List.copyOf(results.values()), List.copyOf(summaries.values()));
   }
 
-  /** Takes all the steps of the key that the rows are at. */
-  private void sweep(StepRows steps) throws IOException {
+  @Override
+  public void sweep(StepRows steps) throws IOException {
     tally.beginKey();
     for (long end = steps.endMicros(); end != StepRows.NONE; end = nextEnd(steps, end)) {
       long roomBytes = resources.windowBytes() - window.heapBytes();
@@ -104,7 +111,8 @@ final class KeySweep {
         : Math.min(steps.endMicros(), Math.min(leaveMicros, rules.nextRuleEnd(endMicros)));
   }
 
-  private ReplayReport.ViewSummary summary() {
+  @Override
+  public ReplayReport.ViewSummary summary() {
     return tally.summary(view.name());
   }
 

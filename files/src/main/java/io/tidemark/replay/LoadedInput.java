@@ -1,5 +1,6 @@
 package io.tidemark.replay;
 
+import io.tidemark.cluster.Settings;
 import io.tidemark.input.EventReader;
 import io.tidemark.input.InputRow;
 import io.tidemark.sort.SortKey;
@@ -30,13 +31,21 @@ final class LoadedInput {
   private final EventReader head;
   private final ViewCatalog catalog;
   private final Shuffle copies;
+
+  /** Only frames need a limit to the width of stamps. */
+  private final long widestMicros;
+
   private final LongSummaryStatistics midpoints = new LongSummaryStatistics();
 
   /** Those from a second on. Exports write 0 or -1 for an unknown time, which shows no unit. */
   private final LongSummaryStatistics telling = new LongSummaryStatistics();
 
   /** {@code head} has begun to read the input. */
-  LoadedInput(EventReader head, ViewCatalog catalog, ReplayResources resources) {
+  LoadedInput(EventReader head, ViewCatalog catalog, Settings settings, ReplayResources resources) {
+    widestMicros =
+        catalog.views().stream().anyMatch(View::hasFrame)
+            ? settings.maxUncertaintyMicros()
+            : Long.MAX_VALUE;
     this.head = head;
     this.catalog = catalog;
     copies = new Shuffle(resources);
@@ -53,7 +62,13 @@ final class LoadedInput {
     var encoded = new SortKey();
     List<String> found = new ArrayList<>();
     for (InputRow row; found.size() < MAX_FAULTS && (row = reader.next()) != null; ) {
-      if (row instanceof InputRow.Sound sound && sound.event().stamp() != null) {
+      if (row instanceof InputRow.Sound wide
+          && wide.event().stamp() != null
+          && wide.event().stamp().uncertainty() > widestMicros) {
+        found.add(
+            "Line %d: With OVER, a stamp may be %s wide, as on a cluster. To allow more, add --set max_uncertainty=LENGTH."
+                .formatted(row.line(), Micros.format(widestMicros)));
+      } else if (row instanceof InputRow.Sound sound && sound.event().stamp() != null) {
         long midpointMicros = sound.event().stamp().midpoint();
         times.accept(midpointMicros);
         if (midpointMicros >= Micros.SECOND) {

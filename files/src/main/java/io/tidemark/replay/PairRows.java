@@ -58,6 +58,10 @@ final class PairRows {
     BitSet read = view.where().columns(new BitSet());
     view.keys().forEach(key -> key.columns(read));
     view.aggregates().forEach(one -> one.operand().columns(one.filter().columns(read)));
+    if (view.isPerEvent()) {
+      view.texts().forEach(text -> text.columns(read));
+      read.set(ViewCatalog.ID, ViewCatalog.KIND + 1);
+    }
     read.clear(ViewCatalog.SUBQUERIES);
     return read.stream().toArray();
   }
@@ -216,7 +220,10 @@ final class PairRows {
         row[in.natural()] = ExpressionCodec.readValue(in);
       }
 
-      if (view.takes(row)) {
+      boolean isTaken = view.takes(row);
+      if (isTaken && views.get(index).isPerEvent()) {
+        steps.addRecord(index, view, stamp, row);
+      } else if (isTaken) {
         Partial.Values values = Partial.valuesOf(row);
         steps.add(
             index,

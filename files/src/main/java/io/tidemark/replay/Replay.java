@@ -102,6 +102,7 @@ public final class Replay implements AutoCloseable {
               steps,
               catalog.fields(),
               views,
+              settings.maxUncertaintyMicros(),
               (view, end, isRow, isAlert) -> lines.wants(isRow, isAlert),
               resources,
               workers);
@@ -132,7 +133,7 @@ public final class Replay implements AutoCloseable {
     try (InputStream in = FilePart.metered(file.open(), Long.MAX_VALUE, workers::advance)) {
       var end = new FileEnd(in, mapping.encoding());
       EventReader reader = new EventReader(end, mapping, settings, catalog.fields(), Set.of());
-      LoadedInput input = new LoadedInput(reader, catalog, resources);
+      LoadedInput input = new LoadedInput(reader, catalog, settings, resources);
       input.load(0, reader);
       if (file.isPipe() && reader.hasHeader() && end.isWithinALine()) {
         throw new IllegalArgumentException("The pipe's last line: " + EventReader.NO_LINE_END);
@@ -144,7 +145,7 @@ public final class Replay implements AutoCloseable {
   private LoadedInput loadParts(List<FilePart> parts, InputMapping mapping) throws IOException {
     try (InputStream first = parts.get(0).open(workers::advance)) {
       EventReader head = new EventReader(first, mapping, settings, catalog.fields(), Set.of());
-      LoadedInput input = new LoadedInput(head, catalog, resources);
+      LoadedInput input = new LoadedInput(head, catalog, settings, resources);
       workers.run(
           parts.size(),
           (thread, index) -> {

@@ -68,7 +68,7 @@ final class ResultLines {
     try (JsonGenerator rowLines = JSON.createGenerator(text.rows());
         JsonGenerator alertLines = JSON.createGenerator(text.alerts())) {
       for (byte[] result : batch) {
-        ResultRows.Row row = decoder.decode(result);
+        ResultRows.Decoded row = decoder.decode(result);
         if (row.isRow() && rows != null) {
           write(row, rowLines);
         }
@@ -80,8 +80,13 @@ final class ResultLines {
     return text;
   }
 
-  private void write(ResultRows.Row row, JsonGenerator out) throws IOException {
-    formats.get(row.view()).write(out, row.key(), row.endMicros(), row.totals());
+  private void write(ResultRows.Decoded decoded, JsonGenerator out) throws IOException {
+    ViewJson format = formats.get(decoded.view());
+    if (decoded instanceof ResultRows.Row row) {
+      format.write(out, row.key(), row.endMicros(), row.totals());
+    } else {
+      format.write(out, ((ResultRows.OfEvent) decoded).result());
+    }
     out.writeRaw('\n');
   }
 }

@@ -6,10 +6,13 @@ import io.tidemark.event.Field;
 import io.tidemark.sort.ExternalSorter;
 import io.tidemark.sort.SortKey;
 import io.tidemark.time.Stamp;
+import io.tidemark.views.EventRecord;
 import io.tidemark.views.Hop;
+import io.tidemark.views.PairedView;
 import io.tidemark.views.Partial;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
+import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.List;
@@ -61,6 +64,14 @@ final class StepRows {
           steps.add(out);
         }
       }
+    }
+
+    /** Adds an event of a view that judges each. Its row sorts by its {@code earliest}. */
+    void addRecord(int index, @Nullable PairedView paired, Stamp stamp, @Nullable Object[] row)
+        throws IOException {
+      beginStep(index, stamp.earliest(), row);
+      EventRecord.write(views.get(index), paired, stamp, row, Partial.valuesOf(row), out.tail());
+      steps.add(out);
     }
 
     private void beginStep(int index, long end, @Nullable Object[] row) {
@@ -126,14 +137,25 @@ final class StepRows {
     long stepEnd = endMicros;
     do {
       step.merge(fields.tail());
-      next = sorted.next();
-      endMicros = NONE;
-      if (next != null && Shuffle.beginAlike(next, firstOfKey, groupLength)) {
-        fields = new SortKey.Fields(next);
-        fields.tail().skip(groupLength);
-        endMicros = fields.number();
-      }
+      moveOn();
     } while (endMicros == stepEnd && step.heapBytes() <= maxBytes);
     return step;
+  }
+
+  /** Takes the key's next {@link EventRecord}, which is the rest of the reader. */
+  WireReader takeRecord() throws IOException {
+    WireReader record = fields.tail();
+    moveOn();
+    return record;
+  }
+
+  private void moveOn() throws IOException {
+    next = sorted.next();
+    endMicros = NONE;
+    if (next != null && Shuffle.beginAlike(next, firstOfKey, groupLength)) {
+      fields = new SortKey.Fields(next);
+      fields.tail().skip(groupLength);
+      endMicros = fields.number();
+    }
   }
 }

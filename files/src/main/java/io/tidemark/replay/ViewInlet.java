@@ -5,6 +5,7 @@ import io.tidemark.views.Partial;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
 import java.io.IOException;
+import java.io.Writer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,8 @@ final class ViewInlet implements CopyRows.Counted {
   void add(int view, Stamp stamp, long lastEndMicros, @Nullable Object[] row) throws IOException {
     if (pairs.hasSubqueries(view)) {
       pairs.addAuthorization(view, stamp, lastEndMicros, row);
+    } else if (views.get(view).isPerEvent()) {
+      steps.addRecord(view, null, stamp, row);
     } else {
       steps.add(
           view,

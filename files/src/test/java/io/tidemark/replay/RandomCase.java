@@ -62,6 +62,10 @@ final class RandomCase {
   private static final long SECOND = 1_000_000;
 
   private final Random random;
+
+  /** What follows each aggregate. */
+  private String over = "";
+
   final List<RandomView> views = new ArrayList<>();
   final List<Map<String, Object>> events = new ArrayList<>();
 
@@ -159,6 +163,65 @@ final class RandomCase {
             : "\nHAVING " + pick("COUNT(*) > 0 AND " + having(aggregates.size(), 2), overValues()));
   }
 
+  /** A view that gives a result for each event, with or without a frame. */
+  String eventView(String name) {
+    String where = pick("1 = 1", "1 = 1", "(" + condition(3) + " OR " + condition(1) + ")");
+    String own =
+        "id, "
+            + pick("card", "vpn", "SUBSTRING(device, 2)", "amount > 1")
+            + " AS t, "
+            + number(2)
+            + " AS o";
+    if (random.nextInt(5) == 0) {
+      return "CREATE VIEW %s AS SELECT %s FROM events WHERE %s;\n"
+          .formatted(name, pick(own, "*"), where);
+    }
+    String frame =
+        "(PARTITION BY %s ORDER BY event_time RANGE BETWEEN INTERVAL '%s' SECOND PRECEDING AND CURRENT ROW)"
+            .formatted(
+                pick("key", "key", "kind", "card", "key, vpn", "SUBSTRING(device, 1, 1)"),
+                pick("1", "1.5", "2", "5"));
+    over = " OVER " + pick(frame, "w");
+    String inner =
+        "SELECT %s, %s AS a0, %s AS a1, %s AS a2 FROM events WHERE %s%s"
+            .formatted(
+                own,
+                aggregate(),
+                formula(pick(0, 1)),
+                pick(
+                    "(amount - " + numeric() + ") / " + numeric(),
+                    "CASE WHEN " + condition(0) + " THEN " + count() + " END",
+                    count()),
+                where,
+                over.endsWith("w") ? " WINDOW w AS " + frame : "");
+    over = "";
+    return "CREATE VIEW %s AS %s;\n"
+        .formatted(
+            name,
+            random.nextInt(6) == 0
+                ? inner
+                : "SELECT %s FROM (%s) WHERE %s"
+                    .formatted(pick("*", "*", "t, a1, a0 + o AS both"), inner, eventRule(2)));
+  }
+
+  private String eventRule(int depth) {
+    if (depth > 0 && random.nextBoolean()) {
+      return pick("(", "(", "NOT (")
+          + eventRule(depth - 1)
+          + pick(" AND ", " OR ")
+          + eventRule(depth - 1)
+          + ")";
+    }
+    String value = "a" + random.nextInt(3);
+    String comparison = pick(" < ", " <= ", " > ", " >= ", " > ", " = ");
+    return pick(
+        value + comparison + integer(),
+        value + comparison + integer(),
+        value + comparison + pick("o", "a0", "2 * amount"),
+        value + " IS NULL",
+        condition(0));
+  }
+
   /** It is false for an empty window only since its aggregate is NULL there. */
   private String overValues() {
     return numeric() + pick(" < ", " <= ", " > ", " >= ") + integer();
@@ -174,11 +237,11 @@ final class RandomCase {
     return pick(
         "(" + a + pick(" + ", " - ", " * ", " / ") + b + ")",
         "(" + a + pick(" + ", " - ", " * ", " / ") + constant() + ")",
-        "(" + linear + " * " + constant() + " - " + pick(count(), "SUM(items)") + ")",
+        "(" + linear + " * " + constant() + " - " + pick(count(), "SUM(items)" + over) + ")",
         "(" + linear + " / " + count() + ")",
         "COALESCE(" + a + ", " + pick("0", b) + ")",
         "CASE WHEN " + judgement() + " THEN " + a + pick("", " ELSE " + b, " ELSE 1") + " END",
-        "TIMESTAMPDIFF(SECOND, MIN(event_time)" + filter() + ", MAX(event_time))");
+        "TIMESTAMPDIFF(SECOND, MIN(event_time)" + filter() + ", MAX(event_time)" + over + ")");
   }
 
   private String judgement() {
@@ -204,7 +267,7 @@ final class RandomCase {
   }
 
   private String filter() {
-    return pick("", "", " FILTER (WHERE " + condition(2) + ")");
+    return pick("", "", " FILTER (WHERE " + condition(2) + ")") + over;
   }
 
   private String number(int depth) {

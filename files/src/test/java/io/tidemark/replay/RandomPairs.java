@@ -76,6 +76,39 @@ final class RandomPairs {
             + pick("0", "1", "2", "5", "-1"));
   }
 
+  /** A view that gives a result for each event, with or without a frame. */
+  String eventView(String name) {
+    subqueries = Stream.generate(this::subquery).limit(pick(1, 1, 2, 4)).toList();
+    String own =
+        "CREATE VIEW "
+            + name
+            + " AS %sSELECT id, a.card, CASE WHEN "
+            + condition()
+            + " THEN amount"
+            + pick("", " ELSE 7")
+            + " END AS o";
+    String from = " FROM events a WHERE a.kind = 'authorization'";
+    if (random.nextBoolean()) {
+      return own.replace("%sSELECT", "SELECT") + from + " AND " + condition() + ";\n";
+    }
+    String over =
+        " OVER (PARTITION BY "
+            + pick("a.key", "device")
+            + " ORDER BY a.event_time RANGE INTERVAL '1' SECOND PRECEDING)";
+    return own.replace("%sSELECT", "SELECT * FROM (SELECT")
+        + ", "
+        + pick("COUNT(*)", "COUNT(DISTINCT card)", "SUM(amount)", "MAX(amount)", "AVG(amount)")
+        + filter()
+        + over
+        + " AS n"
+        + from
+        + ") a WHERE n > "
+        + pick("0", "2", "5")
+        + pick(" AND ", " OR ")
+        + pick(condition(), "o < n")
+        + ";\n";
+  }
+
   private String subquery() {
     return "EXISTS (SELECT 1 FROM events s WHERE s.kind = 'signal' AND "
         + pick("s.key = a.key", "a.key = s.key")

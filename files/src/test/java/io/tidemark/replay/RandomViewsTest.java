@@ -101,6 +101,86 @@ class RandomViewsTest {
     assertThat(compared).isGreaterThan(50 * CASES);
   }
 
+  @Test
+  @Tag("slow")
+  void eachEventHasTheBoundsAndTheGradeOfBruteForce() throws Exception {
+    Set<String> grades = new HashSet<>();
+    for (int seed = 0; seed < CASES; seed++) {
+      RandomCase made = new RandomCase(seed);
+      for (Map<String, Object> event : made.events) {
+        long earliest = (Long) event.get("earliest");
+        long width = (Long) event.get("latest") - earliest;
+        event.put("latest", earliest + (width <= 500_000 ? width : width % 500_001));
+      }
+      String views =
+          IntStream.range(0, 5).mapToObj(i -> made.eventView("e" + i)).collect(joining());
+      compareWithBruteForce(
+          RandomCase.FIELDS + made.views.get(0).sql() + views, made.events, seed, grades);
+    }
+    assertThat(grades).contains("certain", "likely", "possible");
+  }
+
+  @Test
+  @Tag("slow")
+  void eachEventWithSubqueriesHasTheBoundsAndTheGradeOfBruteForce() throws Exception {
+    Set<String> grades = new HashSet<>();
+    for (int seed = 0; seed < CASES / 3; seed++) {
+      var made = new RandomPairs(seed, seed % 8 == 7);
+      String views =
+          IntStream.range(0, 3).mapToObj(i -> made.eventView("e" + i)).collect(joining());
+      compareWithBruteForce(RandomCase.FIELDS + views, made.events, seed, grades);
+    }
+    assertThat(grades).containsOnly("certain", "likely", "possible");
+  }
+
+  @Test
+  @Tag("slow")
+  void framesHaveTheValuesOfDuckDb() throws Exception {
+    String query =
+        """
+    SELECT id, COUNT(*) OVER w AS n, SUM(amount) OVER w AS total, MAX(items) OVER w AS most,
+      COUNT(DISTINCT card) OVER w AS cards FROM events WHERE kind = 'authorization'
+    WINDOW w AS (PARTITION BY key ORDER BY event_time RANGE BETWEEN INTERVAL '1' SECOND PRECEDING AND CURRENT ROW)
+    """;
+    try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+        Statement sql = duck.createStatement()) {
+      for (int seed = 0; seed < CASES; seed++) {
+        List<String> ours = new ArrayList<>();
+        for (JsonNode row :
+            replay(
+                    RandomCase.FIELDS + "CREATE VIEW v AS " + query,
+                    new RandomPairs(seed, seed % 2 == 0).events,
+                    seed)
+                .rows()) {
+          ours.add(
+              row.get("id").asText()
+                  + row.get("values")
+                      .valueStream()
+                      .map(one -> " " + one.get("value"))
+                      .collect(joining()));
+        }
+        countOnce(sql);
+        List<String> theirs = new ArrayList<>();
+        try (ResultSet row = sql.executeQuery(query)) {
+          while (row.next()) {
+            theirs.add(
+                "%s %s %s %s %s"
+                    .formatted(
+                        row.getString(1),
+                        row.getString(2),
+                        row.getString(3),
+                        row.getString(4),
+                        row.getString(5)));
+          }
+        }
+        assertThat(ours)
+            .as("seed %s", seed)
+            .isNotEmpty()
+            .containsExactlyInAnyOrderElementsOf(theirs);
+      }
+    }
+  }
+
   private void compareWithBruteForce(
       String sql, List<Map<String, Object>> events, int seed, Set<String> grades) throws Exception {
     ReplayRun run = replay(sql, events, seed);

@@ -94,7 +94,9 @@ public record Schema(
     CLEARS,
 
     /** Only under {@link MemberChange.Define.Rules#CUT_SHORT}. */
-    LEAVES_RAISED
+    LEAVES_RAISED,
+    /** It judged single events, so it has raised no key. */
+    RAISES_NONE
   }
 
   /**

@@ -6,12 +6,14 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The windows and the columns of a view's results. A compiled view begins with it, so that a client
  * can read this much.
  *
  * @param keyColumns indexes into {@link Field#columnsWith}, or one of the constants here
+ * @param perEvent null for a view of windows
  */
 public record ViewShape(
     long stepMicros,
@@ -19,7 +21,8 @@ public record ViewShape(
     long offsetMicros,
     List<Integer> keyColumns,
     List<String> valueNames,
-    List<ValueType> valueTypes) {
+    List<ValueType> valueTypes,
+    @Nullable EventShape perEvent) {
 
   /** In place of a column's index: an expression that gives strings. */
   public static final int COMPUTED_STRING = -1;
@@ -33,15 +36,19 @@ public record ViewShape(
    */
   private static final int VERSION_MARK = 5;
 
+  /** In its place, where an {@link EventShape} follows the rest. */
+  private static final int PER_EVENT_MARK = 6;
+
   public static boolean isOfFirstVersion(WireReader plan) {
     readStart(plan);
-    return plan.varint() != VERSION_MARK;
+    return plan.varint() < VERSION_MARK;
   }
 
   public static ViewShape read(WireReader in) {
     ViewShape start = readStart(in);
     int end = in.position();
-    if (in.varint() != VERSION_MARK) {
+    int mark = in.below(PER_EVENT_MARK + 1);
+    if (mark < VERSION_MARK) {
       in.at(end);
       return start;
     }
@@ -52,7 +59,13 @@ public record ViewShape(
       throw new MalformedException("A saved view must have one type for each of its values.");
     }
     return new ViewShape(
-        start.stepMicros, start.sizeMicros, offsetMicros, keyColumns, start.valueNames, types);
+        start.stepMicros,
+        start.sizeMicros,
+        offsetMicros,
+        keyColumns,
+        start.valueNames,
+        types,
+        mark == PER_EVENT_MARK ? EventShape.read(in) : null);
   }
 
   private static ViewShape readStart(WireReader in) {
@@ -61,18 +74,19 @@ public record ViewShape(
     List<Integer> keyColumns = in.list(WireReader::natural);
     List<String> names = in.list(WireReader::string);
     List<ValueType> types = Collections.nCopies(names.size(), ValueType.INTEGER);
-    return new ViewShape(stepMicros, sizeMicros, 0, keyColumns, names, types);
+    return new ViewShape(stepMicros, sizeMicros, 0, keyColumns, names, types, null);
   }
 
   public WireWriter writeTo(WireWriter out) {
-    return out.varint(stepMicros)
+    out.varint(stepMicros)
         .varint(sizeMicros)
         .list(keyColumns, (to, column) -> to.varint(Math.max(0, column)))
         .list(valueNames, WireWriter::string)
-        .varint(VERSION_MARK)
+        .varint(perEvent == null ? VERSION_MARK : PER_EVENT_MARK)
         .varint(offsetMicros)
         .list(keyColumns, (to, column) -> to.varint(column - COMPUTED_INTEGER))
         .list(valueTypes, (to, type) -> to.varint(type.ordinal()));
+    return perEvent == null ? out : perEvent.writeTo(out);
   }
 
   /** The name and the type of each of a key's values. */

@@ -137,10 +137,14 @@ final class ViewSuccession {
   private void end(SavedView old, @Nullable SavedView next) {
     long untilMicros = next == null ? beginOf(old.name()) : next.fromMicros();
     boolean hasSameKey =
-        next != null && shape(next).keyFields(fields).equals(shape(old).keyFields(fields));
-    ended.add(
-        new EndedView(
-            old, Micros.NEVER, Micros.NEVER, hasSameKey ? Ending.HANDS_OVER : Ending.CLEARS));
+        next != null
+            && shape(next).perEvent() == null
+            && shape(next).keyFields(fields).equals(shape(old).keyFields(fields));
+    Ending ending =
+        shape(old).perEvent() != null
+            ? Ending.RAISES_NONE
+            : hasSameKey ? Ending.HANDS_OVER : Ending.CLEARS;
+    ended.add(new EndedView(old, Micros.NEVER, Micros.NEVER, ending));
     ended.replaceAll(
         one -> {
           if (!one.view().isNamed(old.name()) || one.untilMicros() <= untilMicros) {

@@ -11,7 +11,7 @@ import java.util.Optional;
  * @param endMicros of those alerts: that view's first window, or its closing
  */
 public record Heir(long view, long endMicros, boolean isClosing) {
-  /** Empty if that view has no windows, or leaves its keys raised. */
+  /** Empty if that view has no windows, raises no keys, or leaves them raised. */
   public static Optional<Heir> of(Schema schema, Schema.EndedView old) {
     if (!old.hasWindows()) {
       return Optional.empty();
@@ -27,7 +27,7 @@ public record Heir(long view, long endMicros, boolean isClosing) {
         return Optional.of(new Heir(one.id(), ViewOutline.of(schema, one).firstEndMicros(), false));
       } else if (ended.ending() == Schema.Ending.CLEARS) {
         return Optional.of(new Heir(one.id(), ended.closingMicros(), true));
-      } else if (ended.ending() == Schema.Ending.LEAVES_RAISED) {
+      } else if (ended.ending() != Schema.Ending.HANDS_OVER) {
         break;
       }
     }

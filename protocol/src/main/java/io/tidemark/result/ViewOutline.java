@@ -1,5 +1,6 @@
 package io.tidemark.result;
 
+import io.tidemark.cluster.EventShape;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.ValueType;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a reader must know of a view on a cluster: how to spell its results, and whom to ask.
@@ -17,7 +19,8 @@ import java.util.stream.IntStream;
  * @param id tells it from an earlier or later view of the same name
  * @param fromMicros it has the windows that end after this
  * @param offsetMicros windows end this long after each multiple of the step. It is below the step
- * @param keyColumns the grouping columns, in order
+ * @param keyColumns those of GROUP BY or PARTITION BY, in order
+ * @param perEvent null for a view of windows
  */
 public record ViewOutline(
     String name,
@@ -29,9 +32,36 @@ public record ViewOutline(
     long offsetMicros,
     List<Field> keyColumns,
     List<String> valueNames,
-    List<ValueType> valueTypes) {
+    List<ValueType> valueTypes,
+    @Nullable EventShape perEvent) {
   /** Every partition sends to each that has keys of the view, so the pairs are limited. */
   private static final int MOST_PAIRS = 1 << 16;
+
+  /** Of a view of windows. */
+  public ViewOutline(
+      String name,
+      long id,
+      long sinceMicros,
+      long fromMicros,
+      long stepMicros,
+      long sizeMicros,
+      long offsetMicros,
+      List<Field> keyColumns,
+      List<String> valueNames,
+      List<ValueType> valueTypes) {
+    this(
+        name,
+        id,
+        sinceMicros,
+        fromMicros,
+        stepMicros,
+        sizeMicros,
+        offsetMicros,
+        keyColumns,
+        valueNames,
+        valueTypes,
+        null);
+  }
 
   public static ViewOutline of(Schema schema, Schema.SavedView view) {
     ViewShape shape = ViewShape.read(view.newest().view().plan());
@@ -45,7 +75,8 @@ public record ViewOutline(
         shape.offsetMicros(),
         shape.keyFields(schema.fields()),
         shape.valueNames(),
-        shape.valueTypes());
+        shape.valueTypes(),
+        shape.perEvent());
   }
 
   /** Of the view that has this name, in any case. */
@@ -118,9 +149,24 @@ public record ViewOutline(
     return result.named();
   }
 
-  /** Whether a result's window starts before the view did, and so lacks the events until then. */
+  /**
+   * Whether a result's window or frame starts before the view did, and so lacks the events until
+   * then.
+   */
   public boolean isPartial(ViewResult result) {
-    return startMicros(result) < sinceMicros;
+    JudgedEvent event = result.event();
+    if (perEvent == null || event == null) {
+      return startMicros(result) < sinceMicros;
+    }
+    return perEvent.hasFrame() && event.stamp().earliest() - perEvent.rangeMicros() < sinceMicros;
+  }
+
+  /** Why no key of it can be read, or null. */
+  public @Nullable String whyNoKeys() {
+    return perEvent == null
+        ? null
+        : "The view %s gives a result for each event, and has no keys to read. Follow its alerts."
+            .formatted(name);
   }
 
   /** Whether it groups by {@code key}, so that each of its keys has all events in one partition. */

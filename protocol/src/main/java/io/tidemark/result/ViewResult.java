@@ -6,11 +6,15 @@ import io.tidemark.wire.WireWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One key's result in the window of a view that ends at {@code endMicros}.
+ * One key's result in the window of a view that ends at {@code endMicros}. Or one event's, whose
+ * {@code latest} lies in the step with that end. The key is then only its {@link
+ * JudgedEvent#place}.
  *
  * @param values in the order of {@link Origin#valueNames}
+ * @param event null in a view of windows
  */
 public record ViewResult(
     ViewKey key,
@@ -18,7 +22,31 @@ public record ViewResult(
     Status status,
     AlertGrade grade,
     List<Bounds> values,
-    Origin origin) {
+    Origin origin,
+    @Nullable JudgedEvent event) {
+  private static final AlertGrade[] GRADES = AlertGrade.values();
+
+  /** Of a view of windows. */
+  public ViewResult(
+      ViewKey key,
+      long endMicros,
+      Status status,
+      AlertGrade grade,
+      List<Bounds> values,
+      Origin origin) {
+    this(key, endMicros, status, grade, values, origin, null);
+  }
+
+  /** Of a view that gives a result for each event. */
+  public ViewResult(
+      JudgedEvent event,
+      long endMicros,
+      Status status,
+      AlertGrade grade,
+      List<Bounds> values,
+      Origin origin) {
+    this(event.place(), endMicros, status, grade, values, origin, event);
+  }
 
   /**
    * The version of a view that gives a result.
@@ -34,6 +62,11 @@ public record ViewResult(
     public static Origin read(WireReader in) {
       return new Origin(in.natural(), in.list(WireReader::string), in.bool());
     }
+  }
+
+  /** The values of its key, or else its event's {@code key} alone. */
+  public List<Object> ownKey() {
+    return event == null ? key.values() : List.of(event.key());
   }
 
   public int version() {
@@ -59,37 +92,53 @@ public record ViewResult(
 
   /** The status and the origin are left out, since many results share them. */
   public WireWriter writeTo(WireWriter out) {
-    return out.bytes(key.bytes())
+    out.bytes(key.bytes())
         .int64(endMicros)
-        .varint(grade.ordinal())
+        .varint(grade.ordinal() + (event == null ? 0 : GRADES.length))
         .list(values, (to, one) -> one.writeTo(to));
+    if (event != null) {
+      event.writeTo(out);
+    }
+    return out;
   }
 
   public static ViewResult read(WireReader in, Status status, Origin origin) {
+    ViewKey key = ViewKey.parse(in.bytes());
+    long endMicros = Micros.read(in);
+    int form = in.below(2 * GRADES.length);
     return new ViewResult(
-        ViewKey.parse(in.bytes()),
-        Micros.read(in),
+        key,
+        endMicros,
         status,
-        in.oneOf(AlertGrade.values()),
+        GRADES[form % GRADES.length],
         in.list(Bounds::read),
-        origin);
+        origin,
+        form < GRADES.length ? null : JudgedEvent.read(key, in));
   }
 
   public ViewResult with(Status other) {
-    return new ViewResult(key, endMicros, other, grade, values, origin);
+    return new ViewResult(key, endMicros, other, grade, values, origin, event);
   }
 
   /** About what it takes on the heap. */
   public int memoryBytes() {
-    return 128 + key.bytes().length + 200 * values.size();
+    int bytes = 128 + key.bytes().length + 200 * values.size();
+    if (event != null) {
+      bytes += 256 + 2 * key.bytes().length;
+      for (String text : event.texts().values()) {
+        bytes += 160 + (text == null ? 0 : 2 * text.length());
+      }
+    }
+    return bytes;
   }
 
   /** The same, with an end that is no later than that time. */
   public ViewResult cutAt(long timeMicros) {
-    return new ViewResult(key, Math.min(endMicros, timeMicros), status, grade, values, origin);
+    return new ViewResult(
+        key, Math.min(endMicros, timeMicros), status, grade, values, origin, event);
   }
 
   public ViewResult with(Origin other) {
-    return new ViewResult(key, endMicros, status, grade, values, other);
+    return new ViewResult(key, endMicros, status, grade, values, other, event);
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.simulator;
 
 import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.KeyHash;
@@ -11,6 +12,7 @@ import io.tidemark.event.Event;
 import io.tidemark.host.Counter;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.query.AlertPosition;
+import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.IncompleteSpan;
@@ -33,7 +35,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -80,9 +84,7 @@ class ViewStoriesTest {
 
   @Test
   void subqueriesGiveEveryAlertOnceThroughAStandInARestartOfAllAndWithNextToNoMemory() {
-    story = new LossStory(6, Map.of("horizon", "2s", "grace", "500ms"));
-    world = story.world;
-    nodes = story.nodes;
+    useSixNodesWithGrace();
     world.machine(1).setMemoryBudget(16 << 10);
     restart(1);
     story.awaitWhole();
@@ -102,6 +104,120 @@ class ViewStoriesTest {
     subscribers.addAll(List.of(follow(unpaired, 1), follow(strangers, 2)));
 
     end(subscribers, 5_000);
+  }
+
+  /**
+   * A quarter of the events are one device's, whose frames don't fit in the small node's memory.
+   */
+  @Test
+  void eachEventIsJudgedOnceThroughAStandInANewRuleARestartOfAllAndWithNextToNoMemory() {
+    useSixNodesWithGrace();
+    world.machine(1).setMemoryBudget(64 << 10);
+    restart(1);
+    story.awaitWhole();
+    ViewOutline busy = create(framed("busy", 12, DEVICE, 2));
+    ViewOutline lonely = create(framed("lonely", 1, KEY, 0).with(exists(true, "=")));
+    List<AlertSubscriber> subscribers =
+        new ArrayList<>(List.of(follow(busy, 1), follow(lonely, 0)));
+    sendPairs(5, 5, 20);
+    world.machine(2).crash();
+    sendPairs(15, 5, 20);
+    world.machine(2).start();
+    create(framed("busy", 12, DEVICE, 3));
+    sendPairs(3, 5, 20);
+    IntStream.range(0, nodes.size()).forEach(this::restart);
+    story.awaitWhole();
+    sendPairs(5, 5, 20);
+    subscribers.addAll(List.of(follow(busy, 2), follow(lonely, 1)));
+
+    end(subscribers, 4_000);
+  }
+
+  @Test
+  void aBusyKeysFramesAreReadOnceAndQuietKeysNever() {
+    useSixNodesWithGrace();
+    List<AlertSubscriber> subscribers = List.of(follow(create(framed("busy", 20, DEVICE, 30)), 0));
+    sendPairs(30, 4, 20);
+
+    assertThat(
+            world.machines().stream()
+                .mapToLong(one -> one.host().counters().get(Counter.VIEW_KEYS_LOADED))
+                .max()
+                .orElseThrow())
+        .isBetween(1L, 3L);
+    end(subscribers, 200);
+  }
+
+  /** Each stamp is 400 ms wide, so two fifths of the events straddle each switch. */
+  @Test
+  void everyEventIsJudgedByExactlyOneVersion() {
+    useSixNodesWithGrace();
+    List<String> ids = new ArrayList<>();
+    ViewOutline first = create(plain(0));
+    Cancellable paying =
+        world
+            .loop()
+            .every(
+                50 * MILLI,
+                () -> {
+                  ids.add("p" + sent++);
+                  long now = world.nowMicros();
+                  nodes.submit(
+                      0,
+                      List.of(
+                          Event.authorization(ids.get(ids.size() - 1), "m", 5)
+                              .withStamp(new Stamp(now - 400 * MILLI, now))),
+                      receipts -> {});
+                });
+    world.runFor(2 * SECOND);
+    IntStream.rangeClosed(1, 4).forEach(limit -> create(plain(limit)));
+    paying.cancel();
+    List<String> judged = new ArrayList<>();
+    Set<Integer> versions = new TreeSet<>();
+    var subscription = new AlertSubscription(nodes.reads(1, false), first, AlertPosition.before(0));
+    for (long end = world.nowMicros() + SECOND; subscription.nextEndMicros() <= end; ) {
+      subscription.next(
+          batch ->
+              batch
+                  .alerts()
+                  .forEach(
+                      alert -> {
+                        judged.add(requireNonNull(alert.event()).id());
+                        versions.add(alert.version());
+                      }));
+      world.runFor(2 * SECOND);
+    }
+
+    assertThat(judged).isEqualTo(ids);
+    assertThat(versions).containsExactly(1, 2, 3, 4, 5);
+    end(List.of(), ids.size() - 1);
+  }
+
+  private void useSixNodesWithGrace() {
+    story = new LossStory(6, Map.of("horizon", "2s", "grace", "500ms"));
+    world = story.world;
+    nodes = story.nodes;
+  }
+
+  private static ModelView plain(int limit) {
+    var where = new ModelView.Filter("amount >= " + limit, event -> event.amount() >= limit);
+    return new ModelView(
+        "plain", SECOND, SECOND, 0, where, List.of(KEY), List.of(), List.of(), null, 0L);
+  }
+
+  private static ModelView framed(String name, int seconds, ModelView.Column group, long limit) {
+    var ids = new ModelView.Sum(ID, true, null);
+    return new ModelView(
+        name,
+        SECOND,
+        (seconds + 2) * SECOND,
+        0,
+        new ModelView.Filter("1 = 1", any -> true),
+        List.of(group),
+        List.of(ids, new ModelView.Sum(null, false, null)),
+        List.of(List.of(new ModelView.Limit(ids, true, limit))),
+        null,
+        seconds * SECOND);
   }
 
   private static ModelView.Exists exists(boolean isNegated, String comparison) {

@@ -16,7 +16,9 @@ public record Aggregate(Function function, Expression operand, Expression filter
     SUM,
     COUNT_DISTINCT,
     MIN,
-    MAX
+    MAX,
+    /** No aggregate: its operand for the one event that a result is about. It has no terms. */
+    OWN
   }
 
   public static Aggregate count(Expression filter) {
@@ -25,10 +27,14 @@ public record Aggregate(Function function, Expression operand, Expression filter
 
   /** The column whose values it keeps just as events have them, or -1. */
   int plainColumn() {
-    return function == Function.SUM ? -1 : Partial.plainColumn(operand);
+    return function == Function.SUM || isOwn() ? -1 : Partial.plainColumn(operand);
   }
 
   public boolean isExtreme() {
     return function == Function.MIN || function == Function.MAX;
+  }
+
+  public boolean isOwn() {
+    return function == Function.OWN;
   }
 }

@@ -1,10 +1,14 @@
 package io.tidemark.views;
 
+import io.tidemark.result.AlertGrade;
 import io.tidemark.views.expr.Operator;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A view's HAVING. It has no NOT, so a more favourable bound can never make it false. */
+/**
+ * A view's HAVING, or the condition on each of its events. It has no NOT, so a more favourable
+ * bound can never make it false.
+ */
 public sealed interface AlertRule {
   /** The numbers that a rule is about. */
   interface Totals {
@@ -23,6 +27,15 @@ public sealed interface AlertRule {
    * @param forAbove the measure that {@code >} and {@code >=} compare. The others take its opposite
    */
   boolean holds(Totals totals, Measure forAbove);
+
+  default AlertGrade grade(Totals totals) {
+    if (!holds(totals, Measure.HIGH)) {
+      return AlertGrade.NONE;
+    } else if (holds(totals, Measure.LOW)) {
+      return AlertGrade.CERTAIN;
+    }
+    return holds(totals, Measure.VALUE) ? AlertGrade.LIKELY : AlertGrade.POSSIBLE;
+  }
 
   /** The same rule about aggregates that have other numbers. */
   AlertRule renumbered(int[] numbers);
@@ -94,5 +107,9 @@ public sealed interface AlertRule {
   /** The rule of a view without HAVING. */
   static AlertRule never() {
     return new Junction(false, List.of());
+  }
+
+  static AlertRule always() {
+    return new Junction(true, List.of());
   }
 }

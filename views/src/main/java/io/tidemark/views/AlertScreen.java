@@ -6,6 +6,7 @@ import io.tidemark.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Tells the many keys for which a rule can't hold from the few for which it may, in about 16 bytes
@@ -59,6 +60,26 @@ public final class AlertScreen {
   @SuppressWarnings("UnusedVariable")
   private int prefetched;
 
+  /**
+   * For a rule about single events, which may hold for an empty frame, and may ask for their own
+   * values. Empty if it can rule no key out.
+   */
+  public static Optional<AlertScreen> forFrames(View view, AlertRule rule) {
+    AlertRule loose = onlyThresholds(rule);
+    return loose.holds(new ViewTotals(view), Measure.HIGH)
+        ? Optional.empty()
+        : Optional.of(new AlertScreen(view, loose));
+  }
+
+  private static AlertRule onlyThresholds(AlertRule rule) {
+    if (rule instanceof AlertRule.Junction junction) {
+      return new AlertRule.Junction(
+          junction.all(), junction.parts().stream().map(AlertScreen::onlyThresholds).toList());
+    }
+    return rule instanceof AlertRule.Threshold ? rule : AlertRule.always();
+  }
+
+  /** The rule is false for an empty window. */
   public AlertScreen(View view, AlertRule having) {
     List<AlertRule.Threshold> thresholds = new ArrayList<>();
     rule = loosened(having, view, thresholds);
@@ -100,7 +121,7 @@ public final class AlertScreen {
       }
       return new AlertRule.Junction(junction.all(), parts);
     } else if (rule.holds(new ViewTotals(view), Measure.HIGH)) {
-      return new AlertRule.Junction(true, List.of());
+      return AlertRule.always();
     }
     for (int aggregate : ((AlertRule.Computed) rule).comparison().aggregates()) {
       parts.add(new AlertRule.Threshold(aggregate, Operator.GREATER, 0));

@@ -61,7 +61,8 @@ final class FirstPlans {
             .toList(),
         ViewCodec.readRule(in, aggregates.size(), 0),
         Set.copyOf(in.list(WireReader::natural)),
-        true);
+        true,
+        null);
   }
 
   private static Aggregate readAggregate(WireReader in) {

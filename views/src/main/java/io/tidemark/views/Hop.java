@@ -24,6 +24,9 @@ public record Hop(long stepMicros, long sizeMicros, long offsetMicros) {
   /** Some window holds the whole stamp, and the event surely counts there. */
   static final int FITS = 8;
 
+  /** Those of an event whose place in time is judged otherwise, by {@link Frames}. */
+  static final int ALL_ROLES = BEGINS | FILED | ENDS | FITS;
+
   static final int ROLE_BITS = 4;
 
   public Hop {

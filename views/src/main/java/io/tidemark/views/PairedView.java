@@ -2,6 +2,7 @@ package io.tidemark.views;
 
 import io.tidemark.result.Grade;
 import io.tidemark.views.expr.Expression;
+import io.tidemark.views.expr.Interval;
 import io.tidemark.views.expr.Subquery;
 import io.tidemark.wire.WireWriter;
 import java.util.Arrays;
@@ -80,10 +81,10 @@ public final class PairedView {
   /** As {@link Partial#writeEvent}, for the row that it has last taken. */
   public void writeEvent(@Nullable Object[] row, Partial.Values values, int roles, WireWriter out) {
     for (int i = 0; i < view.aggregates().size(); i++) {
-      if (!values.isNeededBy(i)) {
+      Aggregate aggregate = view.aggregates().get(i);
+      if (aggregate.isOwn() || !values.isNeededBy(i)) {
         continue;
       }
-      Aggregate aggregate = view.aggregates().get(i);
       long least = passesAlways ? Long.MAX_VALUE : 0;
       long most = passesAlways ? Long.MIN_VALUE : 0;
       long value = 0;
@@ -106,6 +107,25 @@ public final class PairedView {
       }
     }
     Partial.writeEnd((roles & Hop.FILED) != 0, out);
+  }
+
+  /** What an expression gives for the row that it has last taken, in the case of the midpoints. */
+  @Nullable Object value(Expression expression, @Nullable Object[] row) {
+    assumed = paired[Grade.LIKELY.ordinal()];
+    return expression.of(row);
+  }
+
+  /** The same in all cases, whether or not they pass WHERE. */
+  Interval interval(Expression expression, @Nullable Object[] row) {
+    Interval all = Interval.exactly(value(expression, row));
+    int open = openSubqueries();
+    int chosen = open;
+    do {
+      assumed = paired[Grade.CERTAIN.ordinal()] | chosen;
+      all = all.union(Interval.exactly(expression.of(row)));
+      chosen = (chosen - 1) & open;
+    } while (chosen != open);
+    return all;
   }
 
   /** Only a sum's operand can depend on the case. Any other aggregate has its value, or not. */

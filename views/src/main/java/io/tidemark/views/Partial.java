@@ -105,7 +105,7 @@ public final class Partial {
       View view, @Nullable Object[] row, Values values, int roles, WireWriter out) {
     for (int i = 0; i < view.aggregates().size(); i++) {
       Aggregate aggregate = view.aggregates().get(i);
-      if (!values.isNeededBy(i) || !aggregate.filter().accepts(row)) {
+      if (aggregate.isOwn() || !values.isNeededBy(i) || !aggregate.filter().accepts(row)) {
         continue;
       }
       if (aggregate.function() != Aggregate.Function.SUM) {
@@ -215,6 +215,7 @@ public final class Partial {
       Aggregate aggregate =
           number < view.aggregates().size() ? view.aggregates().get(number) : null;
       if (aggregate == null
+          || aggregate.isOwn()
           || (aggregate.function() == Aggregate.Function.SUM
               ? length > CARRY.length
               : length == 0 || weight <= 0)) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.ViewShape;
 import io.tidemark.result.Bounds;
+import io.tidemark.time.Stamp;
 import io.tidemark.views.expr.Expression;
 import io.tidemark.views.expr.Operator;
 import io.tidemark.views.expr.Subquery;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * @param usedColumns all of {@link ViewCatalog#columns} that it mentions
  * @param emptySumIsZero as in the views of 0.3.0, and not NULL. Its formulas already say so, and a
  *     new HAVING must follow them
+ * @param perEvent null for a view of windows. Otherwise its keys are those of PARTITION BY, its
+ *     rule grades single events, and a window has all events that the frames of its last step can
+ *     need
  */
 public record View(
     String name,
@@ -37,7 +41,29 @@ public record View(
     List<Selected> selected,
     AlertRule having,
     Set<Integer> usedColumns,
-    boolean emptySumIsZero) {
+    boolean emptySumIsZero,
+    @Nullable PerEvent perEvent) {
+  public boolean isPerEvent() {
+    return perEvent != null;
+  }
+
+  /** Whether it has aggregates OVER a range of time. */
+  public boolean hasFrame() {
+    return perEvent != null && perEvent.shape().hasFrame();
+  }
+
+  /** What gives the strings among its values. */
+  public List<Expression> texts() {
+    return perEvent == null ? List.of() : perEvent.texts();
+  }
+
+  /**
+   * The time of a stamp that must not lie before the view's {@code since}. It is the one that
+   * chooses the event's step, so that no event falls between two versions.
+   */
+  public long filedAt(long earliest, long latest) {
+    return perEvent == null ? Stamp.midpoint(earliest, latest) : latest;
+  }
 
   public ViewShape shape() {
     return new ViewShape(
@@ -46,7 +72,8 @@ public record View(
         hop.offsetMicros(),
         keyColumns,
         valueNames(),
-        selected.stream().map(Selected::type).toList());
+        selected.stream().map(Selected::type).toList(),
+        perEvent == null ? null : perEvent.shape());
   }
 
   public List<String> valueNames() {
@@ -66,7 +93,18 @@ public record View(
   public View with(List<Aggregate> others, int[] numbers, AlertRule rule) {
     List<Selected> values = selected.stream().map(one -> one.renumbered(numbers)).toList();
     return new View(
-        name, sql, hop, where, keyColumns, keys, others, values, rule, usedColumns, emptySumIsZero);
+        name,
+        sql,
+        hop,
+        where,
+        keyColumns,
+        keys,
+        others,
+        values,
+        rule,
+        usedColumns,
+        emptySumIsZero,
+        perEvent);
   }
 
   /** Whether both give the same values, so that one state can serve them. */
@@ -76,6 +114,7 @@ public record View(
     return shape().equals(other.shape())
         && where.conjuncts().equals(other.where.conjuncts())
         && keys.equals(other.keys)
+        && texts().equals(other.texts())
         && with(aggregates, numbers, having)
             .selected
             .equals(other.with(aggregates, firsts, having).selected);
@@ -106,7 +145,8 @@ public record View(
             selected,
             having,
             usedColumns,
-            emptySumIsZero);
+            emptySumIsZero,
+            perEvent);
   }
 
   static boolean hasSubquery(Expression expression) {
@@ -171,6 +211,7 @@ public record View(
   /** The columns that it computes with. Of any others it only tells values apart. */
   public int[] computedColumns() {
     BitSet computed = where.columns(new BitSet());
+    texts().forEach(text -> text.columns(computed));
     keys.stream()
         .filter(key -> key instanceof Expression.Call)
         .forEach(key -> key.columns(computed));

@@ -1,6 +1,7 @@
 package io.tidemark.views;
 
 import io.tidemark.cluster.CompiledView;
+import io.tidemark.cluster.EventShape;
 import io.tidemark.cluster.ViewShape;
 import io.tidemark.views.expr.Expression;
 import io.tidemark.views.expr.ExpressionCodec;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view as a cluster saves it. So a view means the same in every release, whatever its parser, and
@@ -32,7 +34,9 @@ public final class ViewCodec {
     view.selected().forEach(one -> writeFormula(out, one.formula()));
     writeRule(out, view.having());
     out.list(new TreeSet<>(view.usedColumns()), (to, column) -> to.varint(column));
-    return new CompiledView(view.name(), view.sql(), out.bool(view.emptySumIsZero()).toBytes());
+    out.bool(view.emptySumIsZero());
+    view.texts().forEach(text -> ExpressionCodec.write(out, text));
+    return new CompiledView(view.name(), view.sql(), out.toBytes());
   }
 
   public static View decode(CompiledView saved) {
@@ -70,11 +74,24 @@ public final class ViewCodec {
             List.copyOf(selected),
             readRule(in, aggregates.size(), 0),
             Set.copyOf(in.list(WireReader::natural)),
-            in.bool());
+            in.bool(),
+            readPerEvent(in, shape.perEvent()));
     if (view.subqueries().size() > PairedView.MAX_SUBQUERIES) {
       throw new MalformedException("A saved view has too many subqueries.");
+    } else if (!view.isPerEvent() && aggregates.stream().anyMatch(Aggregate::isOwn)) {
+      throw new MalformedException("A saved view of windows asks for one event's value.");
     }
     return view;
+  }
+
+  private static @Nullable PerEvent readPerEvent(WireReader in, @Nullable EventShape shape) {
+    return shape == null
+        ? null
+        : new PerEvent(
+            shape,
+            shape.textNames().stream()
+                .map(name -> ExpressionCodec.read(in, ViewCatalog.SUBQUERIES))
+                .toList());
   }
 
   private static Expression readOfRow(WireReader in) {

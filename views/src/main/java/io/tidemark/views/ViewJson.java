@@ -1,15 +1,19 @@
 package io.tidemark.views;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import io.tidemark.result.AlertGrade;
 import io.tidemark.result.Bounds;
+import io.tidemark.result.JudgedEvent;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a view's results as the contract spells them. */
@@ -33,7 +37,17 @@ public final class ViewJson {
       throws IOException {
     out.writeStartObject();
     writeWindow(out, view.name(), 1, key, view.hop().startOf(endMicros), endMicros);
-    writeOutcome(out, Status.FINAL, totals.grade(view.having()), valueNames, view.values(totals));
+    writeOutcome(
+        out, Status.FINAL, totals.grade(view.having()), valueNames, view.values(totals), Map.of());
+    out.writeEndObject();
+  }
+
+  /** The same for one event's final. */
+  public void write(JsonGenerator out, ViewResult result) throws IOException {
+    out.writeStartObject();
+    JudgedEvent event = requireNonNull(result.event());
+    writeEvent(out, view.name(), result.version(), event);
+    writeOutcome(out, result.status(), result.grade(), valueNames, result.values(), event.texts());
     out.writeEndObject();
   }
 
@@ -42,15 +56,26 @@ public final class ViewJson {
       JsonGenerator out, ViewOutline view, ViewResult result, long completeBeforeMicros)
       throws IOException {
     out.writeStartObject();
-    writeWindow(
-        out,
-        view.name(),
-        result.version(),
-        result.key().values(),
-        view.startMicros(result),
-        result.endMicros());
+    JudgedEvent event = result.event();
+    if (event == null) {
+      writeWindow(
+          out,
+          view.name(),
+          result.version(),
+          result.key().values(),
+          view.startMicros(result),
+          result.endMicros());
+    } else {
+      writeEvent(out, view.name(), result.version(), event);
+    }
     List<SerializedString> names = view.valueNames().stream().map(SerializedString::new).toList();
-    writeOutcome(out, result.status(), result.grade(), names, result.values());
+    writeOutcome(
+        out,
+        result.status(),
+        result.grade(),
+        names,
+        result.values(),
+        event == null ? Map.of() : event.texts());
     if (view.isPartial(result)) {
       out.writeBooleanField("partial", true);
     }
@@ -82,16 +107,33 @@ public final class ViewJson {
     out.writeNumberField("window_end", endMicros);
   }
 
+  private static void writeEvent(JsonGenerator out, String name, int version, JudgedEvent event)
+      throws IOException {
+    out.writeStringField("view", name);
+    out.writeNumberField("version", version);
+    out.writeStringField("id", event.id());
+    out.writeStringField("key", event.key());
+    out.writeStringField("kind", event.kind());
+    out.writeNumberField("earliest", event.stamp().earliest());
+    out.writeNumberField("latest", event.stamp().latest());
+  }
+
   private static void writeOutcome(
       JsonGenerator out,
       Status status,
       AlertGrade grade,
       List<SerializedString> valueNames,
-      List<Bounds> values)
+      List<Bounds> values,
+      Map<String, @Nullable String> texts)
       throws IOException {
     out.writeStringField("status", status.text());
     out.writeStringField("grade", grade.code());
     out.writeObjectFieldStart("values");
+    for (Map.Entry<String, @Nullable String> text : texts.entrySet()) {
+      out.writeObjectFieldStart(text.getKey());
+      out.writeStringField("value", text.getValue());
+      out.writeEndObject();
+    }
     for (int aggregate = 0; aggregate < valueNames.size(); aggregate++) {
       out.writeFieldName(valueNames.get(aggregate));
       out.writeStartObject();

@@ -166,12 +166,7 @@ public final class ViewTotals implements AlertRule.Totals, Measures {
   }
 
   public AlertGrade grade(AlertRule having) {
-    if (!having.holds(this, Measure.HIGH)) {
-      return AlertGrade.NONE;
-    } else if (having.holds(this, Measure.LOW)) {
-      return AlertGrade.CERTAIN;
-    }
-    return having.holds(this, Measure.VALUE) ? AlertGrade.LIKELY : AlertGrade.POSSIBLE;
+    return having.grade(this);
   }
 
   /** Whether every measure is that of an empty window. */
@@ -280,6 +275,13 @@ public final class ViewTotals implements AlertRule.Totals, Measures {
   @Override
   public boolean meets(AlertRule.Computed rule, Measure forAbove) {
     return rule.isMet(this, forAbove);
+  }
+
+  /** Takes terms into a frame, or with -1 out of it, for the measure that those roles decide. */
+  Partial.Terms shifting(int sign, int deciding) {
+    return (aggregate, roles, weight, value, offset, length) ->
+        move(
+            sign, Hop.ENDS, Hop.BEGINS, aggregate, roles & deciding, weight, value, offset, length);
   }
 
   private void enterTerm(

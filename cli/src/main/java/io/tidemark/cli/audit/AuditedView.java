@@ -8,6 +8,7 @@ import io.tidemark.event.Field;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.result.Heir;
+import io.tidemark.result.JudgedEvent;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
 import io.tidemark.time.Micros;
@@ -79,6 +80,13 @@ record AuditedView(
     return endMicros == closingMicros
         ? live.closingOrigin()
         : live.originAt(outline.endFrom(endMicros));
+  }
+
+  /** Those of its results' keys. */
+  List<Field.Type> keyTypes() {
+    return outline.perEvent() != null
+        ? JudgedEvent.PLACE_TYPES
+        : outline.keyColumns().stream().map(Field::type).toList();
   }
 
   boolean hasSubqueries() {

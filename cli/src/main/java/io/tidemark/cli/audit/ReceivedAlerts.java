@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.cluster.EventShape;
+import io.tidemark.cluster.Settings;
 import io.tidemark.event.Field;
 import io.tidemark.history.Ranges;
 import io.tidemark.result.AlertGrade;
 import io.tidemark.result.Bounds;
+import io.tidemark.result.JudgedEvent;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
@@ -16,7 +19,9 @@ import io.tidemark.server.runtime.SetupException;
 import io.tidemark.sort.ExternalSorter;
 import io.tidemark.sort.SortKey;
 import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import io.tidemark.views.expr.Exact;
+import io.tidemark.wire.WireWriter;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -53,6 +58,7 @@ final class ReceivedAlerts {
   private final Path file;
   private final List<AuditedView> views;
   private final AlertScope scope;
+  private final Settings settings;
   private final AuditFindings findings;
   private final ExternalSorter.Source sorted;
 
@@ -82,12 +88,14 @@ final class ReceivedAlerts {
       List<AuditedView> all,
       List<AuditedView> views,
       AlertScope scope,
+      Settings settings,
       ExternalSorter sorter,
       AuditFindings findings)
       throws IOException {
     this.file = file;
     this.views = views;
     this.scope = scope;
+    this.settings = settings;
     this.findings = findings;
     if (!Files.isReadable(file) || Files.isDirectory(file)) {
       throw new SetupException("Can't read " + file + ".");
@@ -111,9 +119,15 @@ final class ReceivedAlerts {
 
   private void add(JsonNode json, List<AuditedView> all, ExternalSorter sorter) throws IOException {
     String name = json.required("view").asText();
-    long endMicros = Long.parseLong(json.required("window_end").asText());
+    long endMicros =
+        json.has("id")
+            ? settings.windowOf(whole(json, "latest")) + settings.windowMicros()
+            : whole(json, "window_end");
     List<AuditedView> alive =
-        all.stream().filter(one -> one.isNamed(name) && one.life().contains(endMicros)).toList();
+        all.stream()
+            .filter(one -> one.isNamed(name) && one.life().contains(endMicros))
+            .filter(one -> json.has("id") == (one.outline().perEvent() != null))
+            .toList();
     if (alive.isEmpty()) {
       if (scope.hasEnd(endMicros)) {
         findings.alertDifference(file.toString(), "no such view had that window: " + json);
@@ -132,13 +146,14 @@ final class ReceivedAlerts {
     lasts.merge(name, alert, BinaryOperator.maxBy(ORDER));
     lastsBeforeDrop.merge(view.outline().id(), alert, BinaryOperator.maxBy(ORDER));
     List<Object> key = alert.result().key().values();
-    if (alert.view() >= 0 && scope.hasEnd(endMicros) && scope.hasKey(key)) {
+    if (alert.view() >= 0 && scope.hasEnd(endMicros) && scope.hasKey(alert.result().ownKey())) {
       if (readings.size() > 1) {
         readings.forEach(
             one -> ambiguous.computeIfAbsent(one, unused -> new ArrayList<>()).add(readings));
         return;
       }
-      if (json.required("window_start").asLong() != view.outline().startMicros(alert.result())
+      if ((!json.has("id")
+              && whole(json, "window_start") != view.outline().startMicros(alert.result()))
           || json.path("partial").asBoolean() != view.outline().isPartial(alert.result())) {
         report("it has " + json + ", but that window makes it ", alert);
       }
@@ -152,17 +167,47 @@ final class ReceivedAlerts {
     }
   }
 
+  private static long whole(JsonNode json, String name) {
+    return Long.parseLong(json.required(name).asText());
+  }
+
+  private static JudgedEvent parseEvent(JsonNode json, EventShape shape) {
+    Map<String, @Nullable String> texts = new LinkedHashMap<>();
+    for (String name : shape.textNames()) {
+      texts.put(name, json.required("values").required(name).required("value").textValue());
+    }
+    return new JudgedEvent(
+        text(json.required("id")),
+        text(json.required("key")),
+        text(json.required("kind")),
+        new Stamp(whole(json, "earliest"), whole(json, "latest")),
+        texts);
+  }
+
+  private static String text(JsonNode part) {
+    String text = part.asText();
+    if (text.indexOf(0) >= 0 || WireWriter.utf8(text).length > Field.MAX_TEXT_BYTES) {
+      throw new IllegalArgumentException("The view has no such key.");
+    }
+    return text;
+  }
+
+  private static ViewKey parseKey(JsonNode json, ViewOutline view) {
+    if (json.size() != view.keyColumns().size()) {
+      throw new IllegalArgumentException("The view has no such key.");
+    }
+    List<Object> key = new ArrayList<>();
+    for (Field column : view.keyColumns()) {
+      String text = text(json.required(key.size()));
+      key.add(column.type() == Field.Type.STRING ? text : (Object) Long.valueOf(text));
+    }
+    return ViewKey.of(key);
+  }
+
   /** Numbers may be strings, as keys are in Kafka's records. */
   private static ViewResult parse(JsonNode json, long endMicros, AuditedView owner) {
     ViewOutline view = owner.outline();
-    List<Object> key = new ArrayList<>();
-    for (Field column : view.keyColumns()) {
-      String text = json.required("key").required(key.size()).asText();
-      if (text.indexOf(0) >= 0 || json.get("key").size() != view.keyColumns().size()) {
-        throw new IllegalArgumentException("The view has no such key.");
-      }
-      key.add(column.type() == Field.Type.STRING ? text : (Object) Long.valueOf(text));
-    }
+    JudgedEvent event = view.perEvent() == null ? null : parseEvent(json, view.perEvent());
     List<Bounds> values = new ArrayList<>();
     for (String name : view.valueNames()) {
       JsonNode bounds = json.required("values").required(name);
@@ -170,7 +215,7 @@ final class ReceivedAlerts {
           new Bounds(number(bounds, "value"), number(bounds, "low"), number(bounds, "high")));
     }
     return new ViewResult(
-        ViewKey.of(key),
+        event == null ? parseKey(json.required("key"), view) : event.place(),
         endMicros,
         Status.valueOf(json.required("status").asText().toUpperCase(Locale.ROOT)),
         AlertGrade.valueOf(json.required("grade").asText().toUpperCase(Locale.ROOT)),
@@ -178,7 +223,8 @@ final class ReceivedAlerts {
         new ViewResult.Origin(
             json.path("version").asInt(owner.originAt(endMicros).version()),
             view.valueNames(),
-            json.path("closing").asBoolean()));
+            json.path("closing").asBoolean()),
+        event);
   }
 
   private static @Nullable BigDecimal number(JsonNode json, String name) {
@@ -298,8 +344,8 @@ final class ReceivedAlerts {
   private Alert decode(SortKey.Fields in) {
     in.number();
     int view = (int) in.number();
-    for (Field column : views.get(view).outline().keyColumns()) {
-      if (column.type() == Field.Type.STRING) {
+    for (Field.Type type : views.get(view).keyTypes()) {
+      if (type == Field.Type.STRING) {
         in.skipText();
       } else {
         in.number();

@@ -88,7 +88,8 @@ final class ViewAudit {
     for (Path file : request.received()) {
       var sorter =
           new ExternalSorter(scratch, ParallelJobs.BUDGET_BYTES / request.received().size());
-      subscribers.add(new ReceivedAlerts(file, all, views, scope, sorter, findings));
+      subscribers.add(
+          new ReceivedAlerts(file, all, views, scope, layout.settings(), sorter, findings));
     }
   }
 

@@ -68,20 +68,22 @@ public final class ReplayCommand implements Callable<Integer> {
   @Option(
       names = "--rows",
       paramLabel = "FILE",
-      description = "Writes a line of JSON for each view, key and step in which an event is filed.")
+      description =
+          "Writes a line of JSON for each view, key and step in which an event is filed, or for each event of a view without GROUP BY.")
   private @Nullable Path rows;
 
   @Option(
       names = "--alerts",
       paramLabel = "FILE",
-      description = "Writes a line of JSON for each change of a key's grade.")
+      description =
+          "Writes a line of JSON for each change of a key's grade, or for each event that has one.")
   private @Nullable Path alerts;
 
   @Option(
       names = "--set",
       paramLabel = "NAME=VALUE",
       description =
-          "A cluster's setting. Only window, horizon, within and the names of the kinds matter here.")
+          "A cluster's setting. Only window, horizon, within, max_uncertainty and the names of the kinds matter here.")
   private Map<String, String> settings = Map.of();
 
   @Option(names = "--json", description = "Prints the summary as one line of JSON.")

@@ -11,7 +11,9 @@ final class ViewTable {
 
   private final PrintWriter out;
   private final boolean json;
-  private boolean hasHeading;
+
+  /** The first word of the last heading. */
+  private String heading = "";
 
   ViewTable(PrintWriter out, boolean json) {
     this.out = out;
@@ -24,15 +26,20 @@ final class ViewTable {
       return;
     }
     JsonNode result = NodeHttp.JSON.readTree(line);
-    if (!hasHeading) {
-      out.printf(ROW, "WINDOW END", "VERSION", "KEY", "GRADE", "STATUS", "VALUES");
-      hasHeading = true;
+    boolean isEvent = result.has("id");
+    String time = isEvent ? "LATEST" : "WINDOW END";
+    if (!heading.equals(time)) {
+      out.printf(ROW, time, "VERSION", isEvent ? "KEY, ID" : "KEY", "GRADE", "STATUS", "VALUES");
+      heading = time;
     }
     out.printf(
         ROW,
-        TextFormats.instant(result.get("window_end").asLong()),
+        TextFormats.instant(result.get(isEvent ? "latest" : "window_end").asLong()),
         result.get("version").asText(),
-        TextFormats.list(result.get("key")),
+        TextFormats.list(
+            isEvent
+                ? NodeHttp.JSON.createArrayNode().add(result.get("key")).add(result.get("id"))
+                : result.get("key")),
         result.get("grade").asText(),
         result.get("status").asText()
             + (result.path("partial").asBoolean() ? ", partial" : "")
@@ -45,6 +52,9 @@ final class ViewTable {
   }
 
   private static String withBounds(JsonNode bounds) {
+    if (!bounds.has("low")) {
+      return TextFormats.list(NodeHttp.JSON.createArrayNode().add(bounds.get("value")));
+    }
     String value = text(bounds.get("value"));
     return bounds.get("low").equals(bounds.get("value"))
             && bounds.get("high").equals(bounds.get("value"))

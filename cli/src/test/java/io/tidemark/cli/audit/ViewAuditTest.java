@@ -138,6 +138,57 @@ class ViewAuditTest {
   }
 
   @Test
+  void theLogsGiveEachEventsAlertsThroughNewRulesAndBetweenViewsOfWindows() throws IOException {
+    String framed =
+        """
+    CREATE OR REPLACE VIEW spend AS SELECT * FROM (
+      SELECT card, amount, COUNT(*) OVER w AS n, AVG(amount) OVER w AS mean FROM events
+      WINDOW w AS (PARTITION BY card ORDER BY event_time RANGE INTERVAL '4' SECONDS PRECEDING))
+    WHERE %s;
+    """;
+    long start = cluster.world.nowMicros() / SECOND * SECOND;
+    cluster.run(
+        framed.formatted("n > 2")
+            + "CREATE VIEW refunds AS SELECT till FROM events WHERE amount < 0");
+    follow("refunds");
+    for (String next :
+        List.of(
+            framed.formatted("n > 1"),
+            framed.formatted("mean > 300 AND amount > mean"),
+            SPEND.formatted("total > 0"))) {
+      pay(6);
+      cluster.run(next);
+    }
+    pay(3);
+    cluster.world.runFor(30 * SECOND);
+    List<String> got = receivedLines();
+    AuditSource source = folders();
+
+    assertThat(got.stream().filter(line -> line.contains("mean")))
+        .hasSizeGreaterThan(100)
+        .anyMatch(line -> line.contains("partial"));
+    assertThat(got).anyMatch(line -> line.contains("spend") && line.contains("closing"));
+    for (WindowSpan span :
+        List.of(WindowSpan.ALL, new WindowSpan(start + 5 * SECOND, start + 21 * SECOND))) {
+      assertThat(exported(source, span, 3))
+          .containsExactlyInAnyOrderElementsOf(
+              got.stream().filter(line -> span.contains(endOf(line))).toList());
+    }
+    String one =
+        got.stream().filter(line -> line.contains("mean")).skip(50).findFirst().orElseThrow();
+    for (List<String> forged :
+        List.of(
+            List.<String>of(),
+            List.of(one, one),
+            List.of(one.replace("value\":\"c", "value\":\"x")))) {
+      List<String> lines = new ArrayList<>(got);
+      lines.remove(one);
+      lines.addAll(forged);
+      assertThat(audit(source, WindowSpan.ALL, AuditPart.WHOLE, lines).findings()).hasSize(1);
+    }
+  }
+
+  @Test
   void aMissingRepeatedAlteredOrInventedAlertIsADifference() throws IOException {
     cluster.world.runFor(10 * SECOND);
     List<String> got = receivedLines();
@@ -358,6 +409,9 @@ class ViewAuditTest {
   }
 
   private static long endOf(String line) {
+    if (line.contains("latest")) {
+      return (Long.parseLong(line.replaceAll(".*\"latest\":(\\d+).*", "$1")) / SECOND + 1) * SECOND;
+    }
     return Long.parseLong(line.replaceAll(".*\"window_end\":(\\d+).*", "$1"));
   }
 

@@ -15,7 +15,9 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
+import io.tidemark.result.AlertGrade;
 import io.tidemark.result.Bounds;
+import io.tidemark.result.JudgedEvent;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
@@ -24,6 +26,7 @@ import io.tidemark.server.http.OnCluster;
 import io.tidemark.server.http.SavedEventsFixture;
 import io.tidemark.server.http.SharedClusters;
 import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -99,6 +102,54 @@ class ViewReadersTest {
     assertThat(run("get", "twice", "x").err()).contains("{till}/{amount}");
     assertThat(run("alerts", "absent"))
         .matches(alerts -> alerts.exit() == 1 && alerts.err().contains("no view 'absent'"));
+  }
+
+  @Test
+  void aPaymentsAlertReachesTheCommandAndTheClientAndItsViewHasNoKeys() throws IOException {
+    HttpTestClient node = SharedClusters.node(0);
+    sql(
+        """
+    CREATE VIEW second_try AS SELECT * FROM (
+      SELECT till, COUNT(*) OVER (PARTITION BY till ORDER BY event_time RANGE INTERVAL '1' MINUTE PRECEDING) AS n
+      FROM events WHERE device = 'second_try')
+    WHERE n >= 2""");
+    long start = SavedEventsFixture.holdFreshWindow(node, "second_try");
+    ArrayNode events = HttpTestClient.JSON.createArrayNode();
+    for (int shop = 0; shop < 2; shop++) {
+      SavedEventsFixture.add(
+              events, "try" + shop, "a" + shop, start, 100 + 20 * shop, 160 + 20 * shop)
+          .put("amount", 900 + shop)
+          .put("till", ESCAPE)
+          .put("device", "second_try");
+    }
+    SavedEventsFixture.save(node, events);
+    node.call("DELETE", "/v1/holds/second_try", "");
+
+    assertThat(run("alerts", "second_try", "--from=0", "--count=2").out())
+        .containsPattern("LATEST .* KEY, ID")
+        .containsPattern(
+            "try1, a1 +likely +final, partial +till=a/\\\\u001b\\[2J  n=2 \\(1 to 2\\)");
+    assertThat(run("get", "second_try", "x").err()).contains("has no keys to read");
+    try (TidemarkClient client = connect()) {
+      ViewReader view = client.view("second_try");
+      OneAlert first = new OneAlert(view, AlertPosition.before(0));
+      assertThat(first.alert.join().grade()).isEqualTo(AlertGrade.POSSIBLE);
+      ViewResult second =
+          new OneAlert(view, AlertPosition.parse(first.stream.join().position().format()))
+              .alert.join();
+      assertThat(second.event())
+          .isEqualTo(
+              new JudgedEvent(
+                  "a1",
+                  "try1",
+                  "authorization",
+                  new Stamp(start + 120_000, start + 180_000),
+                  Map.of("till", ESCAPE)));
+      assertThat(second.named()).isEqualTo(Map.of("n", Bounds.of(2, 1, 2)));
+      assertThatThrownBy(() -> view.fresh(List.of("x")))
+          .hasMessageContaining("has no keys to read");
+    }
+    sql("DROP VIEW second_try");
   }
 
   @Test

@@ -109,6 +109,40 @@ class ViewCallsTest {
   }
 
   @Test
+  void aViewWithoutGroupByNamesEachEventAndClearsNone() {
+    SavedEventsFixture.runSql(
+        node,
+        "CREATE VIEW large AS SELECT device, amount FROM events WHERE key = 'large' AND amount > 5");
+    long start = SavedEventsFixture.holdFreshWindow(node, "large");
+    ArrayNode events = HttpTestClient.JSON.createArrayNode();
+    SavedEventsFixture.add(events, "large", "a", start, 900, 1_100).put("amount", 7);
+    SavedEventsFixture.add(events, "large", "a2", start, 100, 104).put("amount", 5);
+    SavedEventsFixture.save(node, events);
+    node.call("DELETE", "/v1/holds/large", "");
+    String stream = "/v1/views/large/alerts?from=" + (start + 2 * Micros.SECOND);
+
+    assertThat(
+            other.firstEvents(99, stream + "&to=" + (start + 4 * Micros.SECOND)).stream()
+                .map(alert -> description.checked("streamAlerts", alert.data())))
+        .containsExactly(
+            HttpTestClient.parse(
+                """
+    {"view": "large", "version": 1, "id": "a", "key": "large", "kind": "authorization", "earliest": %d, "latest": %d,
+     "status": "final", "grade": "certain", "values": {"device": {"value": null}, "amount": {"value": 7, "low": 7, "high": 7}}}
+    """
+                    .formatted(start + 900_000, start + 1_100_000)));
+    assertThat(node.get("/v1/views").json()).anyMatch(view -> view.path("per_event").asBoolean());
+    assertThat(node.get("/v1/views/large/keys/large").problem()).isEqualTo("400 malformed");
+    assertThat(node.get("/v1/views/large/keys/large?fresh=true").problem())
+        .isEqualTo("400 malformed");
+    try (Stream<HttpTestClient.SentEvent> open = other.events(stream)) {
+      SavedEventsFixture.runSql(node, "DROP VIEW large");
+      assertThat(open.map(event -> event.data().path("code").asText("alert")))
+          .containsExactly("alert", "not-found");
+    }
+  }
+
+  @Test
   void aReaderThatWasAwayGetsTheRestOfEachVersionAndAfterADropTheClosingAlerts() {
     String sql =
         """

@@ -4,7 +4,6 @@ import io.tidemark.event.Event;
 import io.tidemark.result.AlertGrade;
 import io.tidemark.result.Bounds;
 import io.tidemark.simulator.check.ModelView.Total;
-import io.tidemark.time.Stamp;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -13,7 +12,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,24 +28,15 @@ final class ModelAggregate {
   private final List<Object> sure = new ArrayList<>();
   private final List<Object> doubtful = new ArrayList<>();
 
-  /** The events all touch the window. */
+  /** The events may all be in the window or the frame. */
   ModelAggregate(
-      ModelView.Sum of,
-      List<Event> events,
-      Function<Event, AlertGrade> passes,
-      long start,
-      long end) {
+      ModelView.Sum of, List<Event> events, Predicate<Event> isSure, Predicate<Event> isFiled) {
     this.of = of;
     for (Event event : events) {
       Object value = of.column() == null ? Long.valueOf(1) : of.column().value().apply(event);
       if (value != null && (of.filter() == null || of.filter().holds().test(event))) {
-        Stamp stamp = event.savedStamp();
-        AlertGrade grade = passes.apply(event);
-        (grade == AlertGrade.CERTAIN && stamp.earliest() >= start && stamp.latest() < end
-                ? sure
-                : doubtful)
-            .add(value);
-        if (grade != AlertGrade.POSSIBLE && stamp.midpoint() >= start && stamp.midpoint() < end) {
+        (isSure.test(event) ? sure : doubtful).add(value);
+        if (isFiled.test(event)) {
           filed.add(value);
         }
       }

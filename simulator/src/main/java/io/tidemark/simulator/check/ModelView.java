@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param aggregates those that it selects
  * @param having any of these lists, with all of its comparisons. Empty for none
  * @param exists a further part of WHERE
+ * @param rangeMicros null for a view of windows. Otherwise it is a {@link ModelEventView}
  */
 public record ModelView(
     String name,
@@ -36,7 +37,8 @@ public record ModelView(
     List<Column> groups,
     List<Sum> aggregates,
     List<List<Limit>> having,
-    @Nullable Exists exists) {
+    @Nullable Exists exists,
+    @Nullable Long rangeMicros) {
   public ModelView(
       String name,
       long stepMicros,
@@ -46,7 +48,7 @@ public record ModelView(
       List<Column> groups,
       List<Sum> aggregates,
       List<List<Limit>> having) {
-    this(name, stepMicros, sizeMicros, offsetMicros, where, groups, aggregates, having, null);
+    this(name, stepMicros, sizeMicros, offsetMicros, where, groups, aggregates, having, null, null);
   }
 
   public record Column(String sql, Function<Event, @Nullable Object> value) {}
@@ -128,6 +130,9 @@ public record ModelView(
   }
 
   public String sql() {
+    if (rangeMicros != null) {
+      return new ModelEventView(this, rangeMicros).sql();
+    }
     String keys = groups.stream().map(Column::sql).collect(Collectors.joining(", "));
     return ("CREATE OR REPLACE VIEW %s AS SELECT %s, %s FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), %s, %s, %s))"
             + "%s WHERE %s GROUP BY %s, window_start, window_end%s")
@@ -150,18 +155,36 @@ public record ModelView(
                     .collect(Collectors.joining(" OR ", " HAVING ", "")));
   }
 
-  private static String interval(long micros) {
+  static String interval(long micros) {
     return "INTERVAL '%s' SECOND".formatted(BigDecimal.valueOf(micros, 6).toPlainString());
   }
 
   public ModelView with(List<List<Limit>> otherHaving) {
     return new ModelView(
-        name, stepMicros, sizeMicros, offsetMicros, where, groups, aggregates, otherHaving, exists);
+        name,
+        stepMicros,
+        sizeMicros,
+        offsetMicros,
+        where,
+        groups,
+        aggregates,
+        otherHaving,
+        exists,
+        rangeMicros);
   }
 
   public ModelView with(Exists subquery) {
     return new ModelView(
-        name, stepMicros, sizeMicros, offsetMicros, where, groups, aggregates, having, subquery);
+        name,
+        stepMicros,
+        sizeMicros,
+        offsetMicros,
+        where,
+        groups,
+        aggregates,
+        having,
+        subquery,
+        rangeMicros);
   }
 
   /** Empty if the event is not one of the view's. */
@@ -199,17 +222,19 @@ public record ModelView(
                     event.savedStamp().earliest() < end && event.savedStamp().latest() >= start)
             .toList();
     Function<Sum, ModelAggregate> inWindow =
-        one -> new ModelAggregate(one, touching, passes, start, end);
-    AlertGrade grade =
-        having.stream()
-            .map(
-                all ->
-                    all.stream()
-                        .map(one -> inWindow.apply(one.of()).grade(one))
-                        .min(Comparator.naturalOrder())
-                        .orElseThrow())
-            .max(Comparator.naturalOrder())
-            .orElse(AlertGrade.NONE);
+        one ->
+            new ModelAggregate(
+                one,
+                touching,
+                event ->
+                    passes.apply(event) == AlertGrade.CERTAIN
+                        && event.savedStamp().earliest() >= start
+                        && event.savedStamp().latest() < end,
+                event ->
+                    passes.apply(event) != AlertGrade.POSSIBLE
+                        && event.savedStamp().midpoint() >= start
+                        && event.savedStamp().midpoint() < end);
+    AlertGrade grade = grade(inWindow).orElse(AlertGrade.NONE);
     List<Bounds> values = aggregates.stream().map(inWindow).map(ModelAggregate::bounds).toList();
     return new ViewResult(
         ViewKey.of(key),
@@ -218,6 +243,18 @@ public record ModelView(
         grade,
         values,
         new ViewResult.Origin(1, valueNames(), false));
+  }
+
+  /** Empty without HAVING. */
+  Optional<AlertGrade> grade(Function<Sum, ModelAggregate> totals) {
+    return having.stream()
+        .map(
+            all ->
+                all.stream()
+                    .map(one -> totals.apply(one.of()).grade(one))
+                    .min(Comparator.naturalOrder())
+                    .orElseThrow())
+        .max(Comparator.naturalOrder());
   }
 
   List<String> valueNames() {

@@ -12,6 +12,7 @@ import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.result.AlertGrade;
 import io.tidemark.result.Bounds;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
@@ -43,6 +44,8 @@ import org.jspecify.annotations.Nullable;
 public final class ViewChecker {
   private record Share(long view, int partition) {}
 
+  private record Place(long view, ViewKey event) {}
+
   private final World world;
   private final ReplicationChecker replication;
   private final LossChecker losses;
@@ -56,6 +59,9 @@ public final class ViewChecker {
 
   /** For each view, wherever a statement has put its last end. */
   private final Map<Long, Set<Long>> lastEnds = new HashMap<>();
+
+  /** Which partition has given an event's alert. The event may have been lost since. */
+  private final Map<Place, Integer> givenBy = new HashMap<>();
 
   private final List<Runnable> checks = new ArrayList<>();
   private final FreshChecker fresh;
@@ -119,6 +125,9 @@ public final class ViewChecker {
     } else if (answer instanceof Answer.Removed) {
       judgeRemoval(query, askedAtMicros, answer, what);
     } else if (answer instanceof Answer.ViewResults found) {
+      found.results().stream()
+          .filter(one -> one.event() != null)
+          .forEach(one -> givenBy.put(new Place(query.view(), one.key()), query.partition()));
       if (found.status() != Status.PROVISIONAL) {
         checks.add(() -> judge(query, found, now, what));
       }
@@ -175,7 +184,14 @@ public final class ViewChecker {
     ModelView view = truth.first();
     List<Object> key = got.key().values();
     long end = got.endMicros();
-    if (truth.cleared.containsKey(end)) {
+    if (truth.isPerEvent()) {
+      Promise.RIGHT_ANSWERS.require(
+          got.status() == Status.INCOMPLETE && got.grade() != AlertGrade.NONE,
+          "%s: got %s",
+          what,
+          got);
+      return;
+    } else if (truth.cleared.containsKey(end)) {
       require(
           Promise.RIGHT_ANSWERS,
           List.of(got),
@@ -299,7 +315,7 @@ public final class ViewChecker {
     promise.require(
         places.equals(places.stream().sorted().toList()), "%s got alerts out of order", what);
     for (int partition : view.partitions(partitions)) {
-      Predicate<ViewKey> isHere = key -> view.partitionOf(key, partitions) == partition;
+      Predicate<ViewKey> isHere = key -> partitionOf(id, key) == partition;
       Ranges incomplete = announced.within(calledIncomplete(id, partition));
       AlertPosition start = from;
       List<ViewResult> own = new ArrayList<>();
@@ -316,6 +332,15 @@ public final class ViewChecker {
       }
       requireAlerts(promise, id, start, to, isHere, incomplete, own, what);
     }
+  }
+
+  /** Of a result's key. */
+  private int partitionOf(long view, ViewKey key) {
+    ViewTruth truth = requireNonNull(truths.get(view));
+    ViewKey grouping = truth.isPerEvent() ? truth.keysOfEvents.get(key) : key;
+    return grouping == null
+        ? requireNonNull(givenBy.get(new Place(view, key)))
+        : outlineOf(view).partitionOf(grouping, world.layout().partitions());
   }
 
   private Ranges calledIncomplete(long view, int partition) {
@@ -457,8 +482,7 @@ public final class ViewChecker {
           end);
     }
     if (query instanceof Query.Alerts alerts) {
-      Predicate<ViewKey> isHere =
-          key -> view.partitionOf(key, world.layout().partitions()) == query.partition();
+      Predicate<ViewKey> isHere = key -> partitionOf(view.id(), key) == query.partition();
       Ranges incomplete = answer.isFinal() ? Ranges.NONE : Ranges.of(first, last + 1);
       requireAlerts(
           Promise.RIGHT_ANSWERS,
@@ -540,7 +564,7 @@ public final class ViewChecker {
               : mayTouch(view, start - view.stepMicros(), start)
                   || (end == truth.firstEnd() && isUnsure(truth.inherited));
       Stream<ViewResult> expected =
-          isAfterUnsure
+          isAfterUnsure && !truth.isPerEvent()
               ? given.stream()
                   .map(alert -> alert.key().values())
                   .map(

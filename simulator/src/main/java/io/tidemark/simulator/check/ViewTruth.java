@@ -3,10 +3,14 @@ package io.tidemark.simulator.check;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.event.Event;
+import io.tidemark.event.Kind;
 import io.tidemark.event.Names;
 import io.tidemark.result.AlertGrade;
+import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewResult;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +46,9 @@ final class ViewTruth {
   /** As if the view never ended. */
   final NavigableMap<Long, List<ViewResult>> alerts = new TreeMap<>();
 
+  /** In a view of single events, the key of PARTITION BY for each alert's own. */
+  final Map<ViewKey, ViewKey> keysOfEvents = new HashMap<>();
+
   final long sinceMicros;
 
   @Nullable LastWindow inherited;
@@ -62,13 +69,53 @@ final class ViewTruth {
       if (exists != null) {
         passing.put(event, exists.grade(event, requireNonNull(byKey.get(event.key()))));
       }
-      if (event.savedStamp().midpoint() >= sinceMicros && passes(event) != AlertGrade.NONE) {
+      if (isTaken(event)) {
         first()
             .keyOf(event)
             .ifPresent(key -> events.computeIfAbsent(key, unused -> new ArrayList<>()).add(event));
       }
     }
-    events.forEach(this::findAlerts);
+    events.forEach(isPerEvent() ? this::judgeEach : this::findAlerts);
+    if (isPerEvent()) {
+      alerts
+          .values()
+          .forEach(
+              ofStep ->
+                  ofStep.sort(
+                      Comparator.comparing(one -> one.key().values(), ViewTruth::compareKeys)));
+    }
+  }
+
+  boolean isPerEvent() {
+    return first().rangeMicros() != null;
+  }
+
+  /**
+   * Beside a frame, a subquery is in the outer WHERE, so an authorization that fails it is still a
+   * member.
+   */
+  private boolean isTaken(Event event) {
+    if (!isPerEvent()) {
+      return event.savedStamp().midpoint() >= sinceMicros && passes(event) != AlertGrade.NONE;
+    }
+    return event.savedStamp().latest() >= sinceMicros
+        && (first().exists() == null || event.kind() != Kind.SIGNAL);
+  }
+
+  private void judgeEach(List<Object> key, List<Event> own) {
+    for (Event event : own) {
+      long end = first().endFrom(event.savedStamp().latest() + 1);
+      if (end >= firstEnd()) {
+        Version version = requireNonNull(versions.lowerEntry(end)).getValue();
+        ViewResult result =
+            new ModelEventView(version.model(), requireNonNull(first().rangeMicros()))
+                .result(event, own, passes(event), version.number());
+        if (result.grade() != AlertGrade.NONE) {
+          alerts.computeIfAbsent(end, unused -> new ArrayList<>()).add(result);
+          keysOfEvents.put(result.key(), ViewKey.of(key));
+        }
+      }
+    }
   }
 
   ModelView first() {

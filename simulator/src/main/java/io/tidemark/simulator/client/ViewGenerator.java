@@ -115,7 +115,47 @@ public final class ViewGenerator {
             }));
   }
 
+  /** Makes one in three a view of single events. It too draws from the view's text. */
+  public ModelView perhapsPerEvent(ModelView view) {
+    var own = new RandomDraws(new SplittableRandom(~view.sql().hashCode()));
+    if (!own.oneIn(3)) {
+      return view;
+    }
+    Settings settings = world.layout().settings();
+    long step = settings.windowMicros();
+    if (own.oneIn(4)) {
+      return new ModelView(
+          view.name(),
+          step,
+          step,
+          0,
+          view.where(),
+          List.of(KEY),
+          List.of(),
+          List.of(),
+          view.exists(),
+          0L);
+    }
+    long widest = settings.maxUncertaintyMicros();
+    long range = 2 * widest + own.pick(List.of(0L, 1L, step, 3 * step, 7 * step, 70 * step));
+    long size = step + Math.floorDiv(range + 2 * widest + step - 1, step) * step;
+    return new ModelView(
+        view.name(),
+        step,
+        size,
+        0,
+        view.where(),
+        view.groups(),
+        view.aggregates(),
+        view.having(),
+        view.exists(),
+        range);
+  }
+
   public ModelView withOtherHaving(ModelView view) {
+    if (view.aggregates().isEmpty()) {
+      return view;
+    }
     return view.with(
         Stream.generate(() -> comparisons(view)).limit(draws.pick(0, 1, 1, 1, 1, 2, 2)).toList());
   }

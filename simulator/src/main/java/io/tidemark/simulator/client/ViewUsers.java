@@ -161,7 +161,8 @@ public final class ViewUsers {
     if (present.isPresent() && !draws.oneIn(3)) {
       return;
     }
-    ModelView view =
+    boolean isOld = schema.version() < oldStatements;
+    ModelView drawn =
         present
             .filter(any -> !draws.oneIn(4))
             .map(
@@ -170,7 +171,8 @@ public final class ViewUsers {
                         ? generator.withOtherHaving(old)
                         : generator.view(name, old.groups()))
             .orElseGet(() -> generator.view(name));
-    boolean isOld = schema.version() < oldStatements;
+    boolean mayChangeForm = !isOld && drawn.rangeMicros() == null;
+    ModelView view = mayChangeForm ? generator.perhapsPerEvent(drawn) : drawn;
     nodes.views().proposed(view);
     String sql =
         present.isPresent() && !isOld && draws.oneIn(5)
@@ -204,7 +206,7 @@ public final class ViewUsers {
                 world.nowMicros()
                     + Micros.SECOND
                     - draws.roughly(Micros.MILLI * 300, 30 * Micros.SECOND)));
-    if (values.isPresent()) {
+    if (values.isPresent() && view.perEvent() == null) {
       ViewKey key = ViewKey.of(values.get());
       Query query =
           new Query.KeyOfView(
@@ -229,7 +231,7 @@ public final class ViewUsers {
     for (Open one : open.values()) {
       one.model()
           .keyOf(stamped)
-          .filter(any -> one.model().exists() == null)
+          .filter(any -> one.model().exists() == null && one.view().perEvent() == null)
           .ifPresent(key -> keys.add(new FreshRead.Wanted(one.view(), ViewKey.of(key))));
     }
     long widest = world.layout().settings().maxUncertaintyMicros();

@@ -73,7 +73,7 @@ public record Interval(
     return new Interval(hasValues, low, high, false);
   }
 
-  private Interval union(Interval other) {
+  public Interval union(Interval other) {
     if (!hasValues || !other.hasValues) {
       return hasValues ? orNull(other.mayBeNull) : other.orNull(mayBeNull);
     } else if (low == null || high == null || other.low == null || other.high == null) {

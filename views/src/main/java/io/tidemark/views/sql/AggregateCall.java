@@ -17,7 +17,9 @@ record AggregateCall(Function function, Typed operand, Expression filter) {
     AVG,
     MIN,
     MAX,
-    STDDEV_SAMP
+    STDDEV_SAMP,
+    /** As {@link io.tidemark.views.Aggregate.Function#OWN}. No statement spells it. */
+    OWN
   }
 
   /** No window has so many events. */
@@ -32,7 +34,7 @@ record AggregateCall(Function function, Typed operand, Expression filter) {
       case COUNT, COUNT_DISTINCT -> Typed.leaf(column, SqlType.BIGINT, MOST_EVENTS);
       case SUM -> new Typed(column, operand.type(), most.multiply(MOST_EVENTS), scale, 1, 1);
       case AVG -> new Typed(column, SqlType.DECIMAL, most, scale.multiply(MOST_EVENTS), 1, 1);
-      case MIN, MAX -> new Typed(column, operand.type(), most, operand.denominator(), 1, 1);
+      case MIN, MAX, OWN -> new Typed(column, operand.type(), most, operand.denominator(), 1, 1);
       case STDDEV_SAMP ->
           new Typed(
               column, SqlType.DECIMAL, most.shiftLeft(1), BigInteger.valueOf(Exact.MILLION), 1, 1);

@@ -22,6 +22,7 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlBetweenOperator;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlLikeOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Turns parsed expressions into typed ones. Its scope says what their names stand for. */
 final class ExpressionBinder {
@@ -33,6 +34,11 @@ final class ExpressionBinder {
 
     /** Whether its expressions are about one event. Only those have strings and lists. */
     boolean isRow();
+
+    /** Null unless it binds that whole expression itself. */
+    default @Nullable Typed whole(SqlNode node) {
+      return null;
+    }
   }
 
   static final Map<SqlKind, Operator> COMPARISONS =
@@ -82,7 +88,10 @@ final class ExpressionBinder {
 
   /** It recurses once for each level, so the rest is in other methods. */
   Typed bind(SqlNode node) {
-    if (node instanceof SqlIdentifier name) {
+    Typed whole = scope.whole(node);
+    if (whole != null) {
+      return whole;
+    } else if (node instanceof SqlIdentifier name) {
       return scope.name(name);
     } else if (!(node instanceof SqlCall call)) {
       return literal(node);

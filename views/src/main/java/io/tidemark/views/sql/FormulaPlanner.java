@@ -3,8 +3,10 @@ package io.tidemark.views.sql;
 import static io.tidemark.views.expr.Expression.call;
 import static io.tidemark.views.sql.AggregateCall.both;
 
+import io.tidemark.cluster.ValueType;
 import io.tidemark.views.Aggregate;
 import io.tidemark.views.Formula;
+import io.tidemark.views.Selected;
 import io.tidemark.views.expr.Exact;
 import io.tidemark.views.expr.Expression;
 import io.tidemark.views.expr.Expression.Literal;
@@ -35,6 +37,16 @@ final class FormulaPlanner {
 
   Formula formula(Expression overCalls) {
     return formula(() -> plan(overCalls));
+  }
+
+  Selected selected(String name, SqlType type, Formula formula) {
+    Aggregate only =
+        formula.expression() instanceof Expression.Column
+            ? aggregates.get(formula.aggregates().get(0))
+            : null;
+    boolean isNeverNull = only != null && !only.isExtreme() && !only.isOwn();
+    ValueType whole = isNeverNull ? ValueType.INTEGER : ValueType.OPTIONAL_INTEGER;
+    return new Selected(name, type == SqlType.DECIMAL ? ValueType.DECIMAL : whole, formula);
   }
 
   /** Compares the sum of the addend with a limit. */
@@ -136,7 +148,7 @@ final class FormulaPlanner {
     };
   }
 
-  /** For COUNT(DISTINCT), MIN and MAX, which owners keep as they are. */
+  /** For COUNT(DISTINCT), MIN, MAX and an event's own values, which owners keep as they are. */
   static Aggregate kept(AggregateCall call) {
     return new Aggregate(
         Aggregate.Function.valueOf(call.function().name()),

@@ -3,12 +3,8 @@ package io.tidemark.views.sql;
 import static io.tidemark.views.expr.Expression.call;
 import static io.tidemark.views.sql.SqlNodes.isNamed;
 
-import io.tidemark.cluster.ValueType;
-import io.tidemark.cluster.ViewShape;
 import io.tidemark.event.Field;
 import io.tidemark.result.AlertGrade;
-import io.tidemark.result.ViewKey;
-import io.tidemark.views.Aggregate;
 import io.tidemark.views.AlertRule;
 import io.tidemark.views.Formula;
 import io.tidemark.views.Hop;
@@ -19,10 +15,8 @@ import io.tidemark.views.ViewTotals;
 import io.tidemark.views.expr.Expression;
 import io.tidemark.views.expr.Expression.Literal;
 import io.tidemark.views.expr.Operator;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -38,7 +32,6 @@ final class QueryBinder {
   /** Of those that owners keep. One of a statement may take several. */
   private static final int MAX_KEPT_AGGREGATES = 512;
 
-  private static final BigInteger KEY_LIMIT = BigInteger.TEN.pow(18);
   private static final List<String> WINDOW_COLUMNS = List.of("window_start", "window_end");
 
   private final ViewLimits limits;
@@ -48,8 +41,7 @@ final class QueryBinder {
   private final WindowScope aggregates;
   private final ExpressionBinder windows;
   private final FormulaPlanner formulas;
-  private final List<Integer> keyColumns = new ArrayList<>();
-  private final List<Expression> keys = new ArrayList<>();
+  private final KeyBinder key;
   private final List<Selected> selected = new ArrayList<>();
 
   QueryBinder(List<Field> fields, ViewLimits limits, boolean emptySumIsZero) {
@@ -57,6 +49,7 @@ final class QueryBinder {
     this.emptySumIsZero = emptySumIsZero;
     columns = new RowScope(fields, limits);
     rows = new ExpressionBinder(columns);
+    key = new KeyBinder(columns, rows, SqlForms.GROUP_BY);
     aggregates = new WindowScope(rows);
     windows = new ExpressionBinder(aggregates);
     formulas = new FormulaPlanner(aggregates.calls, emptySumIsZero);
@@ -67,20 +60,26 @@ final class QueryBinder {
     View values = bindUpToHaving(name, sql, query);
     SqlNode having = ((SqlSelect) query).getHaving();
     AlertRule rule = having == null ? AlertRule.never() : rule(having);
-    List<Aggregate> kept = List.copyOf(formulas.aggregates);
-    if (kept.isEmpty()) {
+    if (formulas.aggregates.isEmpty()) {
       throw new SqlFault(query, "This view has no aggregate. " + SqlForms.SELECT);
-    } else if (kept.size() > MAX_KEPT_AGGREGATES) {
-      throw new SqlFault(
-          query,
-          "This view needs %d sums and counts, and may have %d. Divide it."
-              .formatted(kept.size(), MAX_KEPT_AGGREGATES));
     }
     View view = view(name, sql, values.hop(), values.where(), rule);
+    requireWithinLimits(view, query, columns.alias(), limits);
     if (having != null && new ViewTotals(view).grade(rule) != AlertGrade.NONE) {
       throw new SqlFault(
           having,
           "HAVING must be false for an empty window, or every idle key would alert. Add AND COUNT(*) > 0.");
+    }
+    return view;
+  }
+
+  /** {@code alias} is what FROM calls the events. */
+  static void requireWithinLimits(View view, SqlNode query, String alias, ViewLimits limits) {
+    if (view.aggregates().size() > MAX_KEPT_AGGREGATES) {
+      throw new SqlFault(
+          query,
+          "This view needs %d sums and counts, and may have %d. Divide it."
+              .formatted(view.aggregates().size(), MAX_KEPT_AGGREGATES));
     } else if (view.subqueries().size() > PairedView.MAX_SUBQUERIES) {
       throw new SqlFault(
           query,
@@ -90,9 +89,8 @@ final class QueryBinder {
       throw new SqlFault(
           query,
           "A view with EXISTS is about authorizations. Begin its WHERE with %s.kind = '%s' AND."
-              .formatted(columns.alias(), limits.authorizationKind()));
+              .formatted(alias, limits.authorizationKind()));
     }
-    return view;
   }
 
   View bindUpToHaving(String name, String sql, SqlNode query) {
@@ -126,13 +124,14 @@ final class QueryBinder {
         sql,
         hop,
         where,
-        List.copyOf(keyColumns),
-        List.copyOf(keys),
+        List.copyOf(key.keyColumns),
+        List.copyOf(key.keys),
         List.copyOf(formulas.aggregates),
         List.copyOf(selected),
         having,
         columns.usedColumns(),
-        emptySumIsZero);
+        emptySumIsZero,
+        null);
   }
 
   /** It goes by what is known, so that a clause which the parser learns later is refused too. */
@@ -149,13 +148,13 @@ final class QueryBinder {
     for (SqlNode given : group) {
       SqlNode item = columns.unqualified(given);
       if (!isWindowColumn(item)) {
-        addKey(item);
+        key.add(item);
       }
       if (item instanceof SqlIdentifier name) {
         aggregates.groupNames.addAll(name.names);
       }
     }
-    if (keys.isEmpty()
+    if (key.keys.isEmpty()
         || !WINDOW_COLUMNS.stream()
             .allMatch(
                 name ->
@@ -164,45 +163,15 @@ final class QueryBinder {
     }
   }
 
-  private void addKey(SqlNode item) {
-    int column = item instanceof SqlIdentifier name ? columns.indexOf(name, SqlForms.GROUP_BY) : -1;
-    Typed bound = rows.value(item);
-    Expression key =
-        bound.type() == SqlType.BOOLEAN ? asText(bound.expression()) : bound.expression();
-    boolean isInteger = bound.type() == SqlType.BIGINT && bound.most().compareTo(KEY_LIMIT) < 0;
-    if (keys.contains(key)
-        || keys.size() == ViewKey.MAX_VALUES
-        || key.columns(new BitSet()).isEmpty()) {
-      throw new SqlFault(item, SqlForms.GROUP_BY);
-    } else if (!isInteger && bound.type() != SqlType.STRING && bound.type() != SqlType.BOOLEAN) {
-      throw new SqlFault(item, "A key is a string, a boolean, or an integer of up to 18 digits.");
-    } else if (!bound.fitsAField()) {
-      throw new SqlFault(item, SqlForms.LONG_STRING);
-    }
-    keys.add(key);
-    int computed = isInteger ? ViewShape.COMPUTED_INTEGER : ViewShape.COMPUTED_STRING;
-    keyColumns.add(
-        key instanceof Expression.Column plain ? plain.index() : column < 0 ? computed : column);
-  }
-
-  private static Expression asText(Expression truth) {
-    return call(
-        Operator.CASE,
-        truth,
-        new Literal("true"),
-        call(Operator.NOT, truth),
-        new Literal("false"),
-        Literal.NULL);
-  }
-
   private void bindSelected(SqlNode item, SqlNodeList group) {
     boolean hasName = item.getKind() == SqlKind.AS;
     SqlNode node = columns.unqualified(hasName ? ((SqlCall) item).operand(0) : item);
     if (node instanceof SqlIdentifier name) {
-      if (!isWindowColumn(name) && !keyColumns.contains(columns.indexOf(name, SqlForms.SELECT))) {
+      if (!isWindowColumn(name)
+          && !key.keyColumns.contains(columns.indexOf(name, SqlForms.SELECT))) {
         throw new SqlFault(name, "This column is not in GROUP BY. " + SqlForms.SELECT);
       }
-    } else if (group.stream().noneMatch(key -> key.equalsDeep(node, Litmus.IGNORE))) {
+    } else if (group.stream().noneMatch(one -> one.equalsDeep(node, Litmus.IGNORE))) {
       addValue(item, node, hasName);
       return;
     }
@@ -223,14 +192,7 @@ final class QueryBinder {
     }
     SqlIdentifier alias = ((SqlCall) item).operand(1);
     aggregates.define(alias, value);
-    Aggregate first = formulas.aggregates.get(formula.aggregates().get(0));
-    boolean isNeverNull = formula.expression() instanceof Expression.Column && !first.isExtreme();
-    ValueType type = isNeverNull ? ValueType.INTEGER : ValueType.OPTIONAL_INTEGER;
-    selected.add(
-        new Selected(
-            alias.getSimple(),
-            value.type() == SqlType.DECIMAL ? ValueType.DECIMAL : type,
-            formula));
+    selected.add(formulas.selected(alias.getSimple(), value.type(), formula));
   }
 
   private AlertRule rule(SqlNode having) {

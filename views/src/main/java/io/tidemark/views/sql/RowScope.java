@@ -10,12 +10,15 @@ import io.tidemark.views.expr.Operator;
 import java.math.BigInteger;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
 
 /** In an expression about one event, a name is a column. */
 final class RowScope implements ExpressionBinder.Scope {
@@ -24,6 +27,9 @@ final class RowScope implements ExpressionBinder.Scope {
 
   private final ViewLimits limits;
   private String alias = "";
+
+  /** What an inner SELECT has named. A name without a value depends on a frame. */
+  private final Map<String, @Nullable Typed> named = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   RowScope(List<Field> columns, ViewLimits limits) {
     this.columns = columns;
@@ -48,8 +54,26 @@ final class RowScope implements ExpressionBinder.Scope {
     return Set.copyOf(used);
   }
 
+  /** From now on the name stands for that value, and not for a column. */
+  void define(String name, @Nullable Typed value) {
+    named.put(name, value);
+  }
+
   @Override
   public Typed name(SqlIdentifier given) {
+    SqlIdentifier name = SqlNodes.unqualified(given, alias);
+    if (!name.isSimple() || name.getCollation() != null || !named.containsKey(name.getSimple())) {
+      return column(given);
+    }
+    Typed value = named.get(name.getSimple());
+    if (value == null) {
+      throw new SqlFault(given, "This comes of OVER, so a subquery can't use it.");
+    }
+    return value;
+  }
+
+  /** An event's own, whatever an inner SELECT has named. */
+  Typed column(SqlIdentifier given) {
     SqlIdentifier name = SqlNodes.unqualified(given, alias);
     if (isNamed(name, "event_time") && name.getCollation() == null) {
       Expression time = new Expression.Column(ViewCatalog.EVENT_TIME);
@@ -98,7 +122,8 @@ final class RowScope implements ExpressionBinder.Scope {
     if (call.getKind() == SqlKind.EXISTS) {
       return new SubqueryBinder(this, limits).bind(call);
     }
-    throw new SqlFault(call, SqlForms.EXPRESSION);
+    throw new SqlFault(
+        call, call.getKind() == SqlKind.OVER ? SqlForms.OVER_IN_SELECT : SqlForms.EXPRESSION);
   }
 
   @Override

@@ -23,9 +23,13 @@ final class RulePlanner {
     this.formulas = formulas;
   }
 
-  /** The condition has only AND, OR and inequalities. */
   AlertRule rule(Expression condition) {
-    var call = (Expression.Call) condition;
+    if (!(condition instanceof Expression.Call call)
+        || !(call.operator().isInequality()
+            || call.operator() == Operator.AND
+            || call.operator() == Operator.OR)) {
+      return new AlertRule.Computed(formulas.formula(condition));
+    }
     Operator operator = call.operator();
     Expression left = call.operand(0);
     Expression right = call.operand(1);

@@ -10,10 +10,20 @@ final class SqlForms {
   static final String STATEMENT =
       "A statement is ALTER TABLE, CREATE VIEW or DROP VIEW, and ends with a semicolon.";
   static final String QUERY =
-      "A view is SELECT ... FROM ... [WHERE ...] GROUP BY ... [HAVING ...], and nothing else.";
+      "A view is SELECT ... FROM ... [WHERE ...] GROUP BY ... [HAVING ...], or SELECT ... FROM events [WHERE ...], and nothing else.";
+  static final String PER_EVENT =
+      "A view of single events is SELECT ... FROM events [WHERE ...], or SELECT ... FROM (such a query) [WHERE ...].";
+  static final String OVER =
+      "Write an aggregate OVER (PARTITION BY card ORDER BY event_time RANGE BETWEEN INTERVAL '1' MINUTE PRECEDING AND CURRENT ROW).";
+  static final String OVER_IN_SELECT =
+      "OVER belongs in the SELECT of a query FROM events, outside any aggregate. To filter by it, write SELECT * FROM (that query) WHERE ...";
+  static final String PARTITION_BY =
+      "PARTITION BY lists one to four different columns or expressions.";
   static final String AGGREGATE =
       "An aggregate is COUNT(*), COUNT(DISTINCT x), or COUNT, SUM, AVG, MIN, MAX or STDDEV_SAMP of"
           + " x, with an optional FILTER (WHERE ...).";
+  static final String OVER_IN_WINDOWS =
+      "OVER is for a query FROM events, which has no GROUP BY. " + AGGREGATE;
   static final String FORMULA =
       "Aggregates and their names are joined with numbers by +, -, *, /, CASE, COALESCE and"
           + " TIMESTAMPDIFF. Columns and strings go inside an aggregate.";

@@ -8,6 +8,7 @@ import io.tidemark.views.ViewCatalog;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.parser.impl.Token;
 
 /** Runs the statements that add fields, and make and drop views. */
@@ -119,7 +120,10 @@ public final class SqlScript {
     SqlNode query = in.query(catalog.columns().stream().map(Field::name).toList());
     String sql = in.textFrom(first);
     View view =
-        new QueryBinder(catalog.columns(), limits, isOlderView(name, query)).bind(name, sql, query);
+        EventQueryBinder.isFor(query)
+            ? new EventQueryBinder(catalog.columns(), limits).bind(name, sql, (SqlSelect) query)
+            : new QueryBinder(catalog.columns(), limits, isOlderView(name, query))
+                .bind(name, sql, query);
     catalog = catalog.with(view);
   }
 

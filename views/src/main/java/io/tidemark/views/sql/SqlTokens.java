@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.runtime.CalciteContextException;
@@ -65,6 +66,10 @@ final class SqlTokens {
 
   /** In a statement with a CASE, a column of one of these names needs backticks. */
   private static final Set<String> CASE_WORDS = Set.of("case", "when", "then", "else", "end");
+
+  /** The same in a statement with an OVER. */
+  private static final Set<String> OVER_WORDS =
+      Set.of("over", "partition", "order", "range", "preceding", "current", "row", "window");
 
   /**
    * Calcite's lexer takes the first for the start of a comment, and skips all up to the end of the
@@ -146,7 +151,8 @@ final class SqlTokens {
     markNames(tokens, columns);
     for (Token token : tokens) {
       if (token.kind != SqlParserImplConstants.IDENTIFIER
-          && NEVER_ALLOWED.contains(fold(token.image))) {
+          && NEVER_ALLOWED.contains(fold(token.image))
+          && !(token.kind == SqlParserImplConstants.ORDER && hasOver(tokens))) {
         throw unexpected(token, SqlForms.QUERY);
       }
     }
@@ -244,6 +250,7 @@ final class SqlTokens {
     boolean hasCase =
         Stream.of(SqlParserImplConstants.CASE, SqlParserImplConstants.THEN)
             .allMatch(kind -> tokens.stream().anyMatch(token -> token.kind == kind));
+    boolean hasOver = hasOver(tokens);
     for (int i = 1; i < tokens.size(); i++) {
       Token token = tokens.get(i);
       int before = tokens.get(i - 1).kind;
@@ -256,11 +263,20 @@ final class SqlTokens {
       boolean isKeyword =
           RESERVED.contains(word)
               || (hasCase && CASE_WORDS.contains(word))
+              || (hasOver && OVER_WORDS.contains(word))
               || after(token).kind == SqlParserImplConstants.QUOTED_STRING;
       if (names.contains(word) && !isKeyword && !isCall && !isUnit) {
         token.kind = SqlParserImplConstants.IDENTIFIER;
       }
     }
+  }
+
+  private static boolean hasOver(List<Token> tokens) {
+    return IntStream.range(1, tokens.size())
+        .anyMatch(
+            i ->
+                tokens.get(i).kind == SqlParserImplConstants.OVER
+                    && tokens.get(i - 1).kind == SqlParserImplConstants.RPAREN);
   }
 
   private static String formOfClause(List<Token> tokens, Token at) {
@@ -274,6 +290,7 @@ final class SqlTokens {
             case SqlParserImplConstants.WHERE -> SqlForms.EXPRESSION;
             case SqlParserImplConstants.GROUP -> SqlForms.GROUP_BY;
             case SqlParserImplConstants.HAVING -> SqlForms.HAVING;
+            case SqlParserImplConstants.OVER, SqlParserImplConstants.WINDOW -> SqlForms.OVER;
             default -> form;
           };
     }

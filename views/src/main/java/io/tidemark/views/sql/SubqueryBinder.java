@@ -228,7 +228,7 @@ final class SubqueryBinder implements ExpressionBinder.Scope {
   @Override
   public Typed name(SqlIdentifier name) {
     named.add(sideOf(name));
-    return outer.name(columnOf(name));
+    return sideOf(name) == Side.SIGNAL ? outer.column(columnOf(name)) : outer.name(columnOf(name));
   }
 
   @Override

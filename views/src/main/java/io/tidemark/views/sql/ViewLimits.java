@@ -7,11 +7,13 @@ import io.tidemark.cluster.Settings;
  *
  * @param windowMicros every step is a multiple of this
  * @param withinMicros no subquery looks further from an authorization
+ * @param widestMicros no stamp is wider
  */
 public record ViewLimits(
     long windowMicros,
     long maxSizeMicros,
     long withinMicros,
+    long widestMicros,
     String authorizationKind,
     String signalKind) {
   public ViewLimits(Settings settings, long maxSizeMicros) {
@@ -19,6 +21,7 @@ public record ViewLimits(
         settings.windowMicros(),
         maxSizeMicros,
         settings.withinMicros(),
+        settings.maxUncertaintyMicros(),
         settings.authorizationKind(),
         settings.signalKind());
   }
@@ -29,6 +32,7 @@ public record ViewLimits(
         windowMicros,
         maxSizeMicros,
         Settings.DEFAULTS.withinMicros(),
+        Settings.DEFAULTS.maxUncertaintyMicros(),
         Settings.DEFAULTS.authorizationKind(),
         Settings.DEFAULTS.signalKind());
   }

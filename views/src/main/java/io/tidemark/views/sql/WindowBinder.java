@@ -61,7 +61,7 @@ final class WindowBinder {
     return new Hop(stepMicros, sizeMicros, Math.floorMod(offsetMicros, stepMicros));
   }
 
-  private static long length(SqlNode node, ViewLimits limits) {
+  static long length(SqlNode node, ViewLimits limits) {
     long micros = micros(node, SqlForms.INTERVAL);
     if (micros <= 0) {
       throw new SqlFault(node, SqlForms.INTERVAL);

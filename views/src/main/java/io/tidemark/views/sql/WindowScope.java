@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -69,18 +70,31 @@ final class WindowScope implements ExpressionBinder.Scope {
       throw new SqlFault(inner, SqlForms.AGGREGATE);
     } else if (call.getKind() == SqlKind.EXISTS) {
       throw new SqlFault(call, SqlForms.EXISTS);
+    } else if (call.getKind() == SqlKind.OVER) {
+      throw new SqlFault(call, SqlForms.OVER_IN_WINDOWS);
     }
     AggregateCall.Function function = functionOf(call);
     Typed filter =
         filtered ? rows.condition(node.operand(1)) : Typed.literal(true, SqlType.BOOLEAN);
     Typed operand = operandOf(function, call.operand(0));
+    return columnFor(node, function, operand, filter);
+  }
+
+  /** A value of the one event that a result is about, as an operand beside the aggregates. */
+  Typed own(SqlNode at, Typed value) {
+    return columnFor(at, AggregateCall.Function.OWN, value, Typed.literal(true, SqlType.BOOLEAN));
+  }
+
+  private Typed columnFor(
+      SqlNode node, AggregateCall.Function function, Typed operand, Typed filter) {
     var aggregate = new AggregateCall(function, operand, filter.expression());
     if (!calls.contains(aggregate)) {
       calls.add(aggregate);
       size += operand.size() + filter.size();
       ExpressionBinder.requireSmall(node, size, 0);
     }
-    if (calls.size() > MAX_AGGREGATES) {
+    if (calls.stream().filter(one -> one.function() != AggregateCall.Function.OWN).count()
+        > MAX_AGGREGATES) {
       throw tooMany(node);
     }
     return aggregate.asColumn(calls.indexOf(aggregate));
@@ -91,12 +105,18 @@ final class WindowScope implements ExpressionBinder.Scope {
     return false;
   }
 
+  static boolean isAggregate(SqlCall call) {
+    return call.getKind() == SqlKind.FILTER
+        || Stream.of(AggregateCall.Function.values()).anyMatch(one -> isCall(call, one.name(), 1));
+  }
+
   private static AggregateCall.Function functionOf(SqlCall call) {
     SqlLiteral quantifier = call.getFunctionQuantifier();
     boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
     for (AggregateCall.Function function : AggregateCall.Function.values()) {
       boolean countsDistinct = function == AggregateCall.Function.COUNT_DISTINCT;
-      if (distinct == countsDistinct
+      if (function != AggregateCall.Function.OWN
+          && distinct == countsDistinct
           && isCall(call, countsDistinct ? "COUNT" : function.name(), 1)) {
         return function;
       }

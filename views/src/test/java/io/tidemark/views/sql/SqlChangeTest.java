@@ -66,7 +66,8 @@ class SqlChangeTest {
             right.selected(),
             right.having(),
             right.usedColumns(),
-            false);
+            false,
+            null);
     layout =
         layout.after(
             new Proposal(
@@ -104,7 +105,8 @@ class SqlChangeTest {
               inRule ? List.of() : right.selected(),
               inRule ? right.having() : AlertRule.never(),
               right.usedColumns(),
-              false);
+              false,
+              null);
       assertThatThrownBy(() -> ViewCodec.decode(ViewCodec.encode(forged)))
           .isInstanceOf(MalformedException.class);
     }

@@ -3,6 +3,7 @@ package io.tidemark.server.http.operate;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.cluster.ChangeOutcome;
+import io.tidemark.cluster.EventShape;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
@@ -142,9 +143,14 @@ public final class SqlCalls {
   private static List<Schema.SavedView> restartedIn(Schema schema, long firstViewId) {
     return schema.views().stream()
         .filter(view -> view.id() >= firstViewId)
+        .filter(view -> hasCounts(ViewOutline.of(schema, view)))
         .filter(view -> view.sinceMicros() == view.revisions().get(0).fromMicros())
         .filter(view -> view.revisions().get(0).version() > 1)
         .toList();
+  }
+
+  private static boolean hasCounts(ViewOutline view) {
+    return view.perEvent() == null || view.perEvent().hasFrame();
   }
 
   /** The times before those views began that no window of an earlier version covers. */
@@ -321,7 +327,13 @@ public final class SqlCalls {
               .put("size", outline.sizeMicros())
               .put("offset", outline.offsetMicros());
       outline.keyColumns().stream().map(Field::name).forEach(json.putArray("key")::add);
-      outline.valueNames().forEach(json.putArray("values")::add);
+      ArrayNode values = json.putArray("values");
+      EventShape perEvent = outline.perEvent();
+      if (perEvent != null) {
+        json.put("per_event", true).put("range", perEvent.rangeMicros());
+        perEvent.textNames().forEach(values::add);
+      }
+      outline.valueNames().forEach(values::add);
     }
     return list;
   }

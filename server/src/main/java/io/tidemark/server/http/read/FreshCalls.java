@@ -186,6 +186,7 @@ public final class FreshCalls {
   }
 
   private static ViewKey keyOf(JsonNode key, ViewOutline view) {
+    ViewCalls.requireKeys(view);
     List<Field> columns = view.keyColumns();
     if (!key.isArray() || key.size() != columns.size()) {
       throw Problem.malformed(

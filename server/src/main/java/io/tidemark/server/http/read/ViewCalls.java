@@ -103,7 +103,15 @@ public final class ViewCalls {
             .formatted(NameValidator.shortened(name)));
   }
 
+  static void requireKeys(ViewOutline view) {
+    String fault = view.whyNoKeys();
+    if (fault != null) {
+      throw Problem.malformed("view", fault);
+    }
+  }
+
   static ViewKey keyOf(HttpCall call, ViewOutline view) {
+    requireKeys(view);
     List<String> texts =
         IntStream.rangeClosed(1, ViewKey.MAX_VALUES)
             .boxed()

@@ -1,0 +1,54 @@
+# A result for each event
+
+**The problem.** Of 30 public fraud rules, 13 judge one payment. They could only be written as windows grouped by `id`, which gave a needless `none` after each hit, and no rule could compare a payment with those before it.
+`replay --rows` was no use as training data, since a step's row includes that step's later payments.
+
+[The reference](../docs/reference/each-event.md) has the meaning. This page says how it is computed, and why.
+
+## Where an event's result belongs
+
+| Option | Verdict |
+|---|---|
+| The step of its midpoint, as in a view of windows | Its frame may then have an event that is filed in the next step, so each step would wait for the widest stamp |
+| **The step of its `latest`** | Nothing that begins later can be in its frame, so a step is judged as soon as it is whole. The stream is ordered by `latest` whatever the step is |
+
+A view's `since` must go by the same time. With midpoints, as for windows, an event that straddles a switch of versions is too late for the old one and too early for the new. That is 6% of a second's payments at each change of a rule.
+The plant `event-between-versions` puts that back.
+
+## What is sent and stored
+
+| Option | Verdict |
+|---|---|
+| A pipeline of its own | A second copy of feeds, stand-ins, copies, versions and old windows, where most bugs of views have been |
+| Each event as a distinct value of a hidden aggregate | Nothing else would change, but every hop would hash and merge what can never merge |
+| **An entry for each event, which begins with its partial** | The screen reads it as it is. Only `Combiner` must leave it alone, and `EventGrader` takes the place of `Grader` |
+
+What is about the event alone is computed at its source, and travels as an operand (`Aggregate.Function.OWN`). So `Formula`, `Interval` and `AlertRule` serve unchanged, and a plain `WHERE` is the case with no aggregate.
+
+## Frames at a busy key
+
+At 100,000 events a second with stamps of 60 ms, each event has 12,000 doubtful neighbours. Stamps of different widths are in no one order, so no single window slides over them.
+
+| Option | Verdict |
+|---|---|
+| Try each event against its neighbours | Over a billion steps a second at that rate |
+| Prefix sums at six times | Exact and quick, but not for distinct values, minima or maxima. It would be a second copy of the arithmetic |
+| Wider bounds that move one way | Point stamps would no longer give `low = value = high` |
+| Keep the events near both ends in memory, and move six pointers | Memory grows with the key's rate |
+| **Sum those events into cells between the subjects' times, and move `ViewTotals` over the cells** | Exact for every aggregate. No member is kept, so the batch of subjects alone sets the memory |
+
+The subjects are visited along a Z-order curve through their two ends, which keeps the moves short however widths are mixed. Between batches only the last frame's totals stay, so the next batch reads the two ends and not the range.
+Each measure is what has entered less what has left. That fails if an event can leave before it enters, so a range must be twice the widest stamp.
+
+Distinct values that don't fit are taken a slice of their hashes at a time, and the slices' measures are added up. That reads the whole range for each slice and batch. It is slow, but bounded.
+
+## Left out
+
+- **Two ranges or two partitions in one view.** Each needs its own `Frames`, and two partitions need a second exchange.
+- **`EXISTS` in the inner `WHERE` beside `OVER`.** An event would be doubtful in its own frame, and `COUNT(*)` could be 0. `FILTER` and the outer `WHERE` say the same more clearly.
+- **Fresh reads.** A tail is summed by rounds, and a frame needs single events.
+
+## How it is checked
+
+`RandomViewsTest` holds `replay` to `reference/frames.py`, which tries every two events, and to DuckDB's `OVER`. A third of the simulator's views judge single events, and replace or are replaced by views of windows.
+Verdict 140 of `check/run` follows two such views on real processes through kills, a pause, a cut and an emptied disk.
