@@ -129,7 +129,7 @@ final class AlertsCheck {
         alert ->
             alert.endMicros() >= view.knownFromMicros()
                 && alert.endMicros() < beforeMicros
-                && sample.has(alert.key().values());
+                && sample.has(sample.keyOf(alert));
     Map<AlertPosition, ViewResult> expected = byPlace(sample.alerts().stream().filter(isJudged));
     Map<AlertPosition, ViewResult> came = byPlace(received(view).filter(isJudged));
     Set<AlertPosition> places = new TreeSet<>(expected.keySet());

@@ -3,6 +3,7 @@ package io.tidemark.bench.check;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.result.AlertGrade;
+import io.tidemark.result.JudgedEvent;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewResult;
@@ -35,8 +36,10 @@ final class KeyAlerts implements Measures {
    *
    * @param cases for each choice of its subqueries' answers, what it gives to each aggregate, or
    *     null for nothing. That of the midpoints comes first
+   * @param event null in a view of windows
    */
-  record Row(long earliest, long latest, List<List<@Nullable Object>> cases) {
+  record Row(
+      long earliest, long latest, List<List<@Nullable Object>> cases, @Nullable JudgedEvent event) {
     long midpoint() {
       return Math.floorDiv(earliest + latest, 2);
     }
@@ -58,6 +61,9 @@ final class KeyAlerts implements Measures {
   private final long sizeMicros;
   private final Map<Measure, List<Tally>> tallies = new EnumMap<>(Measure.class);
 
+  /** In a view of single events, the one that it judges. */
+  private @Nullable Row subject;
+
   private KeyAlerts(View view, int version) {
     origin = new ViewResult.Origin(version, view.valueNames(), false);
     this.view = view;
@@ -68,10 +74,34 @@ final class KeyAlerts implements Measures {
     }
   }
 
-  /** In order. No midpoint is before {@code sinceMicros}. */
+  /** The view takes all of those rows. */
   static List<ViewResult> of(
       View view, int version, long sinceMicros, ViewKey key, List<Row> rows) {
-    return new KeyAlerts(view, version).alerts(sinceMicros, key, rows);
+    return view.isPerEvent()
+        ? rows.stream()
+            .map(row -> new KeyAlerts(view, version).judge(row, rows))
+            .filter(result -> result.grade() != AlertGrade.NONE)
+            .toList()
+        : new KeyAlerts(view, version).alerts(sinceMicros, key, rows);
+  }
+
+  private ViewResult judge(Row own, List<Row> rows) {
+    subject = own;
+    long range = requireNonNull(view.perEvent()).shape().rangeMicros();
+    for (Row row : view.hasFrame() ? rows : List.<Row>of()) {
+      if (row.earliest <= own.latest && row.latest >= own.earliest - range) {
+        boolean isSure =
+            row.equals(own) || (row.latest <= own.earliest && row.earliest >= own.latest - range);
+        count(
+            row,
+            row.midpoint() <= own.midpoint() && row.midpoint() >= own.midpoint() - range,
+            isSure,
+            1);
+      }
+    }
+    long end = view.hop().stepOf(own.latest) + stepMicros;
+    return new ViewResult(
+        requireNonNull(own.event), end, Status.FINAL, grade(), view.values(this), origin);
   }
 
   private List<ViewResult> alerts(long sinceMicros, ViewKey key, List<Row> rows) {
@@ -113,7 +143,16 @@ final class KeyAlerts implements Measures {
     boolean touches = row.latest >= start && row.earliest < end;
     boolean isFiled = row.midpoint() >= start && row.midpoint() < end;
     boolean isInside = row.earliest >= start && row.latest < end;
-    for (int aggregate = 0; touches && aggregate < view.aggregates().size(); aggregate++) {
+    if (touches) {
+      count(row, isFiled, isInside, sign);
+    }
+  }
+
+  private void count(Row row, boolean isFiled, boolean isInside, int sign) {
+    for (int aggregate = 0; aggregate < view.aggregates().size(); aggregate++) {
+      if (view.aggregates().get(aggregate).isOwn()) {
+        continue;
+      }
       long least = isInside ? Long.MAX_VALUE : 0;
       long most = isInside ? Long.MIN_VALUE : 0;
       Object given = null;
@@ -187,6 +226,9 @@ final class KeyAlerts implements Measures {
 
   @Override
   public @Nullable Object value(int aggregate) {
+    if (view.aggregates().get(aggregate).isOwn()) {
+      return requireNonNull(subject).cases.get(0).get(aggregate);
+    }
     return view.aggregates().get(aggregate).isExtreme()
         ? extreme(aggregate, Measure.VALUE, isMax(aggregate))
         : (Object) tally(Measure.VALUE, aggregate).result();
@@ -194,6 +236,12 @@ final class KeyAlerts implements Measures {
 
   @Override
   public Interval interval(int aggregate) {
+    if (view.aggregates().get(aggregate).isOwn()) {
+      return requireNonNull(subject).cases.stream()
+          .map(one -> Interval.exactly(one.get(aggregate)))
+          .reduce(Interval::union)
+          .orElseThrow();
+    }
     if (!view.aggregates().get(aggregate).isExtreme()) {
       return Interval.between(
           tally(Measure.LOW, aggregate).result(), tally(Measure.HIGH, aggregate).result());

@@ -2,17 +2,22 @@ package io.tidemark.bench.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.result.JudgedEvent;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewResult;
+import io.tidemark.time.Stamp;
 import io.tidemark.views.Aggregate;
+import io.tidemark.views.PerEvent;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
+import io.tidemark.views.expr.Expression;
 import io.tidemark.views.expr.Subquery;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +32,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ViewSample {
   private static final int ALERTED_KEYS = 200;
+
+  /** Each of a key's events is tried against each other. */
+  private static final int MOST_ROWS_IN_FRAMES = 1_000;
+
+  private static final Expression EVENT_KEY = new Expression.Column(ViewCatalog.KEY);
 
   private final View view;
   private final View beforeSubqueries;
@@ -48,6 +58,13 @@ final class ViewSample {
       Stream<ViewResult> alerts,
       double events,
       long mostRows) {
+    if (view.isPerEvent()
+        && !view.keys().stream()
+            .allMatch(part -> part.equals(EVENT_KEY) || view.texts().contains(part))) {
+      throw new IllegalArgumentException(
+          "To have its alerts checked, %s must select the strings that it partitions by."
+              .formatted(view.name()));
+    }
     this.view = view;
     beforeSubqueries = view.withoutSubqueriesInWhere();
     subqueries = view.subqueries();
@@ -57,11 +74,27 @@ final class ViewSample {
     share = mostRows / events / 2;
     alerted =
         alerts
-            .map(alert -> alert.key().values())
+            .map(this::keyOf)
             .distinct()
             .sorted(Comparator.comparingDouble(ViewSample::lot).reversed())
             .limit(ALERTED_KEYS)
             .collect(Collectors.toSet());
+  }
+
+  /** That of GROUP BY, or of PARTITION BY, whose columns the view must select. */
+  List<Object> keyOf(ViewResult alert) {
+    JudgedEvent event = alert.event();
+    if (event == null) {
+      return alert.key().values();
+    }
+    List<@Nullable String> texts = new ArrayList<>(event.texts().values());
+    return view.keys().stream()
+        .<Object>map(
+            part ->
+                part.equals(EVENT_KEY)
+                    ? event.key()
+                    : requireNonNull(texts.get(view.texts().indexOf(part))))
+        .toList();
   }
 
   /** From 0 up to 1. */
@@ -74,16 +107,36 @@ final class ViewSample {
    * @param signals one for each of the view's subqueries
    */
   void offer(CountedEvent event, @Nullable Object[] columns, List<NearSignals> signals) {
-    if (event.midpointMicros() < sinceMicros || !beforeSubqueries.takes(columns)) {
+    if (view.filedAt(event.earliest(), event.latest()) < sinceMicros
+        || !beforeSubqueries.takes(columns)) {
       return;
     }
     List<Object> key = view.keyOf(columns);
     if (has(key)) {
       List<List<@Nullable Object>> cases = new ArrayList<>(1);
       if (addCases(event, columns, signals, new HashMap<>(), cases)) {
-        add(key, new KeyAlerts.Row(event.earliest(), event.latest(), cases));
+        add(
+            key,
+            new KeyAlerts.Row(event.earliest(), event.latest(), cases, judged(event, columns)));
       }
     }
+  }
+
+  private @Nullable JudgedEvent judged(CountedEvent event, @Nullable Object[] columns) {
+    PerEvent perEvent = view.perEvent();
+    if (perEvent == null) {
+      return null;
+    }
+    Map<String, @Nullable String> texts = new LinkedHashMap<>();
+    for (String name : perEvent.shape().textNames()) {
+      texts.put(name, (String) perEvent.texts().get(texts.size()).of(columns));
+    }
+    return new JudgedEvent(
+        (String) requireNonNull(columns[ViewCatalog.ID]),
+        (String) requireNonNull(columns[ViewCatalog.KEY]),
+        (String) requireNonNull(columns[ViewCatalog.KIND]),
+        new Stamp(event.earliest(), event.latest()),
+        texts);
   }
 
   /** Tries each answer to the subqueries that are left. Returns whether any case passes WHERE. */
@@ -105,7 +158,10 @@ final class ViewSample {
     passes = view.where().accepts(columns);
     List<@Nullable Object> operands = new ArrayList<>(view.aggregates().size());
     for (Aggregate one : view.aggregates()) {
-      operands.add(passes && one.filter().accepts(columns) ? one.operand().of(columns) : null);
+      operands.add(
+          (passes || one.isOwn()) && one.filter().accepts(columns)
+              ? one.operand().of(columns)
+              : null);
     }
     cases.add(operands);
     return passes;
@@ -121,9 +177,12 @@ final class ViewSample {
 
   private synchronized void add(List<Object> key, KeyAlerts.Row row) {
     if (!tooBusy.contains(key)) {
-      byKey.computeIfAbsent(key, first -> new ArrayList<>(1)).add(row);
+      List<KeyAlerts.Row> own = byKey.computeIfAbsent(key, first -> new ArrayList<>(1));
+      own.add(row);
       if (++rows > mostRows) {
         giveUpBusiest();
+      } else if (view.hasFrame() && own.size() > MOST_ROWS_IN_FRAMES) {
+        giveUp(key);
       }
     }
   }
@@ -136,10 +195,13 @@ final class ViewSample {
             .toList()
             .iterator();
     while (rows > mostRows * 0.9) {
-      List<Object> key = busiestFirst.next();
-      tooBusy.add(key);
-      rows -= requireNonNull(byKey.remove(key)).size();
+      giveUp(busiestFirst.next());
     }
+  }
+
+  private void giveUp(List<Object> key) {
+    tooBusy.add(key);
+    rows -= requireNonNull(byKey.remove(key)).size();
   }
 
   synchronized int keys() {
