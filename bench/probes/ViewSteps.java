@@ -1,6 +1,7 @@
 package io.tidemark.liveview;
 
 import io.tidemark.batch.EventColumns;
+import io.tidemark.batch.IdSpelling;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Schema;
@@ -110,7 +111,7 @@ public final class ViewSteps {
       windows.headMap(from - SECOND).clear();
       for (ViewSteps view : views) {
         view.round(new PageScope(from - SECOND, from - SECOND, from + SECOND, kept), from);
-        if (second > Integer.parseInt(args[2]) - READ_SECONDS) {
+        if (second > Integer.parseInt(args[2]) - READ_SECONDS && !view.plan.view.isPerEvent()) {
           view.readFresh(windows.get(from).pages(), from);
         }
       }
@@ -126,7 +127,7 @@ public final class ViewSteps {
         views.forEach(ViewSteps::report);
       }
     }
-    views.forEach(ViewSteps::reportReads);
+    views.stream().filter(view -> view.reads > 0).forEach(ViewSteps::reportReads);
     ScratchFile.deleteAll(host.disk());
   }
 
@@ -167,7 +168,7 @@ public final class ViewSteps {
     time("step", () -> stepper.advance(plan, end, Ranges.NONE));
     time("prepare", stepper::prepare);
     while (stepper.needsTidying()) {
-      time("merge", () -> stepper.tidy(() -> {}));
+      time("merge", () -> stepper.tidy(plan, () -> {}));
     }
     stepper
         .alerts
@@ -196,7 +197,6 @@ public final class ViewSteps {
           FreshCount.of(context, stepper.store, tails, way == 0 ? null : keptKeys, end).get().result(wanted, place);
           readNanos[way][reads] = THREADS.getCurrentThreadCpuTime() - before;
         }
-        keptKeys.charge(tails.keys);
         reads++;
       }
     }
@@ -266,7 +266,7 @@ public final class ViewSteps {
     }
     events.fields().add(fields.array(), 0, fields.size());
     events.keys().add(name((int) Math.pow(1_000_000 / PARTITIONS, RANDOM.nextDouble())));
-    events.ids().add(name(RANDOM.nextInt()));
+    events.ids().add(IdSpelling.of("evt_" + Long.toHexString(RANDOM.nextLong())));
     events.devices().add(name(RANDOM.nextInt(100_000)));
     int size = 1 + RANDOM.nextInt(RANDOM.nextInt(1000) == 0 ? 1_000_000_000 : 20_000);
     int amount = signal == 1 ? 0 : RANDOM.nextInt(50) == 0 ? -size : size;

@@ -19,6 +19,7 @@ import io.tidemark.views.expr.Expression;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class EventRow implements Partial.Values {
    */
   private final boolean[] takesKind = new boolean[2];
 
+  private final ViewKey[] kinds = new ViewKey[2];
   private final View.Amounts amounts;
   private final Expression[] otherConditions;
 
@@ -74,6 +76,7 @@ final class EventRow implements Partial.Values {
     otherConditions = view.conditionsBeyondKind().toArray(Expression[]::new);
     for (int signal = 0; signal < takesKind.length; signal++) {
       takesKind[signal] = view.mayTake(kindOf(signal));
+      kinds[signal] = ViewKey.of(List.of(kindOf(signal)));
     }
   }
 
@@ -189,8 +192,12 @@ final class EventRow implements Partial.Values {
     switch (column) {
       case ViewCatalog.KEY -> writeText(events.keys(), out);
       case ViewCatalog.DEVICE -> writeText(events.devices(), out);
-      case ViewCatalog.ID, ViewCatalog.KIND, ViewCatalog.AMOUNT ->
-          ViewKey.writeValue(decode(column), out);
+      case ViewCatalog.ID -> {
+        byte[] id = idText();
+        ViewKey.writeText(id, 0, id.length, out);
+      }
+      case ViewCatalog.KIND -> out.raw(kinds[events.signal(row)].bytes());
+      case ViewCatalog.AMOUNT -> ViewKey.writeValue(decode(column), out);
       default -> {
         int start = fieldStarts[column - ViewCatalog.FIRST_FIELD];
         out.raw(
@@ -205,13 +212,13 @@ final class EventRow implements Partial.Values {
     ViewKey.writeText(texts.bytes(), texts.start(row), texts.length(row), out);
   }
 
+  private byte[] idText() {
+    return IdSpelling.text(events.ids().bytes(), events.ids().start(row), events.ids().length(row));
+  }
+
   private Object decode(int column) {
     return switch (column) {
-      case ViewCatalog.ID ->
-          new String(
-              IdSpelling.text(
-                  events.ids().bytes(), events.ids().start(row), events.ids().length(row)),
-              StandardCharsets.UTF_8);
+      case ViewCatalog.ID -> new String(idText(), StandardCharsets.UTF_8);
       case ViewCatalog.KEY -> events.keys().text(row);
       case ViewCatalog.KIND -> kindOf(events.signal(row));
       case ViewCatalog.AMOUNT -> Long.valueOf(events.amounts()[row]);

@@ -84,6 +84,13 @@ public final class ViewKey implements Comparable<ViewKey> {
     return tag >= INTEGER;
   }
 
+  /** Returns false, having stepped over some of it, if the value is no string. */
+  public static boolean skipText(WireReader in) {
+    int length = in.natural() - TEXT;
+    in.skip(Math.max(0, length));
+    return length >= 0;
+  }
+
   public List<Object> values() {
     List<Object> values = new ArrayList<>(MAX_VALUES);
     for (WireReader in = new WireReader(bytes); in.remaining() > 0; ) {

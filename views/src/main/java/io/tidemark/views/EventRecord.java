@@ -18,6 +18,7 @@ import io.tidemark.wire.WireWriter;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class EventRecord {
+  /** As {@link ViewKey#readValue} reads it. */
+  private static final int ABSENT = 0;
+
   private static final int STAMP_BYTES = 2 * Long.BYTES;
   private static final int[] IDENTITY = {ViewCatalog.ID, ViewCatalog.KEY, ViewCatalog.KIND};
   private static final Partial.Terms IGNORED =
@@ -70,7 +74,9 @@ public final class EventRecord {
       }
     }
     for (Expression text : view.texts()) {
-      out.optional((String) text.of(row));
+      if (!Partial.writeValue(text, row, values, out)) {
+        out.int8(ABSENT);
+      }
     }
     for (int column : IDENTITY) {
       values.write(column, out);
@@ -116,8 +122,32 @@ public final class EventRecord {
 
   /** Throws {@link MalformedException} unless that view can have it. */
   public void check(View view) {
-    Partial.check(new WireReader(bytes, offset, length), view);
-    in(view, null).event();
+    WireReader in = new WireReader(bytes, offset, length);
+    Partial.check(in, view);
+    for (Aggregate one : view.aggregates()) {
+      if (one.isOwn()) {
+        readOwn(in);
+      }
+    }
+    for (int text = 0; text < view.texts().size(); text++) {
+      ViewKey.skipValue(in);
+    }
+    boolean isNamed = ViewKey.skipText(in) && ViewKey.skipText(in) && ViewKey.skipText(in);
+    if (!isNamed || in.remaining() != STAMP_BYTES || earliest() > latest()) {
+      throw new MalformedException("A view's record does not name an event.");
+    }
+  }
+
+  private record Own(@Nullable Object value, Interval interval) {}
+
+  private static Own readOwn(WireReader in) {
+    Object value = ExpressionCodec.readValue(in);
+    return new Own(
+        value,
+        in.bool()
+            ? new Interval(
+                true, ExpressionCodec.readValue(in), ExpressionCodec.readValue(in), in.bool())
+            : Interval.exactly(value));
   }
 
   /** {@code frame} is null where that is not known, or the view has none. */
@@ -129,42 +159,34 @@ public final class EventRecord {
   public final class Judged implements AlertRule.Totals, Measures {
     private final View view;
     private final @Nullable ViewTotals frame;
-    private final @Nullable Object[] values;
-    private final @Nullable Interval[] intervals;
+
+    /** By aggregate. Those of the frame are null. */
+    private final @Nullable Own[] own;
+
     private final int textsStart;
 
     private Judged(View view, @Nullable ViewTotals frame) {
       this.view = view;
       this.frame = frame;
-      values = new Object[view.aggregates().size()];
-      intervals = new Interval[values.length];
+      own = new Own[view.aggregates().size()];
       WireReader in = new WireReader(bytes, offset, length);
       Partial.read(in, IGNORED);
-      for (int i = 0; i < values.length; i++) {
-        if (view.aggregates().get(i).isOwn()) {
-          values[i] = ExpressionCodec.readValue(in);
-          intervals[i] = in.bool() ? readInterval(in) : Interval.exactly(values[i]);
-        }
+      for (int i = 0; i < own.length; i++) {
+        own[i] = view.aggregates().get(i).isOwn() ? readOwn(in) : null;
       }
       textsStart = in.position();
     }
 
-    private static Interval readInterval(WireReader in) {
-      return new Interval(
-          true, ExpressionCodec.readValue(in), ExpressionCodec.readValue(in), in.bool());
-    }
-
     @Override
     public @Nullable Object value(int aggregate) {
-      return intervals[aggregate] != null
-          ? values[aggregate]
-          : requireNonNull(frame).value(aggregate);
+      Own one = own[aggregate];
+      return one != null ? one.value() : requireNonNull(frame).value(aggregate);
     }
 
     @Override
     public Interval interval(int aggregate) {
-      Interval own = intervals[aggregate];
-      return own != null ? own : requireNonNull(frame).interval(aggregate);
+      Own one = own[aggregate];
+      return one != null ? one.interval() : requireNonNull(frame).interval(aggregate);
     }
 
     /** An unknown frame may have any totals. */
@@ -178,7 +200,7 @@ public final class EventRecord {
     @Override
     public boolean meets(AlertRule.Computed rule, Measure forAbove) {
       for (int aggregate : rule.comparison().aggregates()) {
-        if (frame == null && intervals[aggregate] == null) {
+        if (frame == null && own[aggregate] == null) {
           return forAbove == Measure.HIGH;
         }
       }
@@ -195,16 +217,13 @@ public final class EventRecord {
       WireReader in = new WireReader(bytes, textsStart, offset + length - textsStart);
       Map<String, @Nullable String> texts = new LinkedHashMap<>();
       for (String name : requireNonNull(view.perEvent()).shape().textNames()) {
-        texts.put(name, in.optional());
+        texts.put(name, Objects.toString(ViewKey.readValue(in), null));
       }
-      if (ViewKey.readValue(in) instanceof String id
-          && ViewKey.readValue(in) instanceof String key
-          && ViewKey.readValue(in) instanceof String kind
-          && in.remaining() == STAMP_BYTES
-          && earliest() <= latest()) {
-        return new JudgedEvent(id, key, kind, new Stamp(earliest(), latest()), texts);
-      }
-      throw new MalformedException("A view's record does not name an event.");
+      return new JudgedEvent(name(in), name(in), name(in), new Stamp(earliest(), latest()), texts);
+    }
+
+    private static String name(WireReader in) {
+      return (String) requireNonNull(ViewKey.readValue(in));
     }
   }
 }

@@ -211,7 +211,9 @@ public record View(
   /** The columns that it computes with. Of any others it only tells values apart. */
   public int[] computedColumns() {
     BitSet computed = where.columns(new BitSet());
-    texts().forEach(text -> text.columns(computed));
+    texts().stream()
+        .filter(text -> Partial.plainColumn(text) < 0)
+        .forEach(text -> text.columns(computed));
     keys.stream()
         .filter(key -> key instanceof Expression.Call)
         .forEach(key -> key.columns(computed));

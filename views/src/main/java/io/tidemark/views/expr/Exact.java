@@ -19,6 +19,9 @@ public final class Exact {
   /** A double holds so many digits, and most readers of JSON have only doubles. */
   private static final MathContext DIGITS = new MathContext(15, RoundingMode.HALF_UP);
 
+  /** Up to here, a double's root is within 1 of the true one. */
+  private static final int MOST_GUESSED_BITS = 100;
+
   private Exact() {}
 
   public static Object of(BigInteger whole) {
@@ -32,11 +35,36 @@ public final class Exact {
     if (denominator.equals(BigInteger.ONE)) {
       return of(numerator);
     }
-    BigInteger common = numerator.gcd(denominator);
+    if (isSmall(numerator) && isSmall(denominator)) {
+      return of(numerator.longValue(), denominator.longValue());
+    }
+    BigInteger common =
+        isSmall(denominator)
+            ? BigInteger.valueOf(
+                gcd(numerator.remainder(denominator).longValue(), denominator.longValue()))
+            : numerator.gcd(denominator);
     common = denominator.signum() < 0 ? common.negate() : common;
     BigInteger below = denominator.divide(common);
     BigInteger above = numerator.divide(common);
     return below.equals(BigInteger.ONE) ? of(above) : new Fraction(above, below);
+  }
+
+  /** Both are {@linkplain #isSmall small}. */
+  private static Object of(long numerator, long denominator) {
+    long common = gcd(numerator, denominator) * Long.signum(denominator);
+    return denominator == common
+        ? (Object) (numerator / common)
+        : new Fraction(
+            BigInteger.valueOf(numerator / common), BigInteger.valueOf(denominator / common));
+  }
+
+  /** Whether it and its negation are longs. A BigInteger's own gcd takes many times as long. */
+  private static boolean isSmall(BigInteger whole) {
+    return whole.bitLength() < Long.SIZE - 1;
+  }
+
+  private static long gcd(long a, long b) {
+    return b == 0 ? Math.abs(a) : gcd(b, a % b);
   }
 
   /** Reads what {@code toString} gives of a number that is no Long. */
@@ -80,7 +108,11 @@ public final class Exact {
   }
 
   public static Object subtract(Object a, Object b) {
-    return add(a, multiply(b, -1L));
+    return add(
+        a,
+        b instanceof Fraction part && !part.denominator().equals(BigInteger.ONE)
+            ? new Fraction(part.numerator().negate(), part.denominator())
+            : multiply(b, -1L));
   }
 
   public static Object multiply(Object a, Object b) {
@@ -113,8 +145,20 @@ public final class Exact {
   /** The square root, rounded to {@link #PLACES}. It is 0 for a negative number. */
   public static Object root(Object number) {
     BigInteger scaled = numerator(truncate(multiply(number, 4 * MILLION * MILLION)));
-    BigInteger halves = scaled.max(BigInteger.ZERO).sqrt();
+    BigInteger halves = wholeRoot(scaled.max(BigInteger.ZERO));
     return of(halves.add(BigInteger.ONE).shiftRight(1), BigInteger.valueOf(MILLION));
+  }
+
+  /** As {@link BigInteger#sqrt}, which begins with a far worse guess. */
+  private static BigInteger wholeRoot(BigInteger square) {
+    if (square.bitLength() > MOST_GUESSED_BITS) {
+      return square.sqrt();
+    }
+    BigInteger root = BigInteger.valueOf((long) Math.sqrt(square.doubleValue()) + 1);
+    while (root.multiply(root).compareTo(square) > 0) {
+      root = root.subtract(BigInteger.ONE);
+    }
+    return root;
   }
 
   /** As a result gives a decimal: rounded to {@link #PLACES}, and then to 15 digits. */
@@ -133,6 +177,6 @@ public final class Exact {
   }
 
   private static BigInteger cross(Object a, Object b) {
-    return numerator(a).multiply(denominator(b));
+    return b instanceof Fraction other ? numerator(a).multiply(other.denominator()) : numerator(a);
   }
 }

@@ -155,10 +155,16 @@ public record Interval(
   private static Interval corners(Operator operator, Interval a, Interval b) {
     if (a.low == null || a.high == null || b.low == null || b.high == null) {
       return UNBOUNDED;
+    } else if (operator == Operator.ADD) {
+      return between(Exact.add(a.low, b.low), Exact.add(a.high, b.high));
+    } else if (operator == Operator.SUBTRACT) {
+      return between(Exact.subtract(a.low, b.high), Exact.subtract(a.high, b.low));
     }
     Interval all = NOTHING;
-    for (Object x : List.of(a.low, a.high)) {
-      all = all.union(exactly(operator.apply(x, b.low))).union(exactly(operator.apply(x, b.high)));
+    for (Object x : a.low.equals(a.high) ? List.of(a.low) : List.of(a.low, a.high)) {
+      for (Object y : b.low.equals(b.high) ? List.of(b.low) : List.of(b.low, b.high)) {
+        all = all.union(exactly(operator.apply(x, y)));
+      }
     }
     return all;
   }
