@@ -42,6 +42,22 @@ Each measure is what has entered less what has left. That fails if an event can 
 
 Distinct values that don't fit are taken a slice of their hashes at a time, and the slices' measures are added up. That reads the whole range for each slice and batch. It is slow, but bounded.
 
+## What it costs
+
+`bench/probes/ViewSteps.java` with `each-event.sql`: one partition of eight at 500,000 events a second, for 120 s, with ranges of a minute. Every stamp differs, from 2 to 200 ms wide, which is the worst for the cells.
+The figures are a thread's CPU in µs for each authorization, on a crowded machine, one run each. The alerts' digests were the same in both.
+
+| Rule | At first | With cheaper fractions and records |
+|---|---|---|
+| A plain `WHERE` that takes one in a thousand | 0.05 | 0.05 |
+| `n >= 30` by card | 2.3 | 1.9 |
+| `COUNT(DISTINCT card)` between two limits, by merchant | 5.5 | 4.7 |
+| `amount > 5 * mean` by card | 10.2 | 8.9 |
+| `amount > mean + 9 * spread` by merchant | 30.6 | 16.7 |
+
+The guess was that the cells would dominate at busy merchants. They did not: 56% of all samples were in the bounds' exact fractions, mostly `BigInteger`'s gcd and root. Longs now do those where they can.
+What stands in the way: those fractions still take 31% of the samples, and reading members 26%. A first test in doubles would spare most events the fractions, but would be a second copy of the arithmetic.
+
 ## Left out
 
 - **Two ranges or two partitions in one view.** Each needs its own `Frames`, and two partitions need a second exchange.
