@@ -55,6 +55,8 @@ public final class ViewsCommand {
     }
 
     private void printRow(JsonNode view) {
+      boolean isPerEvent = view.path("per_event").asBoolean();
+      long sizeMicros = view.get(isPerEvent ? "range" : "size").asLong();
       options
           .out()
           .printf(
@@ -62,8 +64,8 @@ public final class ViewsCommand {
               view.get("name").asText(),
               view.get("version").asText(),
               TextFormats.instant(view.get("since").asLong()),
-              Micros.format(view.get("step").asLong()),
-              Micros.format(view.get("size").asLong()),
+              isPerEvent ? "event" : Micros.format(view.get("step").asLong()),
+              sizeMicros == 0 ? "-" : Micros.format(sizeMicros),
               TextFormats.list(view.get("key")),
               TextFormats.list(view.get("values")));
     }

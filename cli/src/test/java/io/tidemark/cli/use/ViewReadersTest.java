@@ -129,6 +129,7 @@ class ViewReadersTest {
         .containsPattern("LATEST .* KEY, ID")
         .containsPattern(
             "try1, a1 +likely +final, partial +till=a/\\\\u001b\\[2J  n=2 \\(1 to 2\\)");
+    assertThat(run("list").out()).containsPattern("second_try .* event +1m +till +till, n");
     assertThat(run("get", "second_try", "x").err()).contains("has no keys to read");
     try (TidemarkClient client = connect()) {
       ViewReader view = client.view("second_try");
