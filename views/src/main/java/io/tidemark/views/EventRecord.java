@@ -132,7 +132,10 @@ public final class EventRecord {
     for (int text = 0; text < view.texts().size(); text++) {
       ViewKey.skipValue(in);
     }
-    boolean isNamed = ViewKey.skipText(in) && ViewKey.skipText(in) && ViewKey.skipText(in);
+    boolean isNamed = true;
+    for (int part = 0; part < IDENTITY.length; part++) {
+      isNamed &= ViewKey.skipText(in);
+    }
     if (!isNamed || in.remaining() != STAMP_BYTES || earliest() > latest()) {
       throw new MalformedException("A view's record does not name an event.");
     }
