@@ -58,6 +58,11 @@ The figures are a thread's CPU in µs for each authorization, on a crowded machi
 The guess was that the cells would dominate at busy merchants. They did not: 56% of all samples were in the bounds' exact fractions, mostly `BigInteger`'s gcd and root. Longs now do those where they can.
 What stands in the way: those fractions still take 31% of the samples, and reading members 26%. A first test in doubles would spare most events the fractions, but would be a second copy of the arithmetic.
 
+`replay` took one merchant's 2 million events, at 100,000 a second and with a range of 10 s. A `SUM` took 23 s of CPU in a heap of 1 GB, and 28 s in one of 96 MB, with the same counts of alerts. A `COUNT(DISTINCT)` of 630,000 values took 36 s in 1 GB.
+Slices have been run only on small cases, and are far slower.
+
+Of the 30 public rules, a cluster now takes 16 as they were written. The other 14 need longer windows, tables, `LAG`, distances, top N or sessions.
+
 ## Left out
 
 - **Two ranges or two partitions in one view.** Each needs its own `Frames`, and two partitions need a second exchange.

@@ -80,7 +80,7 @@ class ReadmeTest {
 
     List<String> shown =
         blocks(COOKBOOK, "text").stream().map(ReadmeTest::withoutWhatVaries).toList();
-    assertThat(shown).hasSize(9);
+    assertThat(shown).hasSize(11);
     assertThat(withoutWhatVaries(screen)).as(screen).containsSubsequence(shown);
   }
 
@@ -104,7 +104,7 @@ class ReadmeTest {
   private static String withoutWhatVaries(String text) {
     return text.replaceAll("\\s", "")
         .replaceAll("\"(window\\w*|computed_by|sum_low|certain|digest|value|low)\":[^,}]*", "$1")
-        .replaceAll("\\d{4}-[\\d:T-]+\\.000Z", "")
+        .replaceAll("\\d{4}-[\\d:T-]+\\.\\d{3}Z", "")
         .replaceAll("(possible|likely)(final|\",\"values)", "certain$2")
         .replaceAll("=\\d+\\(\\d+to(\\d+)\\)", "=$1");
   }
