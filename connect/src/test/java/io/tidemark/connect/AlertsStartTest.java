@@ -215,6 +215,64 @@ class AlertsStartTest {
     }
   }
 
+  @Test
+  void aSourceResumesAtEveryOffsetAcrossViewsOfWindowsAndOfEvents(@TempDir Path dir)
+      throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();
+        TidemarkClient client = TidemarkClient.connect(new ClientConfig(cluster.addresses()))) {
+      String single =
+          """
+          CREATE OR REPLACE VIEW any_event AS SELECT device, COUNT(*) OVER (PARTITION BY kind
+            ORDER BY event_time RANGE INTERVAL '1' HOUR PRECEDING) AS n FROM events
+          """;
+      makeView(cluster, "first");
+      sendAndSettle(client, "early");
+      runSql(cluster, single, "single");
+      sendAndSettle(client, "a", "b/c", "d");
+      makeView(cluster, "third");
+      sendAndSettle(client, "last");
+
+      List<SourceRecord> all = alertsUpToLast(cluster, null);
+
+      assertThat(all)
+          .filteredOn(alert -> alert.valueSchema().name().equals("io.tidemark.EventAlert"))
+          .map(SourceRecord::key)
+          .containsExactlyInAnyOrder("m42/signal/a", "m42/signal/b%2Fc", "m42/signal/d");
+      for (int taken = 1; taken < all.size(); taken++) {
+        assertThat(alertsUpToLast(cluster, all.get(taken - 1).sourceOffset()))
+            .map(SourceRecord::value)
+            .isEqualTo(all.stream().skip(taken).map(SourceRecord::value).toList());
+      }
+    }
+  }
+
+  /** Returns once their windows are final, so that no later statement takes them. */
+  private static void sendAndSettle(TidemarkClient client, String... ids) throws Exception {
+    for (String id : ids) {
+      assertThat(client.send(Event.signal(id, "m42")).get()).isInstanceOf(Receipt.Saved.class);
+    }
+    long window = client.layout().settings().windowOf(now() + Micros.SECOND);
+    client.result("m42", window, Duration.ofSeconds(30)).get();
+  }
+
+  private static List<SourceRecord> alertsUpToLast(LocalCluster cluster, Map<String, ?> offset)
+      throws InterruptedException {
+    AlertsTask source = alertSource(cluster, offset);
+    try {
+      List<SourceRecord> alerts = new ArrayList<>();
+      while (true) {
+        for (SourceRecord alert : finalsIn(source.poll())) {
+          alerts.add(alert);
+          if (alert.key().equals("last")) {
+            return alerts;
+          }
+        }
+      }
+    } finally {
+      source.stop();
+    }
+  }
+
   private static Set<String> viewsUpTo(String last, AlertsTask source, TidemarkClient client)
       throws InterruptedException {
     Set<String> written = new LinkedHashSet<>();

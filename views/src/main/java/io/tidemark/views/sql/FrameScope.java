@@ -4,8 +4,10 @@ import static io.tidemark.views.sql.SqlNodes.isNamed;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.time.Micros;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlCall;
@@ -52,6 +54,12 @@ final class FrameScope implements ExpressionBinder.Scope {
   /** With null, no further OVER is allowed. */
   void declare(@Nullable List<SqlNode> windows) {
     declared = windows;
+    Set<String> names = new HashSet<>();
+    for (SqlNode window : windows == null ? List.<SqlNode>of() : windows) {
+      if (!names.add(SqlTokens.fold(String.valueOf(((SqlWindow) window).getDeclName())))) {
+        throw new SqlFault(window, "Another WINDOW has this name. Give each its own.");
+      }
+    }
   }
 
   void define(String name, Typed value) {

@@ -49,6 +49,7 @@ class EventQueryTest {
       SELECT LAG(amount) BACK AS n FROM events | An aggregate is
       SELECT OWN(amount) BACK AS n FROM events | An aggregate is
       SELECT COUNT(*) OVER w AS n FROM events | No WINDOW has this name
+      SELECT COUNT(*) OVER w AS n FROM events WINDOW w AS (PARTITION BY key ORDER BY event_time RANGE INTERVAL '1' HOUR PRECEDING), W AS (PARTITION BY key ORDER BY event_time RANGE INTERVAL '1' DAY PRECEDING) | Another WINDOW has this name
       SELECT COUNT(*) OVER () AS n FROM events | Write an aggregate OVER
       SELECT COUNT(*) OVER (PARTITION BY key ORDER BY event_time) AS n FROM events | Write an aggregate OVER
       SELECT COUNT(*) OVER (PARTITION BY key ORDER BY event_time ROWS 3 PRECEDING) AS n FROM events | Write an aggregate OVER
