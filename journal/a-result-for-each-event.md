@@ -73,3 +73,17 @@ Of the 30 public rules, a cluster now takes 16 as they were written. The other 1
 
 `RandomViewsTest` holds `replay` to `reference/frames.py`, which tries every two events, and to DuckDB's `OVER`. A third of the simulator's views judge single events, and replace or are replaced by views of windows.
 Verdict 140 of `check/run` follows two such views on real processes through kills, a pause, a cut and an emptied disk.
+
+## A second reading
+
+No wrong answer was found. Two windows of one name were accepted, and the first was used. They are now refused. The reference promised any condition in the outer `WHERE`, but `IN` takes no aggregate.
+
+| Tried | Held to |
+|---|---|
+| Three runs of four nodes, 66,000 events in all: stamps from 0 to 500 ms wide and on a grid, repeats, NULLs, a key with 60% of the events, twelve replacements and a drop. Two had `memory_mb=4`, one had `window=5s`, and two had three kills each | A separate brute force (of 1,500 events where the partition was `key`), `replay`, and `audit --check-alerts`. Each event was judged by exactly one version |
+| Readers that moved between nodes at random alerts, and alerts over 15 minutes old after a restart of all | The first stream |
+| 57 queries on point stamps, with `NOT`, `CASE`, NULLs and names that hide columns | SQLite, which could judge 55. Its `MIN ... FILTER ... OVER` keeps values that have left the frame, so that was written with `CASE` |
+| A folder of 0.3.0 whose view of windows was then replaced by one of events, while 0.3.0's Java client sent | Its earlier alerts, and the audit |
+| The Python package, `views webhook`, and Kafka's source task from each offset | The same alerts. The page's script showed them in a simulated DOM |
+
+Not tried: a real browser or Kafka broker, an accepted loss, `EXISTS`, and rates above 400 events a second. The page fetches all alerts of 90 windows to show six, which a rule that takes most events will make slow.
