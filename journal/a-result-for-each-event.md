@@ -61,6 +61,16 @@ What stands in the way: those fractions still take 31% of the samples, and readi
 `replay` took one merchant's 2 million events, at 100,000 a second and with a range of 10 s. A `SUM` took 23 s of CPU in a heap of 1 GB, and 28 s in one of 96 MB, with the same counts of alerts. A `COUNT(DISTINCT)` of 630,000 values took 36 s in 1 GB.
 Slices have been run only on small cases, and are far slower.
 
+`bench workloads/payment-rules.json --nodes 6 --rate 500000 --seconds 45` ran three times on 32 cores. The runs end before any event leaves a frame. Nothing was shed, and the 1,741 sampled alerts of 14,541 were right each time.
+
+| p99 in ms: receipts; totals; pairs | Alerts with `OVER`; on pairs | Missed pairs of 2 million | CPU s per million |
+|---|---|---|---|
+| 60; 130; 186 | 357; 291 | 1,293 | 14.1 |
+| 43; 101; 174 | 293; 278 | 357 | 11.9 |
+| 38; 102; 178 | 298; 272 | 80 | 11.5 |
+
+Flink has not been run on these two rules. It took 17 to 22 for [two others](views-against-flink.md), so half of its CPU is unlikely as yet.
+
 Of the 30 public rules, a cluster now takes 16 as they were written. The other 14 need longer windows, tables, `LAG`, distances, top N or sessions.
 
 ## Left out
