@@ -76,6 +76,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [copied-folders.md](copied-folders.md) | How does a node know that its data folder is a copy, and what does it do then? |
 | [cutting-a-rollback.md](cutting-a-rollback.md) | Where is a lane cut that has gone back? |
 | [slow-nodes-in-small-regions.md](slow-nodes-in-small-regions.md) | Can a region of three do without a slow node, and how does a node know that its link is slow? |
+| [noisy-hosts.md](noisy-hosts.md) | What should a slow node give up, when moving work makes its neighbours slow too? |
 | [sluggish-nodes.md](sluggish-nodes.md) | Why was every window late on 400 machines, and how do finals stop waiting for the slowest few? |
 | [calm-without-churn.md](calm-without-churn.md) | Why did a calm cluster of 400 machines move work about and refuse events, and when is a node worth replacing? |
 | [fleet-tail.md](fleet-tail.md) | Where does a window's time go on 400 machines that lose time to other tenants, and what shortens it? |

@@ -50,5 +50,7 @@ Keeping its lane would spare those, but every window waits for every lane.
 
 ## What is left
 
+[A later change](noisy-hosts.md) leaves a sluggish node its partitions, and moves its lane behind gateways.
+
 - Neither was run under overload on real processes. The simulator's `ALL_STARVED` moves no lane on 30 seeds, and nor does slowing all links.
 - A link that adds under 150 ms to what a node sends is no reason. Nor is a slow path out of a whole region.
