@@ -35,6 +35,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OwnerStorageTest {
   private static final Totals FOUR = new Totals(4, 4, 4, 4, 4);
@@ -64,6 +66,30 @@ class OwnerStorageTest {
     assertThat(fixture.feed().from).isEqualTo(ms(59_000));
     fixture.settle(ms(62_000));
     assertThat(fixture.finals(ms(62_000))).extracting(Result::window).containsExactly(ms(0));
+  }
+
+  /** Each seed draws its number of threads. Some ids have a repeat, and one has a crowd. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aRestartKnowsEveryIdOfAWindowWithManyPages(long seed) {
+    int ids = 5_000;
+    List<Event> events = new ArrayList<>();
+    for (int id = 0; id < ids; id++) {
+      events.add(authorization("a" + id, 1, 100, 100));
+      events.add(authorization(id % 50 == 0 ? "a0" : "a" + id / 3, 1, 101 + id / 7, 101 + id / 7));
+      events.add(authorization("a" + id, 1, 9_000, 9_000));
+    }
+    events.add(authorization("new", 1, 9_000, 9_000));
+    OwnerFixture fixture = new OwnerFixture(seed, Settings.DEFAULTS, 1L << 30, events);
+    fixture.settle(ms(5_000));
+    fixture.machine.kill();
+    fixture.machine.start();
+
+    assertThat(fixture.feed().from).isGreaterThanOrEqualTo(ms(1_000));
+    fixture.settle(ms(12_000));
+    assertThat(fixture.finals(ms(12_000)))
+        .extracting(result -> result.totals().count())
+        .containsExactly((long) ids, 1L);
   }
 
   @Test

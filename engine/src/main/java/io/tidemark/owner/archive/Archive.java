@@ -195,14 +195,49 @@ public final class Archive implements Closeable {
       return view.page();
     }
     scratch.clear();
+    decode(view, read(view), () -> keysOf(view), scratch.events);
+    return scratch;
+  }
+
+  /** A stored page that has been read. Any thread may decode it, and then waits for nothing. */
+  public interface Fetched {
+    void decode(EventColumns into) throws DamagedException;
+  }
+
+  /** Reads pages of the stored window that {@link #firstFrom} has given last. */
+  public List<Fetched> fetch(List<PageView> pages) throws DamagedException {
+    List<Fetched> fetched = new ArrayList<>();
+    PageCodec.ListedKeys keys = null;
+    for (PageView view : pages) {
+      beforeStep.accept(view.count());
+      byte[] bytes = read(view);
+      PageCodec.ListedKeys shared = keys == null ? keysNow(view) : keys;
+      fetched.add(into -> decode(view, bytes, shared, into));
+      keys = shared;
+    }
+    return fetched;
+  }
+
+  /** A window may have no keys to give. That is damage only for a page that names one. */
+  private PageCodec.ListedKeys keysNow(PageView view) throws DamagedException {
+    try {
+      ByteColumn column = keysOf(view);
+      return () -> column;
+    } catch (MalformedException e) {
+      return () -> {
+        throw e;
+      };
+    }
+  }
+
+  private void decode(PageView view, byte[] bytes, PageCodec.ListedKeys keys, EventColumns into)
+      throws DamagedException {
     try {
       if (view.location() instanceof PageLocation.ArchivedRows) {
-        Format8Archive.readPage(read(view), view.count(), scratch.events);
+        Format8Archive.readPage(bytes, view.count(), into);
       } else {
-        PageCodec.read(
-            read(view), view.count(), 0, view.count(), () -> keysOf(view), scratch.events);
+        PageCodec.read(bytes, view.count(), 0, view.count(), keys, into);
       }
-      return scratch;
     } catch (MalformedException e) {
       throw damaged(view.window(), e);
     }

@@ -5,9 +5,11 @@ import io.tidemark.history.Ranges;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.owner.archive.Archive;
 import io.tidemark.owner.archive.DamagedException;
+import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.archive.ScratchFile;
 import io.tidemark.owner.archive.StoredWindow;
+import io.tidemark.owner.state.ArchivedIds.Repeat;
 import io.tidemark.time.Micros;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -32,6 +34,8 @@ public final class ShardRecovery {
 
   /** Nothing merges runs before the shard is open, so none is to be tiny. */
   private static final long MIN_SPILL_BYTES = 64 << 10;
+
+  private static final int MAX_PAGES_IN_ROUND = 256;
 
   /**
    * What a shard starts from.
@@ -113,59 +117,71 @@ public final class ShardRecovery {
     state.marks.startAt(
         endMicros, Math.max(Micros.BEGINNING, endMicros - state.influence.rememberedMicros()));
     state.archived = Ranges.of(Micros.BEGINNING, endMicros);
+    ArchivedIds ids = new ArchivedIds(state, context.host.forkJoin());
     for (long next = state.expiredBeforeMicros(); next < endMicros; ) {
       StoredWindow stored = archive.firstFrom(next);
-      for (PageView view : stored.pages()) {
+      for (int from = 0, to; from < stored.pages().size(); from = to) {
         makeRoom(state);
-        remember(state, view, archive.load(view).events);
+        to = endOfRound(stored, from);
+        List<PageView> round = stored.pages().subList(from, to);
+        remember(state, archive, ids.add(archive, round));
+        for (PageView view : round) {
+          if (view.latest() >= state.finalBeforeMicros()) {
+            tally(state, view, archive.load(view).events);
+          }
+        }
       }
       next = stored.endMicros();
     }
   }
 
-  /** Takes in the ids, and adds to the totals of the unfinished windows that the stamps reach. */
-  private void remember(PartitionState state, PageView view, EventColumns events) {
-    long[] identities = new long[view.count()];
+  /** A page's events take about {@link EventPage#FULL_BYTES} at most, but usually far less. */
+  private int endOfRound(StoredWindow stored, int from) {
+    long mostPages =
+        Math.min(MAX_PAGES_IN_ROUND, context.memory.writeSliceBytes() / EventPage.FULL_BYTES);
+    return (int) Math.min(stored.pages().size(), from + Math.max(1, mostPages));
+  }
+
+  /** Adds to the totals of the unfinished windows that the stamps reach. */
+  private static void tally(PartitionState state, PageView view, EventColumns events) {
     int[] keyHashes = new int[view.count()];
     int[] chosen = new int[view.count()];
     int counted = 0;
     for (int i = 0; i < view.count(); i++) {
-      long keyHash = state.hash.of(events.keys(), i);
-      keyHashes[i] = (int) keyHash;
-      identities[i] = RecentIds.identity(state.hash, events, i, keyHash);
+      keyHashes[i] = (int) state.hash.of(events.keys(), i);
       chosen[counted] = i;
       counted += view.marks().weight(i);
     }
     state.windows.tally(state.finalBeforeMicros(), events, keyHashes, chosen, counted, 1);
+  }
 
-    PageSlot slot = new PageSlot(view);
-    IdTable table = state.ids.table();
-    NewIds ids = new NewIds();
-    ids.reset(view.count());
-    int firstLocator = table.expect(slot, view.count());
-    for (int i = 0; i < view.count(); i++) {
-      ids.add(identities[i], firstLocator + i);
-    }
-    table.addAll(ids, locator -> 0);
-    for (int n = 0; n < ids.count; n++) {
-      int i = IdTable.indexOf(ids.locators[n]);
-      table.add(identities[i], slot, i);
-      thin(state, new SavedCopy(CopyPlace.in(slot, i), events, i, view.marks()), identities[i]);
+  private void remember(PartitionState state, Archive archive, List<Repeat> repeats)
+      throws DamagedException {
+    long loadedPage = -1;
+    EventColumns events = new EventColumns();
+    for (Repeat one : repeats) {
+      state.ids.table().add(one.identity(), one.slot(), one.index());
+      matches.clear();
+      state.ids.table().find(one.identity(), matches);
+      if (matches.size() > MANY_COPIES) {
+        if (one.view().number() != loadedPage) {
+          loadedPage = one.view().number();
+          events = archive.load(one.view()).events;
+        }
+        CopyPlace place = CopyPlace.in(one.slot(), one.index());
+        thin(state, new SavedCopy(place, events, one.index(), one.view().marks()), one.identity());
+      }
     }
   }
 
   /** Without this, the time of a start would grow with the square of an id's copies. */
   private void thin(PartitionState state, SavedCopy copy, long identity) {
-    matches.clear();
-    state.ids.table().find(identity, matches);
-    if (matches.size() > MANY_COPIES) {
-      List<SavedCopy> crowd = crowds.computeIfAbsent(identity, unused -> new ArrayList<>());
-      if (crowd.isEmpty() || crowd.get(0).isSameEvent(copy)) {
-        EventColumns own = new EventColumns();
-        own.add(copy.events(), copy.row());
-        crowd.add(new SavedCopy(copy.place(), own, 0, copy.marks()));
-        crowds.put(identity, Deduplicator.forgetMiddles(state, crowd, identity));
-      }
+    List<SavedCopy> crowd = crowds.computeIfAbsent(identity, unused -> new ArrayList<>());
+    if (crowd.isEmpty() || crowd.get(0).isSameEvent(copy)) {
+      EventColumns own = new EventColumns();
+      own.add(copy.events(), copy.row());
+      crowd.add(new SavedCopy(copy.place(), own, 0, copy.marks()));
+      crowds.put(identity, Deduplicator.forgetMiddles(state, crowd, identity));
     }
   }
 
@@ -173,6 +189,7 @@ public final class ShardRecovery {
     share.set(state.heapBytes());
     state.windows.limitTotals(share.totalsLimitBytes(state.windows.totalsBytes()));
     RecentIds ids = state.ids;
+    ids.table().limitLeaps(share.easyBytes());
     boolean isShort = share.excessBytes() > 0;
     if (isShort && ids.filterBytes() > Math.max(MIN_SPILL_BYTES, ids.spillableBytes())) {
       ids.shrinkFilters();
