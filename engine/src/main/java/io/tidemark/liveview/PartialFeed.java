@@ -232,20 +232,12 @@ final class PartialFeed {
     }
     byNode.forEach(
         (node, wants) ->
-            context
-                .host
-                .network()
-                .send(
-                    node,
-                    new Exchange.Ask(
-                            id,
-                            plan.outline.id(),
-                            plan.variant(),
-                            share,
-                            mostRounds(),
-                            onlyKey,
-                            wants)
-                        .toMessage()));
+            context.outbox.send(
+                node,
+                new Exchange.Ask(
+                        id, plan.outline.id(), plan.variant(), share, mostRounds(), onlyKey, wants)
+                    .toMessage(),
+                0));
   }
 
   /** What it gives up is read again, and without this limit that grows with its lag. */
