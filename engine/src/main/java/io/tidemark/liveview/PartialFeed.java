@@ -232,12 +232,20 @@ final class PartialFeed {
     }
     byNode.forEach(
         (node, wants) ->
-            context.outbox.send(
-                node,
-                new Exchange.Ask(
-                        id, plan.outline.id(), plan.variant(), share, mostRounds(), onlyKey, wants)
-                    .toMessage(),
-                0));
+            context
+                .host
+                .network()
+                .send(
+                    node,
+                    new Exchange.Ask(
+                            id,
+                            plan.outline.id(),
+                            plan.variant(),
+                            share,
+                            mostRounds(),
+                            onlyKey,
+                            wants)
+                        .toMessage()));
   }
 
   /** What it gives up is read again, and without this limit that grows with its lag. */

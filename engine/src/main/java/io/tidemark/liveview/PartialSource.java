@@ -9,6 +9,7 @@ import io.tidemark.owner.answers.FinalEvents;
 import io.tidemark.query.Answer;
 import io.tidemark.result.ViewKey;
 import io.tidemark.time.Micros;
+import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -261,7 +262,7 @@ final class PartialSource {
         WireWriter message =
             new Exchange.Reply(ask.feed(), ask.variant(), outcomes)
                 .toMessage(ask.share(), bytes + 64 * (1 + outcomes.size()));
-        context.outbox.send(node, message, bytes);
+        host.network().send(node, new Slices().add(message.array(), 0, message.size()), bytes);
         outcomes.clear();
         gatheredBytes -= bytes;
         bytes = 0;

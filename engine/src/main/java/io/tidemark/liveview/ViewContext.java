@@ -27,7 +27,6 @@ final class ViewContext {
   final ViewScratch scratch;
   final ViewJobs jobs;
   final PartialBacklog backlog;
-  final ExchangeOutbox outbox;
 
   private final LongSupplier frontier;
   private final IntFunction<List<Integer>> computing;
@@ -48,7 +47,6 @@ final class ViewContext {
     memory = new ViewMemory(host.memory(), order);
     scratch = new ViewScratch(host.disk(), host.random().nextLong());
     jobs = new ViewJobs(host, scratch);
-    outbox = new ExchangeOutbox(host);
     backlog = new PartialBacklog(memory);
   }
 

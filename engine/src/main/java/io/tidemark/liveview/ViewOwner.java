@@ -208,18 +208,7 @@ public final class ViewOwner {
 
   /** Takes a message of {@link MessageTopic#VIEWS}, after its topic byte. */
   public void receive(int from, WireReader in) {
-    int type = in.below(ExchangeOutbox.BUNDLE + 1);
-    if (type != ExchangeOutbox.BUNDLE) {
-      receive(from, type, in);
-      return;
-    }
-    while (in.remaining() > 0) {
-      WireReader one = new WireReader(in.bytes());
-      receive(from, one.below(Exchange.REPLY + 1), one);
-    }
-  }
-
-  private void receive(int from, int type, WireReader in) {
+    int type = in.below(TailMessages.REPLY + 1);
     boolean isAsk = type == Exchange.ASK || type == StepMessages.ASK;
     Running running =
         isAsk && !host.layout().schema().ended().isEmpty() ? forAsker() : this.running;
