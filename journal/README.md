@@ -106,6 +106,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [copies-and-garbage.md](copies-and-garbage.md) | How often must an event be copied between ingest and owner, and what made receipts late? |
 | [stand-in-owners.md](stand-in-owners.md) | How does another node take over a key, and get its history? |
 | [listening-while-catching-up.md](listening-while-catching-up.md) | Why does an owner open its feeds before it copies, and a stand-in copy nothing? |
+| [quick-restarts.md](quick-restarts.md) | Where do the seconds go until a restarted owner is current? |
 | [recovery-on-separate-machines.md](recovery-on-separate-machines.md) | Do finals stay quick on 18 real machines while nodes and a whole hub recover? |
 | [snapshots.md](snapshots.md) | Why does a new owner copy events from another, and not replay the lanes? |
 | [catching-up-under-load.md](catching-up-under-load.md) | Why did catching up stall a busy cluster, and when does it still? |

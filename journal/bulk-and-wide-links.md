@@ -39,7 +39,7 @@ A link that needs nothing costs one comparison for each flush. If a stripe break
 
 **Bulk** has stripes of its own. One that breaks loses some bulk. If that leaves a gap and no more bulk follows within 5 s, the reader ends the main connection too. If none can be dialled for 1.5 s, the main connection takes what would not wait on it.
 The budget begins at 32 MB a second, and stays between a quarter of one and 256. It rises by an eighth each 100 ms, and falls when round trips are 25 ms longer than their shortest, both on a stripe and on some live connection.
-Live connections alone would not do, since their round trips include delayed acknowledgements.
+Live connections alone would not do, since their round trips include delayed acknowledgements. [It later proved too jumpy](quick-restarts.md#changes).
 
 **Mirrors.** A node that is catching up refuses follows, and its readers take the next mirror for 5 s. That was added later, and has a test but no figure of its own.
 

@@ -7,3 +7,4 @@
 **Cause.** The node is slow, and not stuck. It has 105 KB of memory and very costly events, and has caught up after 33.4 s.
 
 **Fix and test.** None. It is open, since a catch-up should cost less, and the limit stays.
+The seed passes at 5c526164. That shows nothing, since every change to the engine gives a seed another story.
