@@ -1,6 +1,9 @@
 // Calls to the node that served this page, and to nothing else.
 
 const PATIENCE_MS = 15000;
+const WRONG_TOKEN = "This node does not know that token. Enter another.";
+
+const refusal = (status, detail) => Object.assign(new Error(detail), { status });
 
 export function useToken(token) {
   sessionStorage.setItem("token", token.trim());
@@ -9,14 +12,15 @@ export function useToken(token) {
 // Throws an Error with the problem's detail, and its HTTP status if there was one.
 async function call(path, options = {}) {
   const token = sessionStorage.getItem("token");
+  // A browser refuses to send such a header, which would look like a node that does not answer.
+  if (/[^ -~]/.test(token ?? "")) throw refusal(401, WRONG_TOKEN);
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   const signal = AbortSignal.timeout(PATIENCE_MS);
   const response = await fetch(path, { ...options, headers, signal }).catch(() => {
     throw new Error("This node does not answer. Every other node serves the same page.");
   });
-  if (!response.ok) {
-    throw Object.assign(new Error((await response.json()).detail), { status: response.status });
-  }
+  if (response.status === 401) throw refusal(401, token ? WRONG_TOKEN : "This page needs a token that may read.");
+  if (!response.ok) throw refusal(response.status, (await response.json()).detail);
   return response;
 }
 

@@ -1,6 +1,7 @@
 // Every node's clock as an interval about the median of them all, a column to a region. The pale
 // bar is what the node's own clock claims, and the solid one what is left after narrowing.
-import { byId, duration, html, offset, say, some, svg } from "./dom.js";
+import { duration, html, offset, say, some, svg } from "./dom.js";
+import { redraw } from "./redraw.js";
 
 const MOST_LABELLED = 8;
 const COLUMN_HEIGHT = 270;
@@ -17,7 +18,7 @@ export function showClocks(nodes) {
     .filter((node) => node.clock?.trusted)
     .flatMap((node) => [-node.clock.earliest, node.clock.latest]);
   const reach = Math.ceil(Math.max(SCALE_STEP, ...ends) / SCALE_STEP) * SCALE_STEP;
-  byId("clocks").replaceChildren(...regions.map((region) => drawRegion(region, rows, reach)));
+  redraw("clocks", regions.map((region) => drawRegion(region, rows, reach)));
   const troubled = nodes.filter((node) => toneOf(node) !== "good");
   say("clocks-note", some(troubled.map(describe), 6));
 }

@@ -20,11 +20,19 @@ export function say(id, text) {
 
 export const count = (number) => Math.round(number).toLocaleString("en-US");
 
-// A browser's numbers round a larger sum, so its last digits are not shown.
-export const money = (cents) =>
-  Math.abs(cents) < 1e15
-    ? (cents / 100).toLocaleString("en-US", { minimumFractionDigits: 2, maximumFractionDigits: 2 })
-    : `about ${(cents / 100).toPrecision(6)}`;
+// A browser's numbers round a larger one, so its last digits are not shown.
+export const whole = (value) => (Number.isSafeInteger(value) ? count(value) : `about ${value.toPrecision(6)}`);
+
+// Characters that would turn the text around them, or not show at all, are spelled out.
+export const spelled = (text) =>
+  text.replace(/[\p{Bidi_Control}\p{Cc}\p{Zl}\p{Zp}]/gu, (one) =>
+    `‹U+${one.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}›`);
+
+// A key or an id. One in Hebrew or Arabic must not reorder the figures beside it either.
+export const named = (text) => html("bdi", {}, spelled(text));
+
+// A browser resolves these as parts of a path, even if they are escaped.
+export const fitsInPath = (key) => key !== "." && key !== "..";
 
 export const timeOfDay = (micros) => new Date(micros / 1000).toISOString().slice(11, 23);
 

@@ -9,16 +9,11 @@ import { showMembers } from "./members.js";
 import { setTimes, showBusiest } from "./merchants.js";
 import { showNoStatus, showStatus } from "./progress.js";
 import { showRates } from "./rates.js";
+import { keepFresh, watchNode } from "./turns.js";
 import { refreshAlerts, refreshPlot, refreshViews } from "./views.js";
 
 let status = null;
 let nodes = null;
-
-// Each part has its own turn, so that a slow answer holds up no other. A hidden tab asks nothing.
-async function repeat(periodMs, refresh, report) {
-  if (!document.hidden) await refresh().catch(report);
-  setTimeout(() => repeat(periodMs, refresh, report), periodMs);
-}
 
 async function refreshStatus() {
   status = await get("/v1/status");
@@ -33,16 +28,19 @@ async function refreshCluster() {
   showClocks(cluster.nodes);
   showMembers(cluster);
   showRates(cluster, status);
-  setTimes(cluster.window, status?.frontier);
-  if (status?.simulated) offerFaults(cluster.nodes);
+  setTimes(cluster.window, status.frontier);
+  if (status.simulated) offerFaults(cluster.nodes);
 }
 
 async function refreshBusiest() {
-  if (status) showBusiest(await getListing("/v1/busiest?limit=12"));
+  if (nodes) showBusiest(await getListing("/v1/busiest?limit=12"));
 }
 
 function showTrouble(error) {
   showNoStatus();
+  if (nodes && !error.status) {
+    showClocks(nodes.map((node) => (node.name === status.node ? { ...node, answered: false } : node)));
+  }
   say("trouble", error.message);
   byId("trouble").hidden = false;
   if (error.status === 401 || error.status === 403) byId("token-form").hidden = false;
@@ -57,10 +55,12 @@ byId("token-form").addEventListener("submit", (event) => {
   byId("token-form").hidden = true;
 });
 
-await repeat(400, refreshStatus, showTrouble);
-repeat(2000, async () => status && refreshViews(), (error) => say("views-note", error.message));
-repeat(500, () => refreshAlerts(status?.frontier), (error) => say("alerts-note", error.message));
-repeat(500, refreshPlot, (error) => say("plot-note", error.message));
-await repeat(1000, refreshCluster, (error) => say("clocks-note", error.message));
-repeat(2000, () => refreshGateways(status, nodes), (error) => say("gateways-note", error.message));
-await repeat(1000, refreshBusiest, (error) => say("busiest-note", error.message));
+const noteIn = (id) => (error) => say(id, error.message);
+
+await watchNode(400, ["answer"], refreshStatus, showTrouble);
+keepFresh(2000, [], refreshViews, noteIn("views-note"));
+keepFresh(500, ["views-card"], () => refreshAlerts(status.frontier), noteIn("alerts-note"));
+keepFresh(500, ["plot-card"], refreshPlot, noteIn("plot-note"));
+await keepFresh(1000, ["clocks-card", "members", "rates"], refreshCluster, noteIn("clocks-note"));
+keepFresh(2000, ["gateways"], () => refreshGateways(status, nodes), noteIn("gateways-note"));
+keepFresh(1000, ["busiest-card"], refreshBusiest, noteIn("busiest-note"));

@@ -1,17 +1,21 @@
 // The busiest merchants, and one merchant's window.
-import { get } from "./api.js";
-import { byId, count, html, money, say, timeOfDay } from "./dom.js";
+import { get, getEvents } from "./api.js";
+import { byId, count, fitsInPath, html, named, say, timeOfDay, whole } from "./dom.js";
 import { drawWindow } from "./picture.js";
+import { redraw } from "./redraw.js";
 import { isoTime, parseTime } from "./times.js";
 
 const MOST_EVENTS = 120;
 const MOST_PAIRS = 3000;
 const REFRESH_MS = 500;
+const RETRY_MS = 2000;
+const NO_EVENTS = "No events are filed in this window.";
 const INCOMPLETE = "That window is incomplete: a loss of events was accepted there.";
 
 let windowMicros = 0;
 let frontier = 0;
 let chosen = null;
+let isWindowTyped = false;
 
 export function setTimes(length, finalUpTo) {
   windowMicros = length;
@@ -19,7 +23,7 @@ export function setTimes(length, finalUpTo) {
 }
 
 export function showBusiest({ results, status }) {
-  byId("busiest").replaceChildren(...results.map(rowOf));
+  redraw("busiest", results.map(rowOf));
   const usual = results.length > 0 ? "" : "That window had no events.";
   say("busiest-note", status === "incomplete" ? INCOMPLETE : usual);
   if (!chosen && results.length > 0 && !byId("key").value) {
@@ -28,9 +32,12 @@ export function showBusiest({ results, status }) {
 }
 
 function rowOf({ key, window, totals, pairs }) {
-  const button = html("button", { type: "button" }, key);
-  button.addEventListener("click", () => choose(key, window));
-  const cells = [count(totals.count), money(totals.sum), count(totals.signals), count(pairs.likely)];
+  const button = html("button", { type: "button" }, named(key));
+  button.addEventListener("click", () => {
+    isWindowTyped = false;
+    choose(key, window);
+  });
+  const cells = [count(totals.count), whole(totals.sum), count(totals.signals), count(pairs.likely)];
   return html("tr", {}, ...[button, ...cells].map((cell) => html("td", {}, cell)));
 }
 
@@ -42,44 +49,69 @@ function choose(key, window, authorization = null) {
 }
 
 async function load(choice) {
-  const { key, window, authorization } = choice;
-  const path = (start) => `/v1/windows/${start}/keys/${encodeURIComponent(key)}`;
-  const only = authorization === null ? "" : `&authorization=${encodeURIComponent(authorization)}`;
+  const again = (afterMs) => setTimeout(() => choice === chosen && load(choice), afterMs);
   try {
-    const [result, page, before, inside, after] = await Promise.all([
-      get(path(window)),
-      get(`${path(window)}/pairs?limit=${MOST_PAIRS}${only}`),
-      get(`${path(window - windowMicros)}/events`),
-      get(`${path(window)}/events?limit=${MOST_EVENTS}`),
-      get(`${path(window + windowMicros)}/events?limit=${MOST_EVENTS}`),
-    ]);
-    if (choice !== chosen) return;
-    showResult(result);
-    showEvents(choice, result, inside.events, [...before.events, ...after.events], page.pairs);
-    if (result.pairs.status === "provisional") {
-      setTimeout(() => choice === chosen && load(choice), REFRESH_MS);
-    }
+    const isSettled = await (fitsInPath(choice.key) ? loadWindow(choice) : loadFinal(choice));
+    if (!isSettled) again(REFRESH_MS);
   } catch (error) {
     if (choice === chosen) showProblem(error.message);
+    if (!error.status || error.status >= 500 || [401, 403, 429].includes(error.status)) again(RETRY_MS);
   }
+}
+
+async function loadWindow(choice) {
+  const { key, window, authorization } = choice;
+  const path = (start) => `/v1/windows/${start}/keys/${encodeURIComponent(key)}`;
+  const which =
+    authorization === null
+      ? `limit=${MOST_PAIRS}`
+      : `limit=${MOST_EVENTS}&events=true&authorization=${encodeURIComponent(authorization)}`;
+  const [result, page, before, inside, after] = await Promise.all([
+    get(path(window)),
+    get(`${path(window)}/pairs?${which}`),
+    get(`${path(window - windowMicros)}/events`),
+    get(`${path(window)}/events?limit=${MOST_EVENTS}`),
+    get(`${path(window + windowMicros)}/events?limit=${MOST_EVENTS}`),
+  ]);
+  if (choice === chosen) {
+    showResult(result);
+    showEvents(choice, result, inside.events, [...before.events, ...after.events], page);
+  }
+  return result.pairs.status !== "provisional";
+}
+
+// The stream of results takes its key in the query, so it can give what no path can.
+async function loadFinal(choice) {
+  const { key, window } = choice;
+  if (window + windowMicros > frontier) {
+    showProblem("This key is shown once its window is final.");
+    return false;
+  }
+  const events = await getEvents(`/v1/results?key=${key}&from=${window}&to=${window + windowMicros}`);
+  const result = events.find(({ type }) => type === "message")?.data;
+  if (choice !== chosen) return true;
+  const none = events.length > 0 ? INCOMPLETE : NO_EVENTS;
+  showProblem(result ? "A browser can't ask for this key's events, so they are not drawn." : none);
+  if (result) showResult(result);
+  return true;
 }
 
 function showProblem(text) {
   byId("merchant-result").replaceChildren();
-  byId("merchant-picture").replaceChildren();
+  redraw("merchant-picture", []);
   say("merchant-note", text);
 }
 
 function showResult({ key, window, totals, pairs, computed_by, complete_before }) {
   const tag = (part, status) => html("span", { class: `tag ${status}` }, `${part} ${status}`);
   byId("merchant-result").replaceChildren(
-    html("p", {}, html("b", {}, key), ` from ${timeOfDay(window)} UTC, computed by ${computed_by}`),
+    html("p", {}, html("b", {}, named(key)), ` from ${timeOfDay(window)} UTC, computed by ${computed_by}`),
     html(
       "p",
       {},
       tag("totals", totals.status),
-      ` ${count(totals.count)} authorizations for ${money(totals.sum)} (with perfect clocks, ` +
-        `${money(totals.sum_low)} to ${money(totals.sum_high)}), and ${count(totals.signals)} signals`,
+      ` ${count(totals.count)} authorizations for ${whole(totals.sum)} (with perfect clocks, ` +
+        `${whole(totals.sum_low)} to ${whole(totals.sum_high)}), and ${count(totals.signals)} signals`,
     ),
     html(
       "p",
@@ -95,28 +127,45 @@ function showResult({ key, window, totals, pairs, computed_by, complete_before }
   }
 }
 
-function showEvents({ key, window, authorization }, { totals }, events, neighbours, pairs) {
-  const shown = new Set(events.filter((event) => "amount" in event).map((event) => event.id));
-  const theirs = pairs.filter((pair) => shown.has(pair.authorization));
+function showEvents({ key, window, authorization }, { totals, pairs }, events, neighbours, page) {
+  const idsOf = (some) => new Set(some.map((event) => event.id));
+  const isSignal = (event) => !("amount" in event);
+  const authorizations = idsOf(events.filter((event) => !isSignal(event)));
+  const theirs = page.pairs.filter((pair) => authorizations.has(pair.authorization));
   const paired = new Set(theirs.map((pair) => pair.signal));
-  const partners = neighbours.filter((event) => !("amount" in event) && paired.has(event.id));
+  const inside = idsOf(events.filter(isSignal));
+  const partners = (authorization === null ? neighbours : theirs.map((pair) => pair.signal_event))
+    .filter((event) => isSignal(event) && paired.has(event.id) && !inside.has(event.id))
+    .slice(-MOST_EVENTS);
+  const signals = new Set([...inside, ...idsOf(partners)]);
+  const drawn = theirs.filter((pair) => signals.has(pair.signal));
   const pick = (id) => choose(key, window, id === authorization ? null : id);
-  byId("merchant-picture").replaceChildren(
-    drawWindow(window, windowMicros, [...events, ...partners.slice(-MOST_EVENTS)], theirs, pick),
-  );
+  redraw("merchant-picture", [drawWindow(window, windowMicros, [...events, ...partners], drawn, pick)]);
+
   const all = totals.count + totals.signals;
+  if (all === 0) {
+    say("merchant-note", totals.status === "incomplete" ? INCOMPLETE : NO_EVENTS);
+    return;
+  }
   const part = events.length < all ? `The first ${events.length} of ${count(all)} events. ` : "";
+  const somePairs = drawn.length < pairs.possible ? `${count(drawn.length)} of ${count(pairs.possible)} pairs are drawn. ` : "";
+  const howMany = page.next === null ? `all ${drawn.length}` : `the first ${drawn.length}`;
   const hint =
     authorization === null
-      ? "Click an authorization to see only its pairs."
-      : `Only the pairs of ${authorization}. Click it again for all.`;
-  const none = totals.status === "incomplete" ? INCOMPLETE : "No events are filed in this window.";
-  say("merchant-note", all === 0 ? none : part + hint);
+      ? [`${somePairs}Click an authorization to see only its pairs.`]
+      : ["Only the pairs of ", named(authorization), `: ${howMany}. Click it again for everyone's.`];
+  byId("merchant-note").replaceChildren(part, ...hint);
 }
 
+// A time that the page filled in belongs to the merchant before, so a typed one gets the newest window.
+byId("window").addEventListener("input", () => (isWindowTyped = true));
+byId("key").addEventListener("input", () => {
+  if (!isWindowTyped) byId("window").value = "";
+});
 byId("merchant-form").addEventListener("submit", (event) => {
   event.preventDefault();
   const typed = byId("window").value.trim();
+  isWindowTyped &&= typed !== "";
   try {
     const time = typed ? parseTime(typed, chosen?.window ?? frontier) : frontier - windowMicros;
     choose(byId("key").value, time - (time % windowMicros));

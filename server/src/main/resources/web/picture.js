@@ -1,5 +1,5 @@
 // One key's window: authorizations above, signals below, and a line for each pair.
-import { duration, money, offset, svg } from "./dom.js";
+import { duration, offset, spelled, svg, whole } from "./dom.js";
 
 const WIDTH = 800;
 const BAND_HEIGHT = 96;
@@ -52,7 +52,6 @@ function place(events, top, x) {
 
 function drawPairs(pairs, above, below) {
   return pairs
-    .filter((pair) => below.has(pair.signal))
     .sort((a, b) => GRADES.indexOf(a.grade) - GRADES.indexOf(b.grade))
     .map(({ authorization, signal, grade }) => {
       const [a, s] = [above.get(authorization), below.get(signal)];
@@ -61,12 +60,12 @@ function drawPairs(pairs, above, below) {
 }
 
 function drawBar({ event, left, right, middle, y, height }, kind, window, pick) {
-  const amount = kind === "authorization" ? `, ${money(event.amount)}` : "";
+  const amount = kind === "authorization" ? `, ${whole(event.amount)}` : "";
   const span = `${offset(event.earliest - window)} to ${offset(event.latest - window)}`;
   const bar = svg(
     "g",
     { class: event.window === window ? kind : `${kind} outside` },
-    svg("title", {}, `${event.id}${amount}: ${span}`),
+    svg("title", {}, `\u2068${spelled(event.id)}\u2069${amount}: ${span}`),
     svg("rect", { x: left, y: y - height / 2, width: right - left, height, rx: height / 2 }),
     svg("circle", { cx: middle, cy: y, r: height / 4 }),
   );

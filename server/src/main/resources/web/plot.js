@@ -1,5 +1,5 @@
 // One aggregate of one key over time: its value as a line, its bounds as a band, and its grades below.
-import { count, svg, timeOfDay } from "./dom.js";
+import { svg, timeOfDay, whole } from "./dom.js";
 
 const WIDTH = 800;
 const LEFT = 52;
@@ -8,8 +8,6 @@ const BOTTOM = 188;
 const GRADE_HEIGHT = 8;
 const short = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 
-// A browser's numbers round a larger one, so its last digits are not shown.
-const whole = (value) => (Number.isSafeInteger(value) ? count(value) : `about ${value.toPrecision(6)}`);
 const number = (value) => (Number.isInteger(value) ? whole(value) : String(value));
 
 export const withBounds = ({ value, low, high }) =>

@@ -3,6 +3,8 @@ import { byId, count, duration, say, some, timeOfDay } from "./dom.js";
 
 const STALLED_MICROS = 2_000_000;
 const AHEAD_MICROS = 1_000_000;
+const MOST_NAMES = 2;
+const MOST_NAMES_IN_NOTE = 12;
 const UNIT_MICROS = { d: 86_400e6, h: 3_600e6, m: 60e6, s: 1e6, ms: 1e3, us: 1 };
 
 // The lag that the settings ask for, and the lag from which finals count as stalled.
@@ -72,9 +74,21 @@ export function showTag(text, tone) {
   byId("ready").className = `tag ${tone}`;
 }
 
+// A live node is held back too when the nodes that keep its copies are down, so those come first.
+function stalledBy(names, down) {
+  const silent = names.filter((name) => down.includes(name));
+  const live = names.filter((name) => !down.includes(name));
+  const first = silent.length > 0 ? silent : live;
+  const notes = [
+    down.length > 0 ? `No answer from ${some(down, MOST_NAMES_IN_NOTE)}.` : "",
+    live.length > 0 && (first !== live || live.length > MOST_NAMES) ? `Answering, but behind: ${some(live, MOST_NAMES_IN_NOTE)}.` : "",
+  ];
+  return [some(first, MOST_NAMES) || "no one node", "bad", notes.join(" ").trim()];
+}
+
 function waitingFor(names, down, stalled) {
-  if (stalled) return [some(names, 2) || "no one node", "bad", ""];
-  if (names.length > 0) return [some(names, 2), "", "Its frontier is a little behind the others."];
+  if (stalled) return stalledBy(names, down.map((node) => node.name));
+  if (names.length > 0) return [some(names, MOST_NAMES), "", "Its frontier is a little behind the others."];
   if (down.length === 0) return ["nobody", "", "No node is holding finals back."];
   return [`nobody, with ${down.length} down`, "warning", "Finals go on without them."];
 }

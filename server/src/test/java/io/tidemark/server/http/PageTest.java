@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
-import io.tidemark.server.local.Ports;
 import io.tidemark.time.Micros;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,56 +13,16 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 
-/** The web page in a real browser. Skipped unless Chromium and its driver are on the PATH. */
+/** The web page in a real browser. */
 @OnCluster
-class PageTest {
-  private static ChromeDriver browser;
-
-  @BeforeAll
-  static void openBrowser() throws IOException {
-    var options =
-        new ChromeOptions()
-            .setBinary(ProgramRun.find("chromium", "chromium-browser", "google-chrome"))
-            .addArguments(
-                "--headless",
-                "--disable-gpu",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--window-size=1400,1100");
-    // With a profile of its own the browser is closed gently, and removes its temporary files.
-    options.addArguments(
-        "--user-data-dir="
-            + Files.createTempDirectory(Path.of("target").toAbsolutePath(), "browser"));
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
-    }
-    options.setAcceptInsecureCerts(true);
-    var driver =
-        new ChromeDriverService.Builder()
-            .usingDriverExecutable(ProgramRun.find("chromedriver"))
-            .usingPort(Ports.findFree(1));
-    browser = new ChromeDriver(driver.build(), options);
-  }
-
-  @AfterAll
-  static void closeBrowser() {
-    if (browser != null) {
-      browser.quit();
-    }
-  }
-
+class PageTest extends BrowserFixture {
   @Test
   void showsProgressClocksAndAMerchantWhoseNameIsMarkup() {
     String window = String.valueOf(SavedEventsFixture.window());
@@ -82,7 +39,7 @@ class PageTest {
     type("key", SavedEventsFixture.MARKUP);
     type("window", window + "\n");
 
-    awaitText("#merchant-result", "2 authorizations for 47.00");
+    awaitText("#merchant-result", "2 authorizations for 4,700");
     assertThat(text("#merchant-result"))
         .contains(SavedEventsFixture.MARKUP, "totals final", "pairs final");
     assertThat(
@@ -113,7 +70,7 @@ class PageTest {
       awaitText("#merchant-note", "is not a time");
       assertThat(text("#merchant-result")).isEmpty();
       type("window", time + "\n");
-      awaitText("#merchant-result", "2 authorizations for 47.00");
+      awaitText("#merchant-result", "2 authorizations for 4,700");
     }
     type("window", inside.getEpochSecond() + "\n");
     awaitText("#merchant-note", "looks like seconds");
@@ -314,6 +271,80 @@ class PageTest {
     }
   }
 
+  @Test
+  void aClickOutlastsTheRedrawingOfItsRow() {
+    browser.get(SharedClusters.plain().address(3));
+    awaitText("#frontier", "UTC");
+    browser.executeAsyncScript(
+        """
+        const done = arguments[0];
+        import('/page/redraw.js').then(({redraw}) => {
+          document.body.insertAdjacentHTML('afterbegin', '<div id="rows"></div>');
+          window.draw = (name) => redraw('rows', [Object.assign(document.createElement('button'),
+              {textContent: name, onclick: () => (window.clicked = name)})]);
+          draw('first');
+          done();
+        });
+        """);
+
+    new Actions(browser)
+        .clickAndHold(browser.findElement(By.cssSelector("#rows button")))
+        .perform();
+    browser.executeScript("draw('second')");
+    new Actions(browser).release().perform();
+
+    awaitText("#rows", "second");
+    assertThat(browser.executeScript("return window.clicked")).isEqualTo("first");
+  }
+
+  @Test
+  void opensKeysThatAreDotsAndSpellsOutAnOverrideOfDirection() {
+    long window = SavedEventsFixture.window();
+    browser.get(SharedClusters.plain().address(3));
+    awaitText("#missing", "none");
+
+    for (String key : List.of(".", "..")) {
+      showMerchant(key, window);
+      SharedClusters.await(() -> text("#merchant-result").startsWith(key + " from"));
+      awaitText("#merchant-result", "2 authorizations for 4,700");
+    }
+    showMerchant("shop\u202e", window);
+    awaitText("#merchant-result", "shop\u2039U+202E\u203a from");
+  }
+
+  @Test
+  @Tag("slow")
+  void drawsAllPairsOfOneAuthorizationAndGivesATypedMerchantTheNewestWindow(@TempDir Path dir) {
+    try (var cluster = start(dir, Map.of())) {
+      var node = new HttpTestClient(cluster.address(0), null);
+      long start = SavedEventsFixture.holdFreshWindow(node, "crowd");
+      ArrayNode events = HttpTestClient.JSON.createArrayNode();
+      for (int i = 0; i < 127; i++) {
+        int fromMs = i < 107 ? 100 : 601;
+        SavedEventsFixture.add(events, "crowd", "s" + i, start, fromMs, fromMs + 2);
+      }
+      SavedEventsFixture.add(events, "crowd", "a1", start, 600, 602).put("amount", 1);
+      SavedEventsFixture.save(node, events);
+      node.call("DELETE", "/v1/holds/crowd", "");
+      browser.get(node.url);
+      awaitText("#missing", "none");
+
+      showMerchant("crowd", start);
+      awaitText("#merchant-result", "pairs final");
+      awaitText("#merchant-note", "12 of 20 pairs are drawn");
+      browser.executeScript(
+          "document.querySelector('g.authorization').dispatchEvent(new Event('click'))");
+      awaitText("#merchant-note", "Only the pairs of a1: all 20.");
+      assertThat(count(".pair")).isEqualTo(20);
+
+      SharedClusters.await(
+          () -> {
+            type("key", "crowd\n");
+            return text("#merchant-note").contains("No events are filed");
+          });
+    }
+  }
+
   private static LocalCluster start(Path dir, Map<String, String> settings) {
     return LocalCluster.start(new LocalSpec(dir).nodes(3).perProcess(3).settings(settings))
         .awaitReady();
@@ -324,32 +355,15 @@ class PageTest {
     browser.get(SharedClusters.secure().address(0));
     awaitText("#trouble", "needs a token");
 
-    type("token", SharedClusters.secure().token() + "\n");
+    type("token", "wrong\n");
+    awaitText("#trouble", "does not know that token");
+    awaitText("#token-form", "Enter a token");
+
+    browser.executeScript(
+        "document.getElementById('token').value = arguments[0];"
+            + " document.getElementById('token-form').requestSubmit()",
+        SharedClusters.secure().token());
 
     awaitText("#frontier", "UTC");
-  }
-
-  private static void type(String id, String keys) {
-    browser.findElement(By.id(id)).clear();
-    browser.findElement(By.id(id)).sendKeys(keys);
-  }
-
-  private static void awaitText(String selector, String part) {
-    var shown = new AtomicReference<String>();
-    try {
-      SharedClusters.await(() -> shown.updateAndGet(before -> text(selector)).contains(part));
-    } catch (AssertionError | RuntimeException e) {
-      // After a timeout, JUnit no longer reports what this thread throws.
-      System.out.printf("FAIL: %s lacks '%s'. It shows '%s'.%n", selector, part, shown);
-      throw e;
-    }
-  }
-
-  private static String text(String selector) {
-    return browser.findElement(By.cssSelector(selector)).getText();
-  }
-
-  private static int count(String selector) {
-    return browser.findElements(By.cssSelector(selector)).size();
   }
 }

@@ -1,0 +1,72 @@
+// Gives each part of the page its turns to ask, and dims and dates the parts whose answers are old.
+import { byId, timeOfDay } from "./dom.js";
+
+const SILENCE_MS = 2000;
+const SLOW_PART_MS = 5000;
+
+const parts = [];
+let inTouch = false;
+
+// Asks whether the node is there. While it is not, the other parts are marked, and ask nothing.
+export function watchNode(periodMs, cards, refresh, report) {
+  const part = addPart(cards);
+  const lose = (error) => {
+    inTouch = false;
+    parts.forEach(markOld);
+    report(error);
+  };
+  const silence = new Error(`This node has not answered for ${SILENCE_MS / 1000} s. Every other node serves the same page.`);
+  let failed = false;
+  return repeat(periodMs, async () => {
+    try {
+      await withAlarm(refresh(), SILENCE_MS, () => failed || lose(silence));
+      [inTouch, failed] = [true, false];
+      markFresh(part);
+    } catch (error) {
+      failed = true;
+      lose(error);
+    }
+  });
+}
+
+// Each part has its own turn, so that a slow answer holds up no other.
+export function keepFresh(periodMs, cards, refresh, report) {
+  const part = addPart(cards);
+  return repeat(periodMs, async () => {
+    if (!inTouch) return;
+    try {
+      await withAlarm(refresh(), SLOW_PART_MS, () => markOld(part));
+      if (inTouch) markFresh(part);
+    } catch (error) {
+      markOld(part);
+      report(error);
+    }
+  });
+}
+
+function addPart(cards) {
+  parts.push({ cards: cards.map(byId), answeredAt: null });
+  return parts.at(-1);
+}
+
+// A hidden tab asks nothing.
+async function repeat(periodMs, turn) {
+  if (document.hidden) parts.forEach(markOld);
+  else await turn();
+  setTimeout(() => repeat(periodMs, turn), periodMs);
+}
+
+function withAlarm(answer, afterMs, alarm) {
+  const timer = setTimeout(alarm, afterMs);
+  return answer.finally(() => clearTimeout(timer));
+}
+
+function markFresh(part) {
+  part.answeredAt = Date.now() * 1000;
+  part.cards.forEach((card) => delete card.dataset.old);
+}
+
+function markOld({ cards, answeredAt }) {
+  const label = answeredAt ? `as of ${timeOfDay(answeredAt).slice(0, 8)} UTC` : "no answer yet";
+  cards.forEach((card) => (card.dataset.old = label));
+}
