@@ -167,6 +167,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [sql-parser.md](sql-parser.md) | Which library parses a view, and how is all that is outside the subset refused? |
 | [view-bounds.md](view-bounds.md) | How does a sliding window keep exact bounds, at a cost that follows its events? |
 | [a-result-for-each-event.md](a-result-for-each-event.md) | How does each payment get exact bounds over the time before it, even at a busy merchant? |
+| [raised-keys.md](raised-keys.md) | How are the keys listed that are alerting now, without slowing the alerts? |
 | [expressions.md](expressions.md) | How do ratios, means, extremes and NULL keep their bounds and grades? |
 | [views-against-flink.md](views-against-flink.md) | Which Flink SQL is a fair peer for views, and what do the two cost? |
 | [live-views.md](live-views.md) | How does a cluster keep exact windows for 20 million cards, through every fault, in a few hundred megabytes? |

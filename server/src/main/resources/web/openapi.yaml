@@ -341,6 +341,33 @@ paths:
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/ViewResult"}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/views/{view}/raised:
+    get:
+      operationId: listRaisedKeys
+      x-right: read
+      summary: The keys that have a grade in a view's newest final window, in the order of the keys.
+      description: All pages of one list are of the same window. Here `wait` is 5s by default.
+      parameters:
+        - $ref: "#/components/parameters/view"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [view, window_end, status, results, next]
+                properties:
+                  view: {type: string}
+                  window_end: {type: [integer, "null"], format: int64, description: "Null if no window has ended yet, or all keys have been cleared since."}
+                  status: {$ref: "#/components/schemas/Finality"}
+                  results: {type: array, items: {$ref: "#/components/schemas/ViewResult"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/views/{view}/alerts:
     get:
       operationId: streamAlerts

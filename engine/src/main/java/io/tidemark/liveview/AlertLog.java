@@ -53,6 +53,11 @@ final class AlertLog {
     return keeps(fromMicros) && byEnd.subMap(fromMicros, true, toMicros, true).isEmpty();
   }
 
+  /** The ends in that closed range of the windows that have alerts. */
+  synchronized List<Long> endsWithin(long fromMicros, long toMicros) {
+    return List.copyOf(byEnd.subMap(fromMicros, true, toMicros, true).keySet());
+  }
+
   /** A reader has come to that end, so it must forget no later one. */
   synchronized void keepFrom(long endMicros) {
     readerAtMicros = endMicros;

@@ -16,6 +16,7 @@ import io.tidemark.query.Query;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
+import io.tidemark.result.ViewResult;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.List;
@@ -104,7 +105,9 @@ final class ViewAnswers {
         attemptAlerts(plan, alerts.from());
       } else {
         ViewShard live = liveShard(plan);
-        if (live != null) {
+        if (live != null && query instanceof Query.Raised raised) {
+          attemptRaised(live, raised);
+        } else if (live != null) {
           attemptKey(live, (Query.KeyOfView) query);
         }
       }
@@ -163,6 +166,36 @@ final class ViewAnswers {
                                   ? AlertPosition.before(reached)
                                   : AlertPosition.behind(result),
                               claim)));
+    }
+
+    private void attemptRaised(ViewShard live, Query.Raised raised) {
+      ViewPlan plan = live.plan();
+      long end = raised.from().endMicros();
+      if (!live.covers(end) || !live.alerts().keeps(end)) {
+        decline(
+            "This owner lists the raised keys of recent windows only. Begin again with the newest.");
+      } else if (end > live.lastEndMicros()) {
+        if (!sleepUntil(live, end)) {
+          decline(live.whyBehind());
+        }
+      } else {
+        long mostKeys =
+            Math.max(1, pageBytes(plan) / ViewResult.memoryBytes(plan.outline.valueNames().size()));
+        var job =
+            live.lists.read(
+                raised.from(),
+                (int) Math.min(raised.limit(), mostKeys),
+                incompleteEnds(plan, query.partition()));
+        if (job != null) {
+          Status status = statusAt(plan, end);
+          read(
+              ViewJobs.Line.READ_KEYS,
+              live,
+              () -> requireNonNull(job.run()).map(page -> page.with(status, 0)));
+        } else if (!sleepFor(Timing.BATCH_MICROS, 0)) {
+          decline("This owner is still listing the view's raised keys.");
+        }
+      }
     }
 
     private void attemptAlerts(ViewPlan plan, AlertPosition from) {

@@ -28,6 +28,9 @@ final class ViewJobs {
     MERGE(1),
     /** Reads steps for another owner. */
     COPY(1),
+    /** Lists raised keys for a reader. */
+    LIST(1),
+
     MEASURE(1),
     READ_ALERTS(1),
     READ_KEYS(2),
@@ -83,7 +86,11 @@ final class ViewJobs {
         () -> {
           try {
             Runnable pace =
-                host.beginViewWork(line != Line.BEHIND && line != Line.MERGE && line != Line.COPY);
+                host.beginViewWork(
+                    line != Line.BEHIND
+                        && line != Line.MERGE
+                        && line != Line.COPY
+                        && line != Line.LIST);
             T value = scratch.during(job.apply(pace));
             pace.run();
             return () -> done.accept(value);

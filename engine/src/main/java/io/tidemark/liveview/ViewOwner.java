@@ -183,18 +183,19 @@ public final class ViewOwner {
     ViewOutline view = plan.outline;
     int partitions = host.layout().partitions();
     long end;
-    if (query instanceof Query.KeyOfView one) {
-      String fault = view.whyNoKeys();
-      if (fault != null) {
-        return new Answer.Invalid(fault);
-      } else if (!view.fits(one.key())
-          || view.partitionOf(one.key(), partitions) != one.partition()) {
+    String fault = query instanceof Query.Alerts ? null : view.whyNoKeys();
+    if (fault != null) {
+      return new Answer.Invalid(fault);
+    } else if (query instanceof Query.KeyOfView one) {
+      if (!view.fits(one.key()) || view.partitionOf(one.key(), partitions) != one.partition()) {
         return new Answer.Invalid(
             "That is no key of the view in partition " + one.partition() + ".");
       }
       end = one.endMicros() == Query.KeyOfView.NEWEST ? view.firstEndMicros() : one.endMicros();
     } else if (Arrays.binarySearch(view.partitions(partitions), query.partition()) < 0) {
       return new Answer.Invalid("The view has no keys in partition " + query.partition() + ".");
+    } else if (query instanceof Query.Raised raised) {
+      end = raised.from().endMicros();
     } else {
       end =
           Math.max(view.firstEndMicros(), view.endFrom(((Query.Alerts) query).from().endMicros()));

@@ -109,7 +109,11 @@ final class ViewPlan {
       return nextEndMicros(from) == Micros.NEVER
           && (cleared == null || from > ended.closingMicros());
     }
-    return !hasWindows() || ((Query.KeyOfView) query).endMicros() > lastEndMicros;
+    long endMicros =
+        query instanceof Query.Raised raised
+            ? raised.from().endMicros()
+            : ((Query.KeyOfView) query).endMicros();
+    return !hasWindows() || endMicros > lastEndMicros;
   }
 
   /** No event from this time on is needed. */

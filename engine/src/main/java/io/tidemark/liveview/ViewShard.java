@@ -30,6 +30,7 @@ final class ViewShard {
 
   final int partition;
   final Overtaking overtaking;
+  final RaisedLists lists;
 
   /** If not null, it has only this key, and no alerts. */
   final @Nullable ViewKey onlyKey;
@@ -91,6 +92,7 @@ final class ViewShard {
         new Stepper(
             context, plan, storedBeforeMicros, onlyKey == null ? firstEndMicros : Micros.NEVER);
     stepper.store.publish(feed.positionsUpTo(plan.stepOf(storedBeforeMicros)));
+    lists = new RaisedLists(context, this, stepper.scratch);
     holding = context.memory.open();
     backlog = context.backlog.new Part();
     upkeep = new Alarm(context.host.loop(), this::doUpkeep);
@@ -355,6 +357,7 @@ final class ViewShard {
   void close() {
     isClosed = true;
     upkeep.cancel();
+    lists.clear();
     holding.close();
     backlog.close();
     if (!isStepping) {

@@ -132,6 +132,7 @@ final class LiveQueries implements FuzzTarget {
             new Query.KeyOfView(0, view.id(), key, Query.KeyOfView.NEWEST),
             new Query.KeyOfView(0, view.id(), key, view.firstEndMicros()),
             new Query.Alerts(0, view.id(), new AlertPosition(view.firstEndMicros(), key)),
+            new Query.Raised(0, view.id(), new AlertPosition(view.firstEndMicros(), key), 10),
             new Query.FreshKeys(
                 0, List.of(new FreshKey(view.id(), key, Event.signal("in-hand", SeedSamples.KEY)))),
             new Query.Locate(0)));

@@ -334,6 +334,14 @@ public sealed interface Query {
    */
   record Alerts(int partition, long view, AlertPosition from) implements OfView {}
 
+  /**
+   * The keys that have a grade in the window with that place's end, from that place on. Answered by
+   * {@link Answer.ViewResults} once the window is final. It may have fewer than {@code limit}.
+   */
+  record Raised(int partition, long view, AlertPosition from, int limit) implements OfView {
+    public static final int MAX_KEYS = 10_000;
+  }
+
   /** Keys of any views in their open windows. Answered at once by {@link Answer.FreshResults}. */
   record FreshKeys(int partition, List<FreshKey> keys) implements Query {
     public static final int MAX_KEYS = 1_024;

@@ -44,6 +44,7 @@ public final class QueryCodec {
   private static final int KEY_OF_VIEW = 30;
   private static final int ALERTS = 31;
   private static final int FRESH_KEYS = 32;
+  private static final int RAISED = 33;
 
   private QueryCodec() {}
 
@@ -90,6 +91,8 @@ public final class QueryCodec {
       out.int8(KEY_OF_VIEW).int64(one.view()).bytes(one.key().bytes()).int64(one.endMicros());
     } else if (query instanceof Query.Alerts alerts) {
       alerts.from().writeTo(out.int8(ALERTS).int64(alerts.view()));
+    } else if (query instanceof Query.Raised raised) {
+      raised.from().writeTo(out.int8(RAISED).int64(raised.view())).varint(raised.limit());
     } else if (query instanceof Query.FreshKeys fresh) {
       out.int8(FRESH_KEYS).list(fresh.keys(), (to, key) -> key.writeTo(to));
     } else if (query instanceof Query.Locate) {
@@ -141,6 +144,7 @@ public final class QueryCodec {
       case KEY_OF_VIEW ->
           new Query.KeyOfView(partition, in.int64(), ViewKey.parse(in.bytes()), Micros.read(in));
       case ALERTS -> new Query.Alerts(partition, in.int64(), AlertPosition.read(in));
+      case RAISED -> new Query.Raised(partition, in.int64(), AlertPosition.read(in), in.natural());
       case FRESH_KEYS -> new Query.FreshKeys(partition, in.list(FreshKey::read));
       case LOCATE -> new Query.Locate(partition);
       case BUSIEST -> new Query.Busiest(partition, in.natural());

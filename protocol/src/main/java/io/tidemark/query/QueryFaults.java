@@ -62,6 +62,9 @@ final class QueryFaults {
       return windowEnd(one.endMicros());
     } else if (query instanceof Query.Alerts alerts) {
       return windowEnd(alerts.from().endMicros());
+    } else if (query instanceof Query.Raised raised) {
+      return first(
+          windowEnd(raised.from().endMicros()), limit(raised.limit(), Query.Raised.MAX_KEYS));
     } else if (query instanceof Query.FreshKeys fresh) {
       return fresh(fresh.keys(), layout);
     } else if (query instanceof Query.Digest || query instanceof Query.Locate) {

@@ -120,9 +120,14 @@ public record ViewResult(
     return new ViewResult(key, endMicros, other, grade, values, origin, event);
   }
 
+  /** About what one with so many values takes on the heap, beside its key. */
+  public static int memoryBytes(int values) {
+    return 128 + 200 * values;
+  }
+
   /** About what it takes on the heap. */
   public int memoryBytes() {
-    int bytes = 128 + key.bytes().length + 200 * values.size();
+    int bytes = memoryBytes(values.size()) + key.bytes().length;
     if (event != null) {
       bytes += 256 + 2 * key.bytes().length;
       for (String text : event.texts().values()) {

@@ -68,6 +68,7 @@ class CodecsTest {
           new Query.Events(7, "m42", WINDOW, 10),
           new Query.Events(7, "m42", WINDOW, 10, "cursor"),
           new Query.Digest(8, WINDOW, WINDOW + 1),
+          new Query.Raised(2, 7, new AlertPosition(WINDOW, ViewKey.of(List.of("k"))), 10),
           new Query.Vanished(3, WINDOW, WINDOW + 1, KeyFilter.ALL, "m1"),
           new Query.Busiest(300, 20, WINDOW),
           new Query.Busiest(300, 20));

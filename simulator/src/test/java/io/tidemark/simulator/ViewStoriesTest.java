@@ -199,6 +199,34 @@ class ViewStoriesTest {
     nodes = story.nodes;
   }
 
+  /** Every second has alerts, so the lists are made anew from each other. */
+  @Test
+  void raisedKeysAreListedInPagesFromOneSweepAndTheAlertsSince() {
+    world.machine(0).setMemoryBudget(256 << 10);
+    restart(0);
+    story.awaitWhole();
+    ViewOutline view = create("listed", 10, DEVICE, KEY, 3);
+    long listed = 0;
+    for (int round = 0; round < 12; round++) {
+      send(7, 100, 200);
+      long end = view.endFrom(world.nowMicros() - 3 * SECOND);
+      for (int partition : view.partitions(world.layout().partitions())) {
+        for (AlertPosition from = AlertPosition.before(end); from.endMicros() == end; ) {
+          var page =
+              (Answer.ViewResults) story.ask(0, new Query.Raised(partition, view.id(), from, 7));
+          listed += page.results().size();
+          from = page.next();
+        }
+      }
+    }
+
+    assertThat(listed).isGreaterThan(1_000);
+    end(List.of(), listed - 1);
+    run("DROP VIEW listed");
+    world.runFor(40 * SECOND);
+    assertThat(world.machines()).allMatch(machine -> scratchOf(machine).isEmpty());
+  }
+
   private static ModelView plain(int limit) {
     var where = new ModelView.Filter("amount >= " + limit, event -> event.amount() >= limit);
     return new ModelView(

@@ -16,11 +16,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "views",
     description =
-        "Lists a cluster's views, reads one of their keys, follows their alerts, or posts those to a webhook.",
+        "Lists a cluster's views, reads one of their keys, lists the raised ones, follows their alerts, or posts those to a webhook.",
     subcommands = {
       ViewsCommand.ListAll.class,
       ViewsCommand.Get.class,
       ViewsCommand.Alerts.class,
+      RaisedCommand.class,
       WebhookCommand.class
     },
     footer = {

@@ -199,6 +199,7 @@ class ViewReadersTest {
 
       sql(sql.formatted("renamed"));
       assertThat(client.fresh(keys).join().get(0).result().named()).containsOnlyKeys("renamed");
+      assertThat(run("raised", "scored")).isEqualTo(new Run(0, "", "No key is raised.\n"));
       sql("DROP VIEW scored");
       assertThatThrownBy(() -> client.fresh(keys).join())
           .hasMessageContaining("replaced or dropped");

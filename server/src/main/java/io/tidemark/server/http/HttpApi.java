@@ -32,6 +32,7 @@ import io.tidemark.server.http.operate.TimeToFinal;
 import io.tidemark.server.http.operate.WebFiles;
 import io.tidemark.server.http.read.FreshCalls;
 import io.tidemark.server.http.read.PairsHash;
+import io.tidemark.server.http.read.RaisedCalls;
 import io.tidemark.server.http.read.ReadCalls;
 import io.tidemark.server.http.read.ResultEventStream;
 import io.tidemark.server.http.read.TotalsCall;
@@ -151,6 +152,8 @@ public final class HttpApi {
             views::result),
         HttpRoute.of("POST /v1/views/read", READ, fresh::several),
         HttpRoute.of("GET /v1/views/{view}/alerts?from&to", READ, views::alerts),
+        HttpRoute.of(
+            "GET /v1/views/{view}/raised?cursor&limit&wait", READ, new RaisedCalls(engine)::list),
         HttpRoute.of("GET /v1/history", READ, history::summary),
         HttpRoute.of("GET /v1/history/{series}", READ, history::extent),
         HttpRoute.of("GET /v1/history/{series}/boundary?reach&frontier", READ, history::boundary),

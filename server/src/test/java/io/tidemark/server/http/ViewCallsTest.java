@@ -109,6 +109,53 @@ class ViewCallsTest {
   }
 
   @Test
+  void theRaisedKeysComeInPagesFromAnyNodeAndOutliveANewVersionsStart() {
+    String sql =
+        """
+    CREATE OR REPLACE VIEW listed AS SELECT id, COUNT(*) AS %s
+    FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' %s, INTERVAL '1' DAY))
+    WHERE key = 'listed' GROUP BY id, window_start, window_end HAVING SUM(amount) > 1""";
+    String path = "/v1/views/listed/raised?wait=60s&limit=2";
+    SavedEventsFixture.runSql(node, sql.formatted("n", "SECOND"));
+    assertThat(description.checked("listRaisedKeys", node.get(path).json()).get("results"))
+        .isEmpty();
+    long start = SavedEventsFixture.holdFreshWindow(node, "listed");
+    ArrayNode events = HttpTestClient.JSON.createArrayNode();
+    for (int n = 0; n < 7; n++) {
+      SavedEventsFixture.add(events, "listed", "a" + n, start, 100, 104).put("amount", n);
+    }
+    SavedEventsFixture.save(node, events);
+    node.call("DELETE", "/v1/holds/listed", "");
+    SharedClusters.await(() -> !node.get(path).json().path("results").isEmpty());
+    // Until the new version's first window has ended, the old one's keys stay raised.
+    SavedEventsFixture.runSql(node, sql.formatted("m", "DAY"));
+
+    List<String> keys = new ArrayList<>();
+    for (String cursor = ""; cursor != null; ) {
+      JsonNode page =
+          description.checked(
+              "listRaisedKeys",
+              (keys.size() % 4 == 0 ? node : other).get(path + "&cursor=" + cursor).json());
+      page.get("results")
+          .forEach(
+              one ->
+                  keys.add(
+                      one.at("/key/0").asText()
+                          + " "
+                          + one.get("grade").asText()
+                          + " "
+                          + one.at("/values/n/value")));
+      cursor = page.get("next").textValue();
+    }
+    assertThat(keys)
+        .containsExactly(
+            "a2 certain 1", "a3 certain 1", "a4 certain 1", "a5 certain 1", "a6 certain 1");
+    assertThat(node.get(path + "&cursor=1-").problem()).isEqualTo("400 malformed");
+    SavedEventsFixture.runSql(node, "DROP VIEW listed");
+    assertThat(node.get(path).problem()).isEqualTo("404 not-found");
+  }
+
+  @Test
   void aViewWithoutGroupByNamesEachEventAndClearsNone() {
     SavedEventsFixture.runSql(
         node,

@@ -119,7 +119,9 @@ public final class ViewChecker {
   void heard(int owner, Query.OfView query, long askedAtMicros, Answer answer) {
     long now = world.nowMicros();
     String what = "%s from node %d at %d us".formatted(query, owner, now - World.EPOCH_MICROS);
-    if (answer instanceof Answer.Invalid) {
+    if (query instanceof Query.Raised raised && answer instanceof Answer.ViewResults found) {
+      checks.add(() -> judgeRaised(raised, found, now, what));
+    } else if (answer instanceof Answer.Invalid) {
       Promise.RIGHT_ANSWERS.require(
           !isOwed(query) && answer.equals(AlertSubscription.OVER), "%s: %s", what, answer);
     } else if (answer instanceof Answer.Removed) {
@@ -171,7 +173,44 @@ public final class ViewChecker {
       return outlineOf(query.view()).nextEndMicros(alerts.from().endMicros(), schema)
           != Micros.NEVER;
     }
-    return ended.hasWindows() && ((Query.KeyOfView) query).endMicros() <= ended.lastEndMicros();
+    long end =
+        query instanceof Query.Raised raised
+            ? raised.from().endMicros()
+            : ((Query.KeyOfView) query).endMicros();
+    return ended.hasWindows() && end <= ended.lastEndMicros();
+  }
+
+  /** A page has every raised key of its partition, from where it was asked up to where it ends. */
+  private void judgeRaised(
+      Query.Raised query, Answer.ViewResults page, long heardAtMicros, String what) {
+    ViewTruth truth = requireNonNull(truths.get(query.view()));
+    long end = query.from().endMicros();
+    Promise.RIGHT_ANSWERS.require(
+        page.next().compareTo(query.from()) > 0 && page.results().size() <= query.limit(),
+        "%s: got %s",
+        what,
+        page);
+    if (!page.isFinal()) {
+      Promise.INCOMPLETE_ONLY_WHERE_LOST.require(
+          mayTouch(truth.first(), truth.first().startOf(end), end)
+              || losses.mayLackStatementAt(end),
+          "%s is %s",
+          what,
+          page.status());
+      return;
+    }
+    Promise.NOT_EARLY.require(
+        replication.closedAt(end) <= heardAtMicros, "%s was final too soon", what);
+    List<ViewResult> expected =
+        truth
+            .raisedAt(end)
+            .filter(one -> partitionOf(query.view(), one.key()) == query.partition())
+            .filter(
+                one ->
+                    query.from().compareTo(AlertPosition.behind(one)) < 0
+                        && AlertPosition.behind(one).compareTo(page.next()) <= 0)
+            .toList();
+    require(Promise.RIGHT_ANSWERS, page.results(), expected, what);
   }
 
   /**

@@ -142,6 +142,12 @@ final class ViewTruth {
         .with(origin(version.number(), false));
   }
 
+  Stream<ViewResult> raisedAt(long end) {
+    return events.keySet().stream()
+        .map(key -> result(key, end))
+        .filter(one -> one.grade() != AlertGrade.NONE);
+  }
+
   void clearAt(long end, LastWindow last, int version) {
     cleared.put(end, last);
     closingVersions.put(end, version);

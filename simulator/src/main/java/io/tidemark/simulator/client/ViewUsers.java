@@ -206,6 +206,17 @@ public final class ViewUsers {
                 world.nowMicros()
                     + Micros.SECOND
                     - draws.roughly(Micros.MILLI * 300, 30 * Micros.SECOND)));
+    if (view.perEvent() == null && freshDraws.oneIn(2)) {
+      int[] partitions = view.partitions(world.layout().partitions());
+      listRaised(
+          view,
+          nodes.reads(freshDraws.pick(world.layout().members()), false),
+          new Query.Raised(
+              partitions[freshDraws.below(partitions.length)],
+              view.id(),
+              AlertPosition.before(end),
+              freshDraws.pick(3, 20, 1_000)));
+    }
     if (values.isPresent() && view.perEvent() == null) {
       ViewKey key = ViewKey.of(values.get());
       Query query =
@@ -216,6 +227,24 @@ public final class ViewUsers {
               draws.oneIn(4) ? Query.KeyOfView.NEWEST : end);
       anyReads().ask(query, draws.pick(0, 2) * Micros.SECOND, answer -> {});
     }
+  }
+
+  /** It pages through that window, and often goes on with the next, as a poller would. */
+  private void listRaised(ViewOutline view, HedgedReads reads, Query.Raised query) {
+    reads.ask(
+        query,
+        2 * Micros.SECOND,
+        answer -> {
+          if (answer instanceof Answer.ViewResults page
+              && (page.next().after() != null || !freshDraws.oneIn(4))) {
+            AlertPosition next =
+                new AlertPosition(view.endFrom(page.next().endMicros()), page.next().after());
+            listRaised(
+                view,
+                reads,
+                new Query.Raised(query.partition(), query.view(), next, query.limit()));
+          }
+        });
   }
 
   /** Reads all views for one event, as a scorer does. */

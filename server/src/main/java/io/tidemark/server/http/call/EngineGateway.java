@@ -29,6 +29,7 @@ import io.tidemark.recovery.identity.FoundOutcome;
 import io.tidemark.recovery.identity.NamedStore;
 import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.result.ResultBlock;
+import io.tidemark.result.ViewResult;
 import io.tidemark.server.limits.Resource;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
@@ -321,6 +322,8 @@ public final class EngineGateway implements EventIntake {
       return list.events().stream().mapToLong(event -> 512 + event.fieldsMemoryBytes()).sum();
     } else if (answer instanceof Answer.Page page) {
       return page.block().memoryBytes();
+    } else if (answer instanceof Answer.ViewResults page) {
+      return page.results().stream().mapToLong(ViewResult::memoryBytes).sum();
     }
     return answer instanceof Answer.Blocks blocks ? ResultBlock.bytesOf(blocks.blocks()) : 0;
   }
