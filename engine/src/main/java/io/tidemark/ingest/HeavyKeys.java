@@ -1,6 +1,5 @@
 package io.tidemark.ingest;
 
-import io.tidemark.event.Event;
 import io.tidemark.event.EventCursor;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -19,8 +18,7 @@ final class HeavyKeys {
   private static final double LEAST_SHARE = 1.0 / 6;
 
   private final long[] hashes = new long[PLACES];
-  private final byte[][] keys = new byte[PLACES][Event.MAX_KEY_BYTES];
-  private final int[] keyLengths = new int[PLACES];
+  private final byte[][] keys = new byte[PLACES][0];
   private final double[] weights = new double[PLACES];
   private final double[] ownWeights = new double[PLACES];
 
@@ -32,8 +30,9 @@ final class HeavyKeys {
         place = weights[other] < weights[place] ? other : place;
       }
       hashes[place] = hash;
-      keyLengths[place] = event.keyLength();
-      System.arraycopy(event.array(), event.keyOffset(), keys[place], 0, event.keyLength());
+      keys[place] =
+          Arrays.copyOfRange(
+              event.array(), event.keyOffset(), event.keyOffset() + event.keyLength());
       ownWeights[place] = 0;
     }
     weights[place] += weight;
@@ -71,6 +70,6 @@ final class HeavyKeys {
 
   /** The key of a hash that {@link #heavy} has just given. */
   String key(long hash) {
-    return new String(keys[placeOf(hash)], 0, keyLengths[placeOf(hash)], StandardCharsets.UTF_8);
+    return new String(keys[placeOf(hash)], StandardCharsets.UTF_8);
   }
 }

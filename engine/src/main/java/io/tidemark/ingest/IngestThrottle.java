@@ -8,45 +8,49 @@ import io.tidemark.time.Micros;
 
 /**
  * Finds the rate at which a lane can take events in, all or those of one partition. There is no
- * limit until its events wait for too long somewhere. From then on the limit steers that wait
- * towards {@link Timing#QUEUE_MICROS}, at which the cluster is never idle and finals are quick.
+ * limit until its events wait for longer than {@link Timing#QUEUE_MICROS} somewhere. From then on
+ * the limit steers that wait towards this target, at which the cluster is never idle and finals are
+ * still quick.
  *
- * <p>News of a wait comes late, but it says which of the events that were taken have been worked
- * through. So the throttle knows how fast they drain, and how many are still on their way. It keeps
- * those to a window, as TCP does. See journal/steering-by-a-window.md.
+ * <p>The best guess at what the cluster can take is what the node has taken lately. The limit is
+ * below that while the wait is too long, and above it while it is too short, both in proportion.
+ * News of a queue comes late, so a door that is only open or shut would let in a flood and then
+ * starve. See journal/steering-by-the-wait.md.
  */
 final class IngestThrottle {
   /** What "lately" means. */
   private static final long MEMORY_MICROS = 2 * Timing.REFRESH_MICROS;
 
-  private static final long DRAIN_MEMORY_MICROS = MEMORY_MICROS * 4 / 5;
+  private static final long CALM_MEMORY_MICROS = MEMORY_MICROS / 3;
 
-  /** While nothing waits, more could drain, and the limit must find that soon. */
-  private static final long CALM_DRAIN_MEMORY_MICROS = MEMORY_MICROS / 3;
-
-  /** A wait that jumps makes it look as if nothing drained. This share of the usual rate does. */
-  private static final double LEAST_DRAIN = 0.6;
-
-  /** From when an event is taken until news of its wait has come back, without that wait. */
-  private static final long UNHEARD_MICROS = Timing.ROUND_TRIP_MICROS + Timing.HEARTBEAT_MICROS;
+  /** A deep cut or a lull says little of capacity, so it counts as this share of the usual rate. */
+  private static final double LEAST_LEARNT = 0.75;
 
   /**
-   * The limit aims to fill the window, or to get back within it, in this time. A shorter one would
-   * refuse much for each brief wait, and swing.
+   * The limit aims to bring the wait to its target in this time. It would swing if that were not
+   * well above the time in which an event reaches its owners, and news of them comes back.
    */
-  private static final long CORRECTION_MICROS = 3 * Timing.ROUND_TRIP_MICROS;
+  private static final long CORRECTION_MICROS = 4 * Timing.ROUND_TRIP_MICROS;
+
+  /** From when an event is taken until news of its wait has come back, about. */
+  private static final long UNHEARD_MICROS = Timing.ROUND_TRIP_MICROS;
 
   /**
-   * While nothing waits, the window has room for so many batches more. That shrinks as the wait
-   * grows. It means most to the lanes that take least, so none is starved by the others.
+   * In a steep rise the usual rate is far below capacity, and the present one above it. The first
+   * guess is this share of the present rate, but at most so many times the usual.
    */
-  private static final int SPARE_BATCHES = 2;
+  private static final double FIRST_GUESS = 0.7;
 
-  /** Intake that is so many times what it was some seconds ago explains a queue. */
+  private static final double MOST_FIRST_GUESS = 1.3;
+
+  /** The least share of the usual rate that is taken, until the wait is two seconds. */
+  private static final double LEAST_SHARE = 0.25;
+
+  /** While nothing waits, the limit's lead over the usual rate doubles in this time. */
+  private static final long DOUBLING_MICROS = 3 * Timing.REFRESH_MICROS;
+
+  /** Intake that is so many times the usual explains a queue. */
   private static final double SURGE = 1.5;
-
-  /** In a surge, a limit starts at this wait. */
-  private static final long SURGE_WAIT_MICROS = Timing.QUEUE_MICROS * 3 / 4;
 
   /** Less than so many times the floor is no surge, however little there was before. */
   private static final double LEAST_SURGE = 8;
@@ -71,7 +75,6 @@ final class IngestThrottle {
 
   private final Loop loop;
   private final double floor;
-  private final IntakeHistory taken;
   private final Allowance allowance = new Allowance();
 
   /** In bytes per microsecond, as are the floor and the other rates. */
@@ -79,12 +82,6 @@ final class IngestThrottle {
 
   private double usual;
   private double recent;
-  private double beforeSurge;
-  private double drain;
-
-  /** How much of all that was taken has been worked through, as far as is known. */
-  private double workedBytes;
-
   private long admittedBytes;
   private long batchBytes;
 
@@ -100,7 +97,6 @@ final class IngestThrottle {
   IngestThrottle(Loop loop, double floor) {
     this.loop = loop;
     this.floor = floor;
-    taken = new IntakeHistory(loop.nowMicros());
     steeredAtMicros = shortAtMicros = loop.nowMicros();
   }
 
@@ -159,68 +155,64 @@ final class IngestThrottle {
   void steer(long heardMicros, Onset onset) {
     long now = loop.nowMicros();
     long elapsed = now - steeredAtMicros;
+    learn(
+        elapsed,
+        now - queuedAtMicros,
+        heardMicros > 2 * Timing.QUEUE_MICROS && heardMicros >= earlierMicros);
     steeredAtMicros = now;
-    learn(elapsed, heardMicros);
 
     earlierMicros += (heardMicros - earlierMicros) * elapsed / (elapsed + UNHEARD_MICROS);
     boolean isSurge = isSurge();
     // News is old when it comes, so a wait that grows with the load counts as what it is by now.
-    long waitMicros = heardMicros + (isSurge ? Math.max(0, heardMicros - earlierMicros) : 0);
+    long waitMicros =
+        heardMicros + (isSurge || isLimiting() ? Math.max(0, heardMicros - earlierMicros) : 0);
     shortAtMicros = waitMicros >= BORNE_MICROS ? shortAtMicros : now;
+    queuedAtMicros = waitMicros >= Timing.QUEUE_MICROS / 2 ? now : queuedAtMicros;
     congestedAtMicros = waitMicros > Timing.QUEUE_MICROS ? now : congestedAtMicros;
+    long calmMicros = now - queuedAtMicros;
     if (limit == UNLIMITED) {
       boolean lasts = now - shortAtMicros > PATIENCE_MICROS && heardMicros >= earlierMicros;
-      if (waitMicros > SURGE_WAIT_MICROS
+      if (waitMicros > Timing.QUEUE_MICROS
           && usual > floor
           && (lasts || onset == Onset.AT_ONCE || (onset == Onset.IN_A_SURGE && isSurge))) {
-        limit = limitFor(heardMicros);
-        congestedAtMicros = now;
-        allowance.reset(Allowance.mostBytes(limit), now);
+        limit = limitFor(waitMicros, calmMicros);
+        // The news is old. What a steep rise has let in since is still to join the queue.
+        double debt =
+            Math.min(Math.max(0, recent - usual) * UNHEARD_MICROS, limit * Timing.REFRESH_MICROS);
+        allowance.reset(Allowance.mostBytes(limit) - debt, now);
+        usual = Math.max(usual, Math.min(FIRST_GUESS * recent, MOST_FIRST_GUESS * usual));
       }
     } else if (now - Math.max(congestedAtMicros, refusedAtMicros) > MEMORY_MICROS) {
       limit = UNLIMITED;
     } else {
-      limit = limitFor(heardMicros);
+      limit = limitFor(waitMicros, calmMicros);
     }
   }
 
-  /** Large batches come seldom, so a rise in those shows only over a whole second. */
   private boolean isSurge() {
-    double lastSecondBytes = taken.totalBytes() - taken.totalBytesBefore(Timing.REFRESH_MICROS);
-    double excessBytes =
-        Math.max(
-            (recent - beforeSurge) * Timing.QUEUE_MICROS,
-            lastSecondBytes - SURGE * beforeSurge * Timing.REFRESH_MICROS);
-    return recent > Math.max(SURGE * beforeSurge, LEAST_SURGE * floor)
-        && excessBytes > LEAST_SURGE_BATCHES * batchBytes;
+    return recent > Math.max(SURGE * usual, LEAST_SURGE * floor)
+        && (recent - usual) * Timing.QUEUE_MICROS > LEAST_SURGE_BATCHES * batchBytes;
   }
 
-  private void learn(long elapsedMicros, long heardMicros) {
-    taken.add(admittedBytes, steeredAtMicros);
-    usual = mean(usual, admittedBytes, elapsedMicros, MEMORY_MICROS);
-    recent = mean(recent, admittedBytes, elapsedMicros, Timing.QUEUE_MICROS);
-    beforeSurge = mean(beforeSurge, admittedBytes, elapsedMicros, 2 * MEMORY_MICROS);
+  private void learn(long elapsedMicros, long calmMicros, boolean isGrowing) {
+    double bytes = admittedBytes;
+    long memoryMicros = MEMORY_MICROS;
+    if (limit != UNLIMITED) {
+      // A queue that grows all the same shows that even less drains.
+      double least = isGrowing ? 0 : LEAST_LEARNT;
+      bytes = Math.max(bytes, least * usual * Math.min(elapsedMicros, MEMORY_MICROS));
+      // News of a queue would have come by now, so the cluster bears what was taken.
+      memoryMicros = calmMicros > Timing.ROUND_TRIP_MICROS ? CALM_MEMORY_MICROS : MEMORY_MICROS;
+    }
+    usual += (bytes - usual * elapsedMicros) / (elapsedMicros + memoryMicros);
+    recent += (admittedBytes - recent * elapsedMicros) / (elapsedMicros + Timing.QUEUE_MICROS);
     admittedBytes = 0;
-
-    double beforeBytes = workedBytes;
-    workedBytes = taken.totalBytesBefore(UNHEARD_MICROS + heardMicros);
-    queuedAtMicros = heardMicros > 0 ? steeredAtMicros : queuedAtMicros;
-    boolean isCalm = steeredAtMicros - queuedAtMicros > UNHEARD_MICROS;
-    long memoryMicros = isLimiting() && isCalm ? CALM_DRAIN_MEMORY_MICROS : DRAIN_MEMORY_MICROS;
-    drain = mean(drain, workedBytes - beforeBytes, elapsedMicros, memoryMicros);
-    drain = Math.max(drain, LEAST_DRAIN * usual);
   }
 
-  private static double mean(double rate, double bytes, long elapsedMicros, long memoryMicros) {
-    return rate + (bytes - rate * elapsedMicros) / (elapsedMicros + memoryMicros);
-  }
-
-  private double limitFor(long heardMicros) {
-    double rate = Math.max(floor, drain);
-    double calm = Math.max(0, 1 - (double) heardMicros / BORNE_MICROS);
-    double windowBytes =
-        rate * (UNHEARD_MICROS + Timing.QUEUE_MICROS) + calm * SPARE_BATCHES * batchBytes;
-    double unworkedBytes = taken.totalBytes() - workedBytes;
-    return Math.max(floor, rate + (windowBytes - unworkedBytes) / CORRECTION_MICROS);
+  private double limitFor(long waitMicros, long calmMicros) {
+    double share = 1 + (double) (Timing.QUEUE_MICROS - waitMicros) / CORRECTION_MICROS;
+    double least = waitMicros < 2 * Timing.REFRESH_MICROS ? LEAST_SHARE : 0;
+    double probe = 1 + Math.pow((double) calmMicros / DOUBLING_MICROS, 2);
+    return Math.max(floor, Math.max(floor, usual) * Math.max(least, share) * probe);
   }
 }

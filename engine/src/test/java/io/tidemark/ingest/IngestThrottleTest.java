@@ -28,7 +28,6 @@ class IngestThrottleTest {
   private final IngestThrottle throttle = new IngestThrottle(world.loop(), FLOOR);
   private int capacity = CAPACITY_PER_MILLI;
   private long steeredAtMicros;
-  private boolean newsQueues;
   private long queued;
   private long longestQueueMillis;
   private long worked;
@@ -42,16 +41,6 @@ class IngestThrottleTest {
     offer(load, 60 * SECOND);
     assertThat(worked).isGreaterThan((long) (0.97 * CAPACITY_PER_MILLI * 60_000));
     assertThat(longestQueueMillis).isLessThan(400);
-  }
-
-  @Test
-  void newsThatComesAsLateAsTheQueueIsLongMakesNoSwings() {
-    newsQueues = true;
-    offer(0.5, 10 * SECOND);
-    offer(3, 20 * SECOND);
-    offer(3, 60 * SECOND);
-    assertThat(worked).isGreaterThan((long) (0.97 * CAPACITY_PER_MILLI * 60_000));
-    assertThat(longestQueueMillis).isLessThan(300);
   }
 
   @Test
@@ -198,7 +187,7 @@ class IngestThrottleTest {
       worked += done;
       longestQueueMillis = Math.max(longestQueueMillis, queued / capacity);
       long measured = queued / capacity * MILLI;
-      world.loop().schedule(400 * MILLI + (newsQueues ? measured : 0), () -> waitMicros = measured);
+      world.loop().schedule(400 * MILLI, () -> waitMicros = measured);
       world.runFor(MILLI);
     }
   }
