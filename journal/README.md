@@ -89,6 +89,7 @@ The work was done by language models. Where a file says "a tester", "a reader", 
 | [segments.md](segments.md) | How did archives become immutable files, and where do pages wait until their window is final? |
 | [overload.md](overload.md) | What happens when more is sent than the cluster can take? |
 | [steering-by-age.md](steering-by-age.md) | How does back-pressure see every link, and refuse only the keys that cause a lag? |
+| [steering-by-a-window.md](steering-by-a-window.md) | Why did floods seem to collapse, and why is intake not yet steered by a window? |
 | [steering-by-the-wait.md](steering-by-the-wait.md) | How do finals stay quick under overload, and why did 400 machines collapse? |
 | [threads-in-a-partition.md](threads-in-a-partition.md) | How does one key use all of a machine's cores? |
 | [the-nodes-loop.md](the-nodes-loop.md) | What fills a node's one loop, and how does it give work away? |

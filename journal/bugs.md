@@ -398,7 +398,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [finals-of-one-window-exhaust-heap](bugs/finals-of-one-window-exhaust-heap.md): The finals of one window could run a partition's owners out of memory
 - [first-heap-is-touched-but-for-survivors](bugs/first-heap-is-touched-but-for-survivors.md): The first heap was touched, except where the collector copies to
 - [flood-costs-lane](bugs/flood-costs-lane.md): One token's flood of costly queries gets another's events refused for a moment
-- [flood-saves-less-than-capacity](bugs/flood-saves-less-than-capacity.md): A flood saves less than the capacity, and `bench` is slow to check it
+- [flood-saves-less-than-capacity](bugs/flood-saves-less-than-capacity.md): A flood misses its bars
 - [flood-seed-8663100](bugs/flood-seed-8663100.md): After a flood, a node took 31.6 s to recover
 - [forced-closed-lane-ends-all-finals](bugs/forced-closed-lane-ends-all-finals.md): After `--accept-loss` had forced a closed lane, no new window became final
 - [forced-closed-lane-looks-rolled-back](bugs/forced-closed-lane-looks-rolled-back.md): A removed node's lane was stopped as having gone back, just after it had been forced

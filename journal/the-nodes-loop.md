@@ -31,6 +31,12 @@ It comes back after 10 s with under half of that traffic. Frames are still check
 Netty runs a call on the thread that had the channel when it was made. So `PeerSocket` holds calls back during a move. It also keeps its own mark of having closed,
 since another thread closes later than it is asked to, and may see the end before the loop has had the last bytes.
 
+## Measured
+
+Six nodes with TLS and `--wan` on 32 cores were offered 5 million events a second, and saved 3.0 million. Other tenants took two cores on average. Every answer was right.
+The socket threads took 1.25 cores, and the loops 2.97, the busiest 0.64. So **about 30% of that work had left the loops.**
+The control without socket threads ran out of time in its check, and gave no figures. So a gain in throughput or in waits is not shown, and it has not run on separate machines.
+
 ## What is left
 
 - Gateways' and clients' connections stay on the loop. Theirs are small messages, for which a hand-over costs about as much as the system call.

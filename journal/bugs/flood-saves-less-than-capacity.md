@@ -1,15 +1,15 @@
-# A flood saves less than the capacity, and `bench` is slow to check it
+# A flood misses its bars
 
-**Open.** It may be a regression from [steering by age](../steering-by-age.md), which has the figures.
+**Open.** No answer was wrong.
 
-**How it shows.** `bench/overload.py flood --capacity 3000000` on 18 nodes. The code before saved 84% of the capacity, and its slowest window took 3 s. Now 0.7 to 1.3 million a second were answered, and in two runs the generator got no finals for some 15 s.
-No run ended within its limit of 150 to 210 s, so **no answer of a flood of this size has been checked** since that change. Smaller floods were right.
+**How it showed.** `bench/overload.py flood --capacity 3000000` on 18 nodes answered 0.7 to 1.3 million a second, and its check took minutes.
 
-**Nodes or generator.** A third run asked all nodes for `tidemark_frontier_lag_seconds` about every 6 s. It was never over 1.3 s, and the generator's finals did not stop either. The nodes saved 0.5 to 2.7 million a second.
-But other tenants took a fifth of that machine, so its rates prove nothing. The load ended on time, and the check was still running at the limit.
+**The cause of that was `bench`,** which kept an object for each event of a split batch, and sized its check by what was offered. Both are fixed, and such a run is now checked in 13 to 21 s.
 
-**Suspect.** `bench` records each event of a split batch singly. That has [run a generator out of heap](../recovery-on-separate-machines.md), and its collections would take the nodes' cores too.
+**What is left.** [The figures](../steering-by-a-window.md#real-processes) are single runs, and most are of a controller that was taken out again.
 
-**Next.** Record a split batch by its parts. Then measure again, with the generator on cores of its own.
+- Some seconds into a flood only the fullest partitions lag, so the lane's limit rises before theirs begin. Waits then pass 1 s.
+- Beside one merchant at twice what its owners take, the others' receipts took 244 to 676 ms at p99, against 111. Behind gateways they took longer. The generator's cores were nearly full at the onset, so a part of that is its own.
+- The clients' backlog lasts until their deadline, so "normal 5 s after it" was never seen within a run.
 
-**Test.** None.
+**Test.** None in the build. `bench/overload.py` exits with 1.

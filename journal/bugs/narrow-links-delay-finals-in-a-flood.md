@@ -9,6 +9,8 @@
 **Cause.** Probably this: a wait is known only when the events that had it arrive, and its report queues in the same links. So the limit acts over a second late, and overshoots.
 The onset took 1 s until far links could be widened, and 2.4 s until a limit without a surge began only at 400 ms. We did not trace either.
 
-**Fix.** Not built. Reports could have a connection of their own.
+A trace has since shown that the rise does not count as a surge, since its batches are few.
+
+**Fix.** [A window](../steering-by-a-window.md) kept ten seeds under 1 s, but had other faults, and was taken out.
 
 **Test.** `OverloadTest.farLinksThatCarryTooLittleSlowTheIntakeAndAskFewStandIns`, whose check of 1 s is expected to fail.
