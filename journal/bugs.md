@@ -756,8 +756,10 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [simulated-loss-had-no-bound](bugs/simulated-loss-had-no-bound.md): The simulation let a forced lane give up any windows
 - [simulated-operator-skips-the-restore](bugs/simulated-operator-skips-the-restore.md): The simulated operator did not restore a cluster that had lost every disk
 - [simulator-asks-a-start-for-too-much](bugs/simulator-asks-a-start-for-too-much.md): The simulation asked a lane to start without one holder, beside a disk that was known to be old
+- [simulator-counts-a-file-that-is-set-aside](bugs/simulator-counts-a-file-that-is-set-aside.md): The simulation blamed a former holder for a file that it had set aside
 - [simulator-overlooks-the-note-at-a-start](bugs/simulator-overlooks-the-note-at-a-start.md): The simulation asked for a start without one holder, beside a disk that its machine's note showed to be old
 - [simulator-reads-a-handover-from-the-disk](bugs/simulator-reads-a-handover-from-the-disk.md): The simulation blamed a node for a bad file that it had just left to the cold store
+- [simulator-takes-a-first-start-for-finished](bugs/simulator-takes-a-first-start-for-finished.md): The simulation took a first start for finished once it had a journal
 - [simulator-waits-for-a-forgotten-joiner](bugs/simulator-waits-for-a-forgotten-joiner.md): The simulation waited for a joining node that a restore of all others had forgotten
 - [sink-amount-check-has-gaps](bugs/sink-amount-check-has-gaps.md): An amount that was renamed and then cut by `Cast` counted
 - [sink-bad-name-blocks-offsets](bugs/sink-bad-name-blocks-offsets.md): One record with a bad name stopped the Kafka sink's offsets for good

@@ -74,6 +74,10 @@ public final class SimulatedCluster {
   private final List<SimulatedGateway> gateways = new ArrayList<>();
   private final List<Host> processes = new ArrayList<>();
   private boolean opening;
+
+  /** The nodes whose disks have not been through a whole start since they were empty. */
+  private final Set<Integer> inFirstStart = new HashSet<>();
+
   private final ClockTrustMonitor clockWatch;
 
   public SimulatedCluster(World world) {
@@ -318,13 +322,12 @@ public final class SimulatedCluster {
     return faults;
   }
 
-  /**
-   * A series that has been released keeps a few small files, which say where it ended or skipped.
-   */
-  private static boolean hasFilesOf(SimulatedMachine machine, SeriesId series) {
+  private boolean hasFilesOf(SimulatedMachine machine, SeriesId series) {
+    long keptFromMicros = world.layout().settings().keptFrom(world.nowMicros());
+    Node node = process(machine.node());
     return machine.disk().paths().stream()
         .filter(path -> path.startsWith(series.folder() + "/"))
-        .anyMatch(path -> !path.matches(".*/(synced|(coverage|skip)(\\.new)?)"));
+        .anyMatch(path -> !ReleasedSeries.mayKeep(path, node.startOf(series), keptFromMicros));
   }
 
   /** How many committed entries the node's copies lack, of those that are still kept. */
@@ -448,7 +451,11 @@ public final class SimulatedCluster {
     nodes.remove(self);
     clockWatch.starting(self);
     allowances.starts(self, world.nowMicros());
+    if (!hasJournal(self)) {
+      inFirstStart.add(self);
+    }
     nodes.put(self, Node.open(host, segmentBytes));
+    inFirstStart.remove(self);
     opening = false;
     changes.started(self, nodes.get(self).lossRecords(), host.layout());
     replication.watch(host, nodes.get(self).lanes());
@@ -505,7 +512,7 @@ public final class SimulatedCluster {
     }
   }
 
-  private boolean hasFinishedFirstStart(int node) {
+  private boolean hasJournal(int node) {
     var paths = world.machine(node).disk().paths();
     return paths.contains("lanes/cluster")
         && paths.stream().anyMatch(path -> path.startsWith("lanes/") && path.endsWith(".log"));
@@ -527,7 +534,7 @@ public final class SimulatedCluster {
           allowances.wasCorrupted(node)
               || allowances.isCopied(node)
               || (allowances.mayHaveLostEntries() && hasRecordToInstall(node))
-              || !hasFinishedFirstStart(node);
+              || inFirstStart.contains(node);
       Promise.NO_HALTS.require(
           starting && (needsRoom || !(error.getCause() instanceof SimulatedDisk.NoSpace)),
           "node %d halted: %s %s",
