@@ -24,12 +24,15 @@ export const count = (number) => Math.round(number).toLocaleString("en-US");
 export const whole = (value) => (Number.isSafeInteger(value) ? count(value) : `about ${value.toPrecision(6)}`);
 
 // Characters that would turn the text around them, or not show at all, are spelled out.
-export const spelled = (text) =>
+const spelled = (text) =>
   text.replace(/[\p{Bidi_Control}\p{Cc}\p{Zl}\p{Zp}]/gu, (one) =>
     `‹U+${one.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}›`);
 
 // A key or an id. One in Hebrew or Arabic must not reorder the figures beside it either.
 export const named = (text) => html("bdi", {}, spelled(text));
+
+// The same, within plain text.
+export const isolated = (text) => `\u2068${spelled(text)}\u2069`;
 
 // A browser resolves these as parts of a path, even if they are escaped.
 export const fitsInPath = (key) => key !== "." && key !== "..";

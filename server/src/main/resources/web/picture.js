@@ -1,5 +1,5 @@
 // One key's window: authorizations above, signals below, and a line for each pair.
-import { duration, offset, spelled, svg, whole } from "./dom.js";
+import { duration, isolated, offset, svg, whole } from "./dom.js";
 
 const WIDTH = 800;
 const BAND_HEIGHT = 96;
@@ -65,7 +65,7 @@ function drawBar({ event, left, right, middle, y, height }, kind, window, pick) 
   const bar = svg(
     "g",
     { class: event.window === window ? kind : `${kind} outside` },
-    svg("title", {}, `\u2068${spelled(event.id)}\u2069${amount}: ${span}`),
+    svg("title", {}, `${isolated(event.id)}${amount}: ${span}`),
     svg("rect", { x: left, y: y - height / 2, width: right - left, height, rx: height / 2 }),
     svg("circle", { cx: middle, cy: y, r: height / 4 }),
   );

@@ -1,14 +1,15 @@
 // The views, the chosen one's alerts, and one of its keys over time.
 import { get, getEvents } from "./api.js";
-import { byId, duration, html, say, timeOfDay } from "./dom.js";
+import { byId, count, duration, fitsInPath, html, isolated, named, say, timeOfDay } from "./dom.js";
 import { drawPlot, withBounds } from "./plot.js";
+import { redraw } from "./redraw.js";
 import { isoTime } from "./times.js";
 
 // Owners compute windows again once they are 15 minutes old, and an open page must not cause that.
 const RECENT_MICROS = 10 * 60e6;
 const MOST_WINDOWS = 90;
 const READS_AT_ONCE = 3;
-const MOST_ALERTS = 6;
+const MOST_ALERTS = 100;
 
 let listed = "";
 
@@ -42,7 +43,7 @@ function describe({ name, size, step, since, sql, per_event }) {
 
 function chooseView(view) {
   if (JSON.stringify(view) === JSON.stringify(feed?.view)) return;
-  feed = view && { view, alerts: [], from: 0, next: 0, incomplete: false };
+  feed = view && { view, alerts: [], seen: 0, from: 0, next: 0, incomplete: false };
   plot = null;
   if (!view) return;
   describe(view);
@@ -50,7 +51,8 @@ function chooseView(view) {
     ...view.key.map((column) => html("input", { "aria-label": column, placeholder: column, size: 14 })),
   );
   byId("plot-value").replaceChildren(...view.values.map((name) => html("option", {}, name)));
-  ["alerts", "alerts-note", "plot", "plot-result"].forEach((id) => say(id, ""));
+  redraw("alerts", []);
+  ["alerts-note", "plot", "plot-result"].forEach((id) => say(id, ""));
   byId("plot-form").hidden = Boolean(view.per_event);
   say("plot-note", view.per_event ? "Choose an alert." : "Choose an alert, or type a key.");
 }
@@ -66,21 +68,31 @@ export async function refreshAlerts(frontier) {
   if (asked !== feed) return;
   // A hidden tab asks nothing, and the list must have no gap.
   const skips = Math.ceil((asked.next - offset) / step) * step + offset < from;
-  if (skips) Object.assign(feed, { alerts: [], from });
+  if (skips) Object.assign(feed, { alerts: [], seen: 0, from });
   const all = events.filter(({ type }) => type === "message").map(({ data }) => data);
   // The last window of a view that it has replaced may have other keys.
   const alerts = all.filter((alert) => ("id" in alert ? per_event : !per_event && alert.key.length === key.length));
   feed.next = Math.max(from, to);
   feed.incomplete ||= all.length < events.length;
+  feed.seen += alerts.length;
   feed.alerts = [...alerts.reverse(), ...feed.alerts].slice(0, MOST_ALERTS);
-  if (skips || alerts.length > 0) byId("alerts").replaceChildren(...feed.alerts.map(rowOf));
-  const quiet = per_event ? "No event has had a grade" : "No grade has changed";
-  const usual = feed.alerts.length > 0 ? "" : `${quiet} since ${timeOfDay(feed.from)} UTC.`;
-  say("alerts-note", feed.incomplete ? "Alerts may be missing or wrong: a loss of events was accepted." : usual);
+  if (skips || alerts.length > 0) redraw("alerts", feed.alerts.map(rowOf));
+  say("alerts-note", feed.incomplete ? "Alerts may be missing or wrong: a loss of events was accepted." : extentOf(feed));
   if (!per_event && !plot && alerts.length > 0 && typedKey().join("") === "") chooseKey(alerts[0].key);
 }
 
-const nameOf = (key) => key.map((value) => (value === "" ? '""' : value)).join(", ");
+// The list has only recent changes, and must not pass for all keys that have a grade.
+function extentOf({ view, alerts, seen, from }) {
+  const since = `since ${timeOfDay(from)} UTC.`;
+  const quiet = view.per_event ? "No event has had a grade" : "No grade has changed";
+  const part = alerts.length < seen ? `The newest ${alerts.length} of ` : "";
+  const listed = seen === 0 ? quiet : `${part}${count(seen)} ${seen === 1 ? "alert" : "alerts"}`;
+  const earlier = from > view.first_window_end ? " Earlier alerts are not listed, even if they still stand." : "";
+  return `${listed} ${since}${earlier}`;
+}
+
+const nameOf = (key) =>
+  html("span", {}, ...key.flatMap((value) => [", ", named(value === "" ? '""' : String(value))]).slice(1));
 const tag = (word) => html("span", { class: `tag ${word}` }, word);
 const typedKey = () => [...byId("plot-key").children].map((input) => input.value);
 
@@ -92,7 +104,7 @@ function rowOf(alert) {
 }
 
 function showEvent({ id, key, status, grade, values }) {
-  const shown = Object.entries(values).map(([name, one]) => `${name} ${"low" in one ? withBounds(one) : one.value}`);
+  const shown = Object.entries(values).map(([name, one]) => `${name} ${"low" in one ? withBounds(one) : isolated(String(one.value))}`);
   byId("plot-result").replaceChildren(html("b", {}, nameOf([key, id])), ` ${shown.join("; ")} `, tag(status), " ", tag(grade));
   say("plot-note", "");
 }
@@ -107,7 +119,7 @@ export async function refreshPlot() {
   const asked = plot;
   if (!asked) return;
   const { view, key, results } = asked;
-  if (key.some((value) => value === "." || value === "..")) {
+  if (!key.every(fitsInPath)) {
     throw new Error("A browser can't ask for that key. Use: tidemark views get");
   }
   const path = `/v1/views/${view.name}/keys/${key.map(encodeURIComponent).join("/")}`;

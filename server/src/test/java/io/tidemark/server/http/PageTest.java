@@ -182,6 +182,41 @@ class PageTest extends BrowserFixture {
   }
 
   @Test
+  @Tag("slow")
+  void listsTheAlertsOfTwelveKeysAndCountsThoseThatDoNotFit(@TempDir Path dir) {
+    try (var cluster = start(dir, Map.of())) {
+      var node = new HttpTestClient(cluster.address(0), null);
+      SavedEventsFixture.runSql(
+          node,
+          """
+          CREATE VIEW seen AS SELECT key, COUNT(*) AS n
+          FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
+          GROUP BY key, window_start, window_end HAVING n >= 1
+          """);
+      browser.get(node.url);
+      awaitText("#alerts-note", "No grade has changed");
+
+      payOnceEach(node, "few", 12);
+      awaitText("#alerts-note", "12 alerts since");
+      assertThat(count("#alerts tr")).isEqualTo(12);
+
+      payOnceEach(node, "many", 100);
+      awaitText("#alerts-note", "The newest 100 of 112 alerts since");
+      assertThat(count("#alerts tr")).isEqualTo(100);
+    }
+  }
+
+  private static void payOnceEach(HttpTestClient node, String prefix, int keys) {
+    long start = SavedEventsFixture.holdFreshWindow(node, prefix);
+    ArrayNode events = HttpTestClient.JSON.createArrayNode();
+    for (int key = 0; key < keys; key++) {
+      SavedEventsFixture.add(events, prefix + key, "a1", start, 1, 2).put("amount", 7);
+    }
+    SavedEventsFixture.save(node, events);
+    node.call("DELETE", "/v1/holds/" + prefix, "");
+  }
+
+  @Test
   void buttonsBreakAndHealAnotherNodesClock() {
     browser.get(SharedClusters.plain().address(0));
     awaitText("#fault-buttons", "Heal everything");
