@@ -611,6 +611,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [owner-begins-before-the-salvage](bugs/owner-begins-before-the-salvage.md): An emptied owner computed an incomplete window without events that an archive had
 - [owners-crowd-into-a-large-region](bugs/owners-crowd-into-a-large-region.md): Owners in all regions survived less than `survive` asked for
 - [pacer-starves-views](bugs/pacer-starves-views.md): Views that were behind were starved by pauses that they did not cause
+- [page-shows-old-figures-as-live](bugs/page-shows-old-figures-as-live.md): The web page showed old figures as live ones
 - [page-says-false-things](bugs/page-says-false-things.md): The web page said three false things
 - [pairs-of-empty-authorization-lists-all](bugs/pairs-of-empty-authorization-lists-all.md): `pairs --authorization ""` listed every authorization's pairs
 - [parking-takes-finals-back](bugs/parking-takes-finals-back.md): An owner that parked windows called provisional what it had called final

@@ -110,7 +110,7 @@ function showResult({ key, window, totals, pairs, computed_by, complete_before }
       "p",
       {},
       tag("totals", totals.status),
-      ` ${count(totals.count)} authorizations for ${whole(totals.sum)} (with perfect clocks, ` +
+      ` ${count(totals.count)} authorizations for ${whole(totals.sum)} cents (with perfect clocks, ` +
         `${whole(totals.sum_low)} to ${whole(totals.sum_high)}), and ${count(totals.signals)} signals`,
     ),
     html(

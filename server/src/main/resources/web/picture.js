@@ -60,7 +60,7 @@ function drawPairs(pairs, above, below) {
 }
 
 function drawBar({ event, left, right, middle, y, height }, kind, window, pick) {
-  const amount = kind === "authorization" ? `, ${whole(event.amount)}` : "";
+  const amount = kind === "authorization" ? `, ${whole(event.amount)} cents` : "";
   const span = `${offset(event.earliest - window)} to ${offset(event.latest - window)}`;
   const bar = svg(
     "g",

@@ -38,7 +38,8 @@ export function keepFresh(periodMs, cards, refresh, report) {
       await withAlarm(refresh(), SLOW_PART_MS, () => markOld(part));
       if (inTouch) markFresh(part);
     } catch (error) {
-      markOld(part);
+      // What the user has typed is wrong, and the note that says so must be easy to read.
+      if (error.status !== 400) markOld(part);
       report(error);
     }
   });

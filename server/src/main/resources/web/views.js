@@ -83,7 +83,7 @@ export async function refreshAlerts(frontier) {
 
 // The list has only recent changes, and must not pass for all keys that have a grade.
 function extentOf({ view, alerts, seen, from }) {
-  const since = `since ${timeOfDay(from)} UTC.`;
+  const since = `since ${timeOfDay(Math.max(from, view.since))} UTC.`;
   const quiet = view.per_event ? "No event has had a grade" : "No grade has changed";
   const part = alerts.length < seen ? `The newest ${alerts.length} of ` : "";
   const listed = seen === 0 ? quiet : `${part}${count(seen)} ${seen === 1 ? "alert" : "alerts"}`;
