@@ -19,8 +19,9 @@ Mended with it:
 | U+202E in a key reversed the figures beside it | Such characters are spelled out, and keys are isolated |
 | The keys `.` and `..` could not be opened | Their finals come from `/v1/results`. Browsers resolve these in a path even when escaped, so their events and their views' plots are still not drawn |
 | Pairs and alerts were left out without a word | One authorization's pairs bring their own signals. The notes count what is left out |
+| Keys that were raised over 90 steps ago showed nowhere | A button lists the raised keys. The page does not ask by itself, since the first list has the owners read a whole window |
 | Sums were in units here and in cents there | Cents everywhere, since the page can't know which of a view's values are amounts |
 
-**Tests.** `PageFaultsTest` and `PageTest`. The test of a pause takes away the calls' time limit, so it needs no stopwatch: only the alarm can bring the mark.
+**Tests.** `PageFaultsTest`, `PageViewsTest` and `PageTest`. The test of a pause takes away the calls' time limit, so it needs no stopwatch: only the alarm can bring the mark.
 
 **Cost.** Nothing.

@@ -2,6 +2,7 @@
 import { get, getEvents } from "./api.js";
 import { byId, count, duration, fitsInPath, html, isolated, named, say, timeOfDay } from "./dom.js";
 import { drawPlot, withBounds } from "./plot.js";
+import { offerRaised } from "./raised.js";
 import { redraw } from "./redraw.js";
 import { isoTime } from "./times.js";
 
@@ -47,6 +48,7 @@ function chooseView(view) {
   plot = null;
   if (!view) return;
   describe(view);
+  offerRaised(view, rowOf);
   byId("plot-key").replaceChildren(
     ...view.key.map((column) => html("input", { "aria-label": column, placeholder: column, size: 14 })),
   );

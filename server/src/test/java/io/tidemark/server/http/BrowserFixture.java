@@ -1,9 +1,12 @@
 package io.tidemark.server.http;
 
+import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
 import io.tidemark.server.local.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -59,6 +62,11 @@ abstract class BrowserFixture {
         """,
         key,
         window.toString());
+  }
+
+  static LocalCluster start(Path dir, Map<String, String> settings) {
+    return LocalCluster.start(new LocalSpec(dir).nodes(3).perProcess(3).settings(settings))
+        .awaitReady();
   }
 
   static void type(String id, String keys) {

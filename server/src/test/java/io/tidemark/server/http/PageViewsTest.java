@@ -1,0 +1,143 @@
+package io.tidemark.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.tidemark.time.Micros;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+
+/** Views, their alerts and their raised keys on the web page. */
+@OnCluster
+class PageViewsTest extends BrowserFixture {
+  @Test
+  @Tag("slow")
+  void showsAnAlertWhoseKeyIsMarkupAndPlotsItsBounds(@TempDir Path dir) {
+    try (var cluster = start(dir, Map.of())) {
+      var node = new HttpTestClient(cluster.address(0), null);
+      SavedEventsFixture.runSql(
+          node,
+          """
+          CREATE VIEW twice AS SELECT key, amount, COUNT(*) AS n
+          FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
+          WHERE id <> '<img src=z>' GROUP BY key, amount, window_start, window_end HAVING n >= 2
+          """);
+      browser.get(node.url);
+      awaitText("#alerts-note", "No grade has changed");
+      long start = SavedEventsFixture.holdFreshWindow(node, "twice");
+      ArrayNode events = HttpTestClient.JSON.createArrayNode();
+      SavedEventsFixture.add(events, SavedEventsFixture.MARKUP, "a1", start, 1, 2).put("amount", 7);
+      SavedEventsFixture.add(events, SavedEventsFixture.MARKUP, "a2", start, 700, 1100)
+          .put("amount", 7);
+      SavedEventsFixture.save(node, events);
+      node.call("DELETE", "/v1/holds/twice", "");
+
+      awaitText("#alerts", "certain");
+      assertThat(text("#alerts")).contains(SavedEventsFixture.MARKUP + ", 7", "likely");
+      assertThat(count("#alerts tr")).isEqualTo(2);
+      awaitText("#plot-result", "n 2 final certain");
+      SharedClusters.await(() -> count("#plot rect.likely") == 1);
+      assertThat(
+              (String) browser.executeScript("return document.getElementById('plot').textContent"))
+          .contains("2 (1 to 2), likely, final");
+      assertThat(count("#plot .band")).isOne();
+      assertThat(count("main img")).isZero();
+
+      browser.findElement(By.cssSelector("#plot-key [placeholder=amount]")).sendKeys("x\n");
+      awaitText("#plot-note", "give a whole number");
+      SavedEventsFixture.runSql(node, "DROP VIEW twice");
+      SharedClusters.await(() -> text("#views-part").isEmpty());
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void showsAnAlertAtLocalMidnightWithItsDecimalAndItsNull(@TempDir Path dir) {
+    try (var cluster = start(dir, Map.of())) {
+      var node = new HttpTestClient(cluster.address(0), null);
+      long daySeconds = Duration.ofDays(1).toSeconds();
+      long midnightSeconds = 0;
+      // A busy machine gets more time, until the payment is saved before midnight.
+      for (long ahead = 4;
+          SharedClusters.now() / Micros.SECOND + 1 >= midnightSeconds;
+          ahead *= 2) {
+        midnightSeconds = SharedClusters.now() / Micros.SECOND + ahead;
+        SavedEventsFixture.runSql(
+            node,
+            """
+            CREATE OR REPLACE VIEW daily AS
+            SELECT key, AVG(amount / 2) AS half, SUM(amount) FILTER (WHERE amount < 0) AS refunded
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' DAY, INTERVAL '%d' SECOND))
+            GROUP BY key, window_start, window_end HAVING half > 1
+            """
+                .formatted(midnightSeconds % daySeconds));
+        SharedClusters.await(
+            () -> {
+              ArrayNode events = HttpTestClient.JSON.createArrayNode();
+              events
+                  .addObject()
+                  .put("id", "a" + SharedClusters.now())
+                  .put("key", "shop")
+                  .put("kind", "authorization")
+                  .put("amount", 15)
+                  .put("sent", SharedClusters.now());
+              return node.post("/v1/events", events).status() == 200;
+            });
+      }
+
+      browser.get(node.url);
+
+      awaitText("#alerts", "certain");
+      awaitText("#plot-result", "half 7.5; refunded null final certain");
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void listsTheAlertsOfTwelveKeysAndCountsThoseThatDoNotFit(@TempDir Path dir) {
+    try (var cluster = start(dir, Map.of())) {
+      var node = new HttpTestClient(cluster.address(0), null);
+      SavedEventsFixture.runSql(
+          node,
+          """
+          CREATE VIEW seen AS SELECT key, COUNT(*) AS n
+          FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
+          GROUP BY key, window_start, window_end HAVING n >= 1
+          """);
+      browser.get(node.url);
+      awaitText("#alerts-note", "No grade has changed");
+
+      payOnceEach(node, "few", 12);
+      awaitText("#alerts-note", "12 alerts since");
+      assertThat(count("#alerts tr")).isEqualTo(12);
+
+      // A page that is opened later lists the keys without the help of their alerts.
+      browser.get(node.url);
+      awaitText("#show-raised", "List all keys");
+      browser.executeScript("document.getElementById('show-raised').click()");
+      awaitText("#raised-note", "12 keys are raised");
+      assertThat(count("#raised tr")).isEqualTo(12);
+
+      payOnceEach(node, "many", 101);
+      awaitText("#raised-note", "The first 100 keys");
+      assertThat(count("#raised tr")).isEqualTo(100);
+      awaitText("#alerts-note", "The newest 100 of 1");
+      assertThat(count("#alerts tr")).isEqualTo(100);
+    }
+  }
+
+  private static void payOnceEach(HttpTestClient node, String prefix, int keys) {
+    long start = SavedEventsFixture.holdFreshWindow(node, prefix);
+    ArrayNode events = HttpTestClient.JSON.createArrayNode();
+    for (int key = 0; key < keys; key++) {
+      SavedEventsFixture.add(events, prefix + key, "a1", start, 1, 2).put("amount", 7);
+    }
+    SavedEventsFixture.save(node, events);
+    node.call("DELETE", "/v1/holds/" + prefix, "");
+  }
+}
