@@ -252,6 +252,7 @@ public final class Ingest {
    * @return empty if this node's lane takes nothing now
    */
   public Optional<Proposal> propose(MemberChange change) {
+    producerSeenAtMicros = host.loop().nowMicros();
     if (laneBlocker() != null || home.promisedMicros() == Micros.BEGINNING) {
       return Optional.empty();
     }
@@ -323,9 +324,13 @@ public final class Ingest {
     return LaneWriter.NOT_LEADING.equals(refusal);
   }
 
-  /** Whether events or a hold have come in the last minute other than through a gateway. */
+  /**
+   * Whether anyone but gateways needs this node's lane: it has a hold, which the lane's next leader
+   * may hear of too late, or was given events, a hold or a change in the last minute.
+   */
   public boolean hasOwnProducers() {
-    return producerSeenAtMicros > host.loop().nowMicros() - 60 * Micros.SECOND;
+    return producerSeenAtMicros > host.loop().nowMicros() - 60 * Micros.SECOND
+        || holds.earliestMicros() < Micros.NEVER;
   }
 
   /** Gives a time that every lane's frontier has passed. Restored holds are judged by it. */

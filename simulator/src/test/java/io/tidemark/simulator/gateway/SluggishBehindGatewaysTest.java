@@ -4,8 +4,10 @@ import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Member;
+import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Regions;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
@@ -19,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -31,15 +32,15 @@ class SluggishBehindGatewaysTest {
 
   private final List<Member> members =
       IntStream.range(0, 12).mapToObj(node -> new Member("n" + node, node % 4)).toList();
-  private final World world =
-      new World(1, new Cluster(members, Regions.STANDARD, Settings.of(Map.of())));
-  private final SimulatedCluster nodes = new SimulatedCluster(world);
+  private World world;
+  private SimulatedCluster nodes;
   private final List<Receipt> receipts = new ArrayList<>();
   private Cancellable cure = Cancellable.NOTHING;
   private int sent;
 
-  @BeforeEach
-  void spareVictim() {
+  private void slowVictim(Map<String, String> settings) {
+    world = new World(1, new Cluster(members, Regions.STANDARD, Settings.of(settings)));
+    nodes = new SimulatedCluster(world);
     nodes.boot(64 << 20);
     for (int i = 0; i < GATEWAYS; i++) {
       nodes.addGateway(VICTIM % 4, world.random().split()).machine().start();
@@ -51,6 +52,7 @@ class SluggishBehindGatewaysTest {
 
   @Test
   void itGivesUpItsOwnLaneAndNoProducerOrLoadBalancerNotices() {
+    slowVictim(Map.of());
     world.loop().every(100 * MILLI, () -> assertThat(nodes.notReady(VICTIM)).isEmpty());
     world.runFor(35 * SECOND);
     assertThat(nodes.status(0).impaired()).isEqualTo(Map.of("n" + VICTIM, Trouble.SLUGGISH));
@@ -66,6 +68,7 @@ class SluggishBehindGatewaysTest {
 
   @Test
   void itTakesItsLaneBackForAProducerOfItsOwn() {
+    slowVictim(Map.of());
     world.runFor(35 * SECOND);
     assertThat(votesInItsLane()).isFalse();
 
@@ -77,6 +80,37 @@ class SluggishBehindGatewaysTest {
 
     assertThat(own).singleElement().isInstanceOf(Receipt.Saved.class);
     assertThat(nodes.status(0).impaired()).containsOnlyKeys("n" + VICTIM);
+  }
+
+  @Test
+  void itTakesItsLaneBackForAChangeThatItIsAskedToSave() {
+    slowVictim(Map.of());
+    world.runFor(35 * SECOND);
+    assertThat(votesInItsLane()).isFalse();
+
+    var change = new MemberChange.Configure(Map.of("keep", "2d"));
+    List<ChangeOutcome> outcomes = new ArrayList<>();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      nodes.call(VICTIM, node -> node.propose(change, outcomes::add));
+      world.runFor(5 * SECOND);
+    }
+
+    assertThat(outcomes).hasSize(2).last().isInstanceOf(ChangeOutcome.Accepted.class);
+  }
+
+  @Test
+  void itKeepsItsLaneForAHoldThatIsOlderThanAMinute() {
+    slowVictim(Map.of("horizon", "5m"));
+    long from = world.nowMicros() + SECOND;
+    nodes.call(VICTIM, node -> assertThat(node.hold("upload", from, "batch")).isNull());
+    world.runFor(75 * SECOND);
+    assertThat(nodes.status(0).impaired()).containsOnlyKeys("n" + VICTIM);
+    assertThat(votesInItsLane()).isTrue();
+    assertThat(nodes.status(0).frontier()).isEqualTo(from);
+
+    nodes.call(VICTIM, node -> node.liftHold("upload", "batch"));
+    world.runFor(10 * SECOND);
+    assertThat(votesInItsLane()).isFalse();
   }
 
   private void sendThroughGateway() {
