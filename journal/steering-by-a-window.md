@@ -56,6 +56,11 @@ The quick doubling raised that only to 420. And behind narrow links, four seeds 
 Splitting a batch took a fifth of the client's one thread, and each part kept its growing buffer beside its bytes. Now the sender's thread splits, and a part keeps only its bytes and positions.
 A refusal that repeats the one before it is not decoded again. Before this, the generator used 5.5 of its 6 cores with one busy merchant, and the others' receipts waited for it: 465 and 676 ms at p99, and 5,358 behind gateways.
 
+### A second reading
+
+It found no fault in the split. Parts are made before the loop has the batch, and start only once. `SplitBatchTest` now splits 500 random batches, and checks that each event is in one part, unchanged, and gets its own receipt through the codec.
+The race between a sender's split and a new line was only read. While it splits, a sender holds a buffer of the whole batch's size for each line that the batch touches.
+
 ## Real processes
 
 Eighteen nodes with `--wan` on 32 cores, with the generator on 6 or 8 of them. Each row is one run. The capacities are nominal: 3 million a second, and 2 million for one merchant. Every report that came had no wrong answer.

@@ -41,3 +41,20 @@ The control without socket threads ran out of time in its check, and gave no fig
 
 - Gateways' and clients' connections stay on the loop. Theirs are small messages, for which a hand-over costs about as much as the system call.
 - With all of it moved, the profile leaves about 60% on the loop. Ingest is then the largest part.
+
+## A second reading
+
+It found two races in the move, both by reading Netty's order of tasks. Each has a test in `SocketThreadsTest` that failed before.
+
+| Race | Effect | Fix |
+|---|---|---|
+| A connection broke just as it began to move. Netty then takes the pipeline apart without `channelInactive` | The link kept the dead connection and never dialled again. What it sent was dropped until the peer dialled | A move that can't register the channel ends the connection itself |
+| After 16 writes, Netty leaves the rest of a backlog to a task, which queues itself again. One extra turn did not outlast that | The old thread wrote while the new one had the channel. The test saw 1,024 such buffers. Spoilt bytes would fail a checksum and close the connection | During a move, Netty writes until the socket is full |
+
+A scratch build moved every greeted connection at random, with a draw every 20 ms. It ran `bench --secure` on six processes for 70 s, with two kills, a pause, a cut and Netty's leak detector.
+Each of two runs made over 30,000 moves: one before the fixes at 10,000 events a second, and one after them at 40,000 with `--wan`. Neither had a wrong, lost or doubled event, a malformed frame or a reported leak.
+So the runs did not show either race. The second run was more than its five cores could do at first, and 11 of 60 totals took over a second.
+
+**Not tried:** a change of certificates during a move (it touches only new connections), Java's own sockets in place of epoll, and separate machines.
+
+**Left as it is.** If a socket thread closes a channel between the two questions of `PeerConnection.unsentBytes`, the link seems to hold 1 GB until its next charge. That could cost refusals for a moment, and was not seen.

@@ -77,7 +77,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   PeerConnection(PeerNetwork network, Channel channel, int peer) {
     this.network = network;
     this.channel = channel;
-    socket = new PeerSocket(channel, this::take);
+    socket = new PeerSocket(channel, this::take, this::end);
     this.peer = peer;
     dialed = peer != UNKNOWN;
     guard = new LossGuard(network, this, this::read);
@@ -321,7 +321,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    socket.afterReads(this::end);
+    socket.onInactive();
   }
 
   private void end() {

@@ -20,6 +20,7 @@ final class PeerSocket {
   private final Channel channel;
   private final EventLoop loop;
   private final Consumer<ByteBuf> reader;
+  private final Runnable onEnd;
   private final AtomicLong undeliveredBytes = new AtomicLong();
   private volatile boolean paused;
 
@@ -33,10 +34,16 @@ final class PeerSocket {
   private EventLoop thread;
   private long heldBytes;
   private long trafficBytes;
+  private int usualWritesPerTurn;
   private boolean closedHere;
+  private boolean hasEnded;
 
-  /** {@code reader} runs on the loop. It must release the bytes, and must not throw. */
-  PeerSocket(Channel channel, Consumer<ByteBuf> reader) {
+  /**
+   * {@code reader} runs on the loop. It must release the bytes, and must not throw. {@code onEnd}
+   * runs there once, after the last of them.
+   */
+  PeerSocket(Channel channel, Consumer<ByteBuf> reader, Runnable onEnd) {
+    this.onEnd = onEnd;
     this.channel = channel;
     this.reader = reader;
     thread = loop = channel.eventLoop();
@@ -119,21 +126,40 @@ final class PeerSocket {
       return;
     }
     isMoving = true;
+    usualWritesPerTurn = channel.config().getWriteSpinCount();
     EventLoop source = thread;
     thread = target;
+    // After so many system calls Netty leaves the rest of a backlog to a task, again and again. One
+    // of those would run on the old thread while the new one has the channel.
+    channel.config().setWriteSpinCount(Integer.MAX_VALUE);
     // The extra turn lets tasks end that the channel has queued for itself on its old thread.
-    channel
-        .deregister()
+    channel.deregister().addListener(left -> source.execute(() -> register(target)));
+  }
+
+  private void register(EventLoop target) {
+    target
+        .register(channel)
         .addListener(
-            left ->
-                source.execute(
-                    () ->
-                        target
-                            .register(channel)
-                            .addListener(arrived -> loop.execute(this::endMove))));
+            arrived -> {
+              if (!arrived.isSuccess()) {
+                // It has closed on the way, and Netty tells the pipeline of that only while it is
+                // registered. This releases what the handlers hold.
+                channel.pipeline().fireChannelUnregistered();
+                loop.execute(this::end);
+              }
+              loop.execute(this::endMove);
+            });
+  }
+
+  private void end() {
+    if (!hasEnded) {
+      hasEnded = true;
+      onEnd.run();
+    }
   }
 
   private void endMove() {
+    channel.config().setWriteSpinCount(usualWritesPerTurn);
     isMoving = false;
     heldBytes = 0;
     List<Runnable> calls = List.copyOf(afterMove);
@@ -173,6 +199,11 @@ final class PeerSocket {
     if (beforeBytes > MAX_UNDELIVERED_BYTES && beforeBytes - bytes <= MAX_UNDELIVERED_BYTES) {
       reviewReading();
     }
+  }
+
+  /** For the channel's thread. */
+  void onInactive() {
+    afterReads(this::end);
   }
 
   /** For the channel's thread. Runs a task on the loop, after all that has been read. */

@@ -19,7 +19,8 @@ import org.junit.jupiter.api.Test;
 class LinkReaderTest {
   private final List<Integer> live = new ArrayList<>();
   private final List<Integer> bulk = new ArrayList<>();
-  private final PeerSocket channel = new PeerSocket(new EmbeddedChannel(), ByteBuf::release);
+  private final PeerSocket channel =
+      new PeerSocket(new EmbeddedChannel(), ByteBuf::release, () -> {});
   private LinkReader reader = newReader();
 
   private LinkReader newReader() {
@@ -91,7 +92,7 @@ class LinkReaderTest {
     assertThat(List.of(reader.age(), reader.age())).containsExactly(1, 2);
 
     reader.takePiece(
-        new Piece(1, 0, first), new PeerSocket(new EmbeddedChannel(), ByteBuf::release));
+        new Piece(1, 0, first), new PeerSocket(new EmbeddedChannel(), ByteBuf::release, () -> {}));
     assertThat(channel.isPaused()).isFalse();
     assertThat(reader.heldBytes()).isZero();
     assertThat(reader.age()).isZero();

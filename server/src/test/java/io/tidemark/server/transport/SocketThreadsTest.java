@@ -4,6 +4,9 @@ import static io.tidemark.server.transport.PeerFixture.connect;
 import static io.tidemark.server.transport.PeerFixture.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledDirectByteBuf;
 import io.netty.channel.Channel;
 import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.server.runtime.SecurityConfig;
@@ -126,6 +129,69 @@ class SocketThreadsTest {
 
     until(() -> lostConnections.get() == 1);
     assertThat(delivered).hasValue(1);
+  }
+
+  @Test
+  void aConnectionThatBreaksDuringAMoveIsReportedAndReplaced() throws Exception {
+    start(false);
+    PeerSocket socket = socketOf(b);
+    Channel channel = ask(b, () -> b.network.link(0).connection().orElseThrow().channel());
+    on(
+        b,
+        () -> {
+          socket.moveTo(others.nextNodeLoop());
+          // As Netty does when it reads the end, or fails to write.
+          channel.close();
+        });
+
+    until(() -> lostConnections.get() == 1);
+    connect(b, 0, a);
+    assertThat(lostConnections).hasValue(1);
+  }
+
+  @Test
+  void theOldThreadWritesNothingOfALongBacklogOnceTheNewOneHasTheChannel() throws Exception {
+    start(false);
+    PeerSocket socket = socketOf(b);
+    Channel channel = ask(b, () -> b.network.link(0).connection().orElseThrow().channel());
+    // Netty then leaves the rest to a task after each system call, and not after sixteen.
+    channel.config().setWriteSpinCount(1);
+    int frames = 20_000;
+    AtomicInteger written = new AtomicInteger();
+    AtomicInteger byAnotherThread = new AtomicInteger();
+    Runnable onWritten =
+        () -> {
+          byAnotherThread.addAndGet(channel.eventLoop().inEventLoop() ? 0 : 1);
+          written.incrementAndGet();
+        };
+    on(
+        b,
+        () -> {
+          for (int frame = 0; frame < frames; frame++) {
+            socket.write(probeThatTellsItsRelease(onWritten));
+          }
+          socket.flush();
+          socket.moveTo(others.nextNodeLoop());
+        });
+
+    until(() -> written.get() == frames);
+    assertThat(byAnotherThread).hasValue(0);
+    b.send(0, "after the backlog");
+    assertThat(a.next()).isEqualTo("1:after the backlog");
+  }
+
+  private static ByteBuf probeThatTellsItsRelease(Runnable onRelease) {
+    int bytes = PeerFrameCodec.HEADER_BYTES + 1;
+    ByteBuf frame =
+        new UnpooledDirectByteBuf(UnpooledByteBufAllocator.DEFAULT, bytes, bytes) {
+          @Override
+          protected void deallocate() {
+            super.deallocate();
+            onRelease.run();
+          }
+        };
+    PeerFrameCodec.write(new byte[] {LossGuard.PROBE}, frame);
+    return frame;
   }
 
   @Test
