@@ -7,6 +7,45 @@ generator, with syncs on. **Every run of a cluster here checked every answer, an
 doubled.** Times are in ms. A figure without a range is a single run. Over 20 to 50 windows, p99 is the
 worst window. [docs/internals/benchmarking.md](../docs/internals/benchmarking.md) explains the fields.
 
+## Six nodes, before 0.3.0
+
+926ea8bf is the release before 0.3.0.
+
+```sh
+./tidemark bench workloads/everyday.json --nodes 6 --rate 2000000 --seconds 50 --seed 7701   # to 7703
+```
+
+| On a busy host | 926ea8bf | 9171076a | Goal | | Roofline |
+|---|---|---|---|---|---|
+| CPU | 4.63–5.14 | 3.78–4.16 | 0.45 times | **missed**: 0.82 | [0.27](after-the-columns.md) |
+| Receipts, p99, run by run | 6,750, 1,519, 7,254 | 216, 45, 44 | 100 | **missed** in one run | 0.7: one sync |
+| Runs sustained; runs that refused events as `overloaded` | 0; 3 | 3; 0 | 3; 0 | met | |
+| Bytes written for each event | not reported | 167–168 | 180 | met | 45: three copies of its 15 bytes of entropy |
+| Bytes at rest | 207–208 | 111–112 | 120 | met | 90: three copies in each of two orders |
+| Bytes between nodes | 152–153 | 90–91 | 100 | met | 68: 4.5 copies |
+
+Other tenants took about six cores during the run with 216 ms, and up to three during the rest. **On a quiet host, [the two cost the same CPU](where-the-cpu-is-now.md#the-whole-on-a-quiet-machine), about 3.3.**
+The throttle and the heap's flags have changed since 9171076a.
+
+## 48 nodes, before 0.3.0
+
+```sh
+wan="--nodes 48 --per-process 4 --rate 240000 --wan"
+sed 's/"warmup_seconds": 10/"warmup_seconds": 30/' workloads/everyday.json >warm.json
+./tidemark bench warm.json $wan --seconds 45 --seed 7701   # to 7703
+```
+
+| | 926ea8bf | 18ee6e9d | Goal | | Roofline |
+|---|---|---|---|---|---|
+| Totals, p50, by seed | 228, 209, 196 | 185, 183, 168 | 0.8 times | **missed**: 0.81–0.88 | [125 by distance](placement.md#the-roofline), plus the slowest clock's 20 to 45 |
+| Pairs, p50, by seed | 289, 270, 238 | 252, 240, 213 | 0.85 times | **missed**: 0.87–0.89 | |
+| Totals; pairs, p99 | 229–237; 243–303 | 183–197; 228–261 | no later | met | |
+| Receipts, p99 | 98–102 | 108–109 | 115 | met | 76: to the nearest other region and back |
+| Provisional totals, p99 | 263–268 | 245–253 | 300 | met | |
+| Bytes between regions | 185–187 | 79 | 95 | met | 45: three crossings |
+| CPU | 49.1–50.3 | 30.1–31.7 | 0.6 times | **missed**: 0.63 | [mostly wake-ups and syncs](idle-work.md) |
+| Messages for each node and second | 1,042–1,056 | 503–504 | 0.6 times | met | |
+
 ## Against release 926ea8bf
 
 The two were timed alternately, three times each. Ranges run from the best run to the worst. "Now" is a9bddf0f for the first command, and 4a1e9d51 for the others.

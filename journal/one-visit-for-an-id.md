@@ -3,7 +3,7 @@
 **The problem.** Six nodes at 2 million a second take over 3 CPU seconds for a million events. The aim is 0.6 times what 0.3.0 took, and the roofline is 0.27.
 [The last attempt](runs-queues-and-digests.md) gained nothing. The largest items were the table of ids and the totals' keys, and each counts three times.
 
-**The result.** The cluster takes 0.86 times the CPU, with the same formats and the same bytes for an id. **The aim is still missed by far.**
+**The result.** The cluster takes 0.86 times the CPU, with the same formats and the same bytes for an id. With all other changes, and warm, it takes [0.89 times what 0.3.0 does](#against-030). **The aim is still missed by far.**
 
 ## The whole cluster
 
@@ -20,7 +20,37 @@ Old is "Describe the threads of a busy partition". New has the first three chang
 | Largest process, MB | 1,856 | **2,267** | 2,166 | **2,290** | 2,284 | **2,358** |
 
 The two stages explain about 350 ns, or 0.90. Untouched stages were up to 8% quicker too, which may be the emptier caches, or the host. Each new run's largest process was larger than its neighbour's.
-The table takes the same bytes, and the old runs grew from one to the next as well, so we don't know whether that is real. Neither 0.3.0 itself nor seconds 60 to 90 were timed.
+The table takes the same bytes, and the old runs grew from one to the next as well, so we don't know whether that is real.
+
+## Against 0.3.0
+
+Old is 4a45fbc6. New is 242f19d7, with every other change up to it, so these runs don't say which change did what. They took turns on 32 cores that ran nothing else, without a profiler.
+Each turn ran two cases of `bench/compare.py`, with one workload file and its usual seed. Every run was right and sustained, and none shed an event or refused one for overload. 0.3.0 does not report missed pairs. Times are in ms, as p50/p99.
+
+| `warm`: six nodes, seconds 60 to 90 | Old | New | Old | New | Old | New |
+|---|---|---|---|---|---|---|
+| CPU s per million | 3.44 | 2.68 | 2.94 | 2.66 | 3.01 | 2.72 |
+| Receipts | 18/40 | 16/32 | 18/65 | 17/34 | 20/119 | 17/33 |
+| Totals | 47/86 | 33/48 | 37/99 | 36/51 | 39/233 | 35/61 |
+| Pairs | 120/206 | 79/104 | 103/170 | 78/103 | 108/238 | 79/100 |
+| Missed pairs, of 16 million | | 4,700 | | 2,612 | | 3,952 |
+| Largest process, MB | 2,836 | **3,201** | 3,231 | **3,243** | 3,231 | 3,212 |
+| Seconds that all cores together waited for the host | 23 | 1 | 1 | 1 | 2 | 1 |
+
+**The CPU is 0.89 times by the medians, where 0.6 was the aim.** The host disturbed the first old run, and the two quiet pairs give 0.91 and 0.90. The waits cover a whole command, with its start and its check.
+
+| `regions`: 48 nodes, seconds 10 to 30 | Old | New | Old | New | Old | New |
+|---|---|---|---|---|---|---|
+| CPU s per million | 37.6 | **40.6** | 35.8 | **38.6** | 36.8 | **39.3** |
+| Receipts | 89/108 | 89/**111** | 89/107 | 89/108 | 89/108 | 89/109 |
+| Totals | 193/201 | 193/**218** | 192/207 | 192/205 | 194/205 | 193/205 |
+| Pairs | 237/245 | 234/**249** | 236/247 | 230/248 | 236/257 | 233/243 |
+| Missed pairs, of 1.28 million | | 1,078 | | 349 | | 543 |
+| Largest process, MB | 1,754 | 1,768 | 1,753 | 1,777 | 1,751 | 1,772 |
+| Messages for each node and second | 506 | **543** | 507 | **543** | 506 | **544** |
+| Seconds that all cores together waited for the host | 1 | 7 | 1 | 1 | 2 | 1 |
+
+**Here the new version takes 7 to 8% more CPU in every pair**, and answers as soon. It also sends 7% more messages, which may be the cause. We took no profile, and so short a run includes compiling.
 
 ## What each change gains
 
