@@ -43,9 +43,23 @@ But the medians of the last 25 windows went from 302, 213 and 185 to 280, 220 an
 - A small region's node returns at once only from its first verdict. After a second it gets its own lane back, and the rest after two minutes or more.
 - It returns for a neighbour's sake only if that one also waits twice as long as it does *now*. It then stays for two minutes instead of ten, unless its own wait reaches 100 ms.
 
+## A second reading
+
+Twelve simulated nodes met such a node with other events. Two faults came of it, and both are fixed in "Keep a spared node's lane for its holds, and bring it back for a change".
+
+- **A hold was overrun.** With a `horizon` of five minutes, a hold that nobody had touched for a minute no longer kept the lane. As the lane moved, the frontier jumped 60 s past the hold, in one of three runs. We take it that the new leader had not yet had the notice, but did not trace that.
+- **A ready node refused every change for as long as it was spared:** statements, members, settings and the keys of files. Only events and holds brought the lane back. Gateways pass such calls to a node that takes their events, so this met direct callers.
+
+The rest held, in one run each inside and outside a hub. A direct producer was refused for 0.6 and 2.2 s, and the node was not ready for about as long. The node voted in its lane again 1.5 s after a restart, and 5 to 7 s after one or both neighbours died. No final was over 510 ms behind.
+In a hub we also paused both neighbours, and killed all gateways, with the same outcome. The five tests of the change all fail without it.
+
+On 18 real nodes, tokyo-2 was stopped for 50 ms in every 70. It was spared after 22 s, gave up its lane, and stayed ready. A statement got 503 twice, and was saved after 1.5 s. All 685 events through its gateway were saved, and the audit passed.
+Stopped for 70 ms in every 78 from its start, it was `starved` instead.
+
 ## What is left
 
-- None of this was measured on real processes.
+- No gain was measured on real processes.
+- A direct caller that comes less than once a minute finds the lane away each time, and must try again.
 - A slow relay lengthens the usual wait of those that it feeds. With three relays that is a third of their messages, so a bad node can hide behind its neighbours' figures, and a region that a slow hub feeds looks slow.
 - Nothing helps a region in which two or all nodes are slow.
 - `SelfCheck` has no fewer cases than before.
