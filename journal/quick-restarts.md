@@ -82,3 +82,8 @@ In `BacklogUnderLoadTest`'s story, on four seeds, the other nodes then refused 1
 - **Small heaps.** With 2 GB, the same thread fell to about the live rate, and the copy got no more credit. Ids and pages no longer fit then, so we blame spills. We did not profile it.
 - **Classes,** 2 to 3 s. With Java 25's `-XX:AOTCache`, an empty node here served after 1.0 to 1.1 s in place of 1.6 to 2.2, in three runs each. But a release's cache would fit only one JVM and one path, so each machine needs a training run. That was not built.
 - The gap's windows are counted again, pairs included. Copying them as stored windows, and reading only their ids, would save about half of that work. The owner would then take results from its source.
+
+## A second reading
+
+It found no fault in the loading of ids. Six real nodes with three restarts, 20% resends and 5% straddlers gave 1.66 million right events, and the audit matched. In heaps of 160 MB, with spills, none of 4.26 million was wrong, and the generator shed 15.
+A folder of 0.3.0 with 60,000 ids counted each once, though all were sent again after each of two starts. `match_device` and format 8 were not tried.

@@ -83,3 +83,59 @@ the hot partition's at 0.8 of a core, hubs' loops at 0.7, and the client's in ea
 ## After the work on speed
 
 **The question.** Do the changes that followed shorten the phases that they aimed at, on noisy machines, and do 36 nodes now hold the peak? Machines differ too much to compare with the runs above, so both builds run in turn on one set.
+
+Old is the code above, and new is 44c594291. It has [threads in a partition](threads-in-a-partition.md), [one visit for an id](one-visit-for-an-id.md), pairs that are counted early, collections between windows' ends,
+[sockets off the loop](the-nodes-loop.md), and [slow nodes that give up their lanes](noisy-hosts.md). They ran together, so these runs don't say what each gains. Both builds had `tcp_slow_start_after_idle=0`, which the runs above lacked, and 30 generators.
+
+2 million a second, 70 windows each, so p99 is the worst window. Nothing was shed, and no answer was wrong.
+
+| In the order of the runs | Old | New | Old | New |
+|---|---|---|---|---|
+| Hubs' cores waited for the host: mean, worst machine | 14%, 55% | 18%, 56% | 19%, 58% | 23%, 54% |
+| Totals | 271/707 | 254/620 | 303/637 | 290/**836** |
+| Pairs | 359/767 | 299/657 | 409/792 | 334/**911** |
+| Receipts | 109/282 | 108/213 | 113/329 | 113/291 |
+| Refused as `overloaded` | 0 | 0 | 0 | **15,573** |
+| Pairs missed; stamped again | 1.7%; 1.4% | 1.7%; 0.7% | 1.8%; 1.3% | **2.9%**; 1.0% |
+| CPU s per million; of that, gateways | 16.2; 8.8 | 15.7; 8.4 | 17.1; 9.0 | 16.2; 8.5 |
+| The last lane is on its disk | 84/516 | 39/363 | 78/433 | 58/399 |
+| Half of the owners have computed totals | 195/638 | 162/518 | 206/558 | 185/571 |
+| The last owner has | 253/651 | 200/740 | 291/650 | 281/2,393 |
+| The first subscriber has them; half of the subscribers | 198; 229 | 167; 210 | 216; 244 | 202; 238 |
+
+In the first new run, hubs' nodes computed for 12% of their time, were in the kernel for 14%, waited for the host for 18%, and were idle for 56%. Gateways' shares were 5%, 6%, 8% and 82%.
+
+- **The usual window is now 1.9 to 2.2 times the limit. Every aim is still missed, and the tail is no shorter.**
+- **Pairs follow totals after 45 ms,** where they took 88 and 106.
+- **The slowest lane is out of the way.** Four or five of 18 nodes had given up their lanes, and owners finished 21 to 33 ms sooner.
+- **The last subscriber got about half of that gain.** Singapore's had its totals at 227 in the first new run, though the three owners there had them at 162 to 189, and us-west's at 167, with its owners at 132 to 143. One owner in each was on a slow machine, and now keeps its partitions. We did not measure whether that is the cause.
+- **In the worst windows one lane was 360 to 400 ms late,** while half of the lanes were on time.
+
+**Faults,** as above, on the new build alone: totals 277/839, pairs 323/909, receipts 112/441, and 3.0% of pairs missed. No totals took over 1 s, and one window's pairs took 1,021 ms. 3.8 million copies were refused as `overloaded`, and nothing was shed or wrong.
+Three owners were ready 21, 23 and 36 s after their starts. The two on the slowest machines took 25 and 26 s even to answer a probe, and were not ready when we stopped looking, 69 and 24 s after their starts.
+Each of those two closed one connection with `SSLProtocolException` while it started, which no run of the old build had shown. [Two races in moving sockets](the-nodes-loop.md) were mended afterwards. We don't know whether either was the cause.
+
+### The peak again
+
+The new build alone, on 36 nodes, for 45 s. **It still does not hold,** though finals stay within about 2 s. PEAK_REPORT
+
+| Phase | Machines | First | Half | 90% | Last |
+|---|---|---|---|---|---|
+| A lane promises the window's end | 31 | 7/10 | 18/22 | 35/141 | 141/515 |
+| A relay has all of its lanes | 18 | 76/116 | 217/499 | 3,461/9,610 | 7,498/25,030 |
+| An owner's totals are computed | 16 | 353/1,210 | 908/2,235 | 6,631/16,678 | 17,208/45,425 |
+| A subscriber has all totals | 6 | 643/1,563 | 693/1,692 | the last | 846/1,943 |
+| It has all pairs | 6 | 910/2,045 | 958/2,060 | the last | 1,243/2,113 |
+
+Hubs' nodes computed for 28% of their time, were in the kernel for 20%, waited for the host for 16%, and were idle for 37%. No thread of a node was full any more: loops took at most 0.57 of a core, and partitions 0.42.
+But 1.3 to 2 threads of a hub's node were waiting for a core on average, where it had been 0.4 to 0.7.
+
+## What stands in the way
+
+| Gap | The measurement | What might close it |
+|---|---|---|
+| One late relay holds back its whole hub | At the peak, london-0 and singapore-0 relayed 4 and 9 s late at the median, and all their hubs' owners were 1.5 to 4 s late. Only us-west kept up | Move a relay off a node that is behind as an owner, as both of those were |
+| A window waits for every lane, and shared hosts stall some machine often | The slowest lane's sync takes 360 to 400 ms in the worst window, against 20 for half of the lanes | Fewer lanes with events, or machines with cores of their own. We had none of those |
+| The way from owners to subscribers | 19 to 38 ms after the last owner of its own region, for a limit of 1 | Not traced yet |
+| A gateway's wake-ups | 8.4 CPU s per million, of which 38% is the kernel and the C library | Larger batches from producers, at the cost of their stamps |
+| The Java client has one thread | Those of Virginia's generators were at 0.8 of a core at the peak, with 5 to 8 million events waiting in each | More clients in a producer |
