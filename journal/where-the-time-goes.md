@@ -117,7 +117,8 @@ Each of those two closed one connection with `SSLProtocolException` while it sta
 
 ### The peak again
 
-The new build alone, on 36 nodes, for 45 s. **It still does not hold,** though finals stay within about 2 s. PEAK_REPORT
+The new build alone, on 36 nodes, for 45 s. **It still does not hold,** though finals stay within about 2 s. 9.6 million a second were saved, and 8.9 million were shed.
+Receipts took 219/21,561, those of other merchants 167/15,106, and 49% of pairs were missed. A million events cost 9.1 CPU s. No answer was wrong over 597 million events. The machines and the length were not those of the first peak.
 
 | Phase | Machines | First | Half | 90% | Last |
 |---|---|---|---|---|---|
