@@ -31,6 +31,25 @@ That record's checker had to learn the breaks: `position` events, the 404 before
 It caught 48 of 49 forged records afterwards, where it had caught all. The one that it missed lacks an alert of a replaced view.
 A first run with `keep` failed, because the checkout was rebuilt under it with another unreleased format. The old build audited that store without a finding, and the same seed then held.
 
+## The same checks after the work on speed
+
+None of these runs found a lost event or a wrong total, pair or alert. They shared five cores of a crowded machine. Names in the middle column are trials of `check/run`, or scenarios and seeds of the independent record.
+
+| Commit | Run | Outcome |
+|---|---|---|
+| a20b52c61 | `check/run --short`; `check/upgrade.py` from 0.3.0; a restart under a hold (promise 94); `short` 401 | Held |
+| a20b52c61, c3c4da133 | 0.3.0 is killed with windows open, this build opens its folders, and every event is sent again | Held: old finals and digests are unchanged, and 31,500 and 57,900 events count once |
+| 78f1af903 | Trials `warming` and `harms`; `hubs_short` 402 | Held |
+| 78f1af903 | `hot` 403, with 3.5 million events on one key | **Failed by the checker's mistake.** It took a `DROP` to be answered only once the view has ended. The manual did not say, and now does. The same record holds with the right bound |
+| d3b294d6e | Trials `moves` (one part of two) and `replay`; `short` 404, `three` 405, `turnover` 407 | Held |
+| d3b294d6e | Trial `files`; `flood_blackout` 406 | The machine was suspended for 34 s. The first was stopped unjudged. **The second failed:** nodes refused events from then on, as they should after such a jump of all clocks. Its finals were right |
+| c3c4da133 | `check/run --short` | Held |
+| 1d4045019 | `flood_blackout` 406 again: 45,000 events a second, and power cuts of all nodes | **Failed.** Alerts of two views that are replaced every few seconds were about 100 s behind, and one reader of each was still 13 and 31 s behind at the end. Their values were right. This was not traced, and began before a second suspension, of 28 s, which explains the other finding: `/v1/totals` gave an old window as the open one |
+| 1d4045019 | `hubs_short` 408; a restart under a hold | Both met that suspension, and were not judged in time |
+
+The record's checker now also judges versions, handovers, closing alerts and receipts' identities, and caught 55 of 55 forged records. Nobody else has read those changes.
+It does not judge NULL, fresh reads, gateways, views of single events or the lease's limit, and no run declared a disk lost. Most of `check/run` was not run.
+
 ## Seen, and not traced
 
 - After two changes of identity in place, a resumed `/v1/results` gave an event without an `id`.
