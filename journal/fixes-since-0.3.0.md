@@ -45,7 +45,8 @@ None of these runs found a lost event or a wrong total, pair or alert. They shar
 | d3b294d6e | Trial `files`; `flood_blackout` 406 | The machine was suspended for 34 s. The first was stopped unjudged. **The second failed:** nodes refused events from then on, as they should after such a jump of all clocks. Its finals were right |
 | c3c4da133 | `check/run --short` | Held |
 | 1d4045019 | `flood_blackout` 406 again: 45,000 events a second, and power cuts of all nodes | **Failed.** Alerts of two views that are replaced every few seconds were about 100 s behind, and one reader of each was still 13 and 31 s behind at the end. Their values were right. This was not traced, and began before a second suspension, of 28 s, which explains the other finding: `/v1/totals` gave an old window as the open one |
-| 1d4045019 | `hubs_short` 408; a restart under a hold | Both met that suspension, and were not judged in time |
+| 1d4045019 | `hubs_short` 408 | **Failed, and shows nothing.** That suspension came before its load, so no event was saved, and statements began 28 s before the checker's time |
+| 1d4045019 | A restart under a hold, at 67,000 events a second | **Promise 94 failed** in 1 of 147 observations: the holding node answered one call to move the hold with 503, "can't reach its replicas, or is still catching up". All else held. The suspension had ended 52 s before. This was not traced, and not repeated |
 
 The record's checker now also judges versions, handovers, closing alerts and receipts' identities, and caught 55 of 55 forged records. Nobody else has read those changes.
 It does not judge NULL, fresh reads, gateways, views of single events or the lease's limit, and no run declared a disk lost. Most of `check/run` was not run.
