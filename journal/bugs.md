@@ -233,7 +233,7 @@
 
 ## One file for each later bug
 
-From a close reading of b356b388, from testers, and from attacks on the fixes. Each file says who found it. [The README](../README.md#known-issues) names those that are open.
+From a close reading of b356b388, from testers, and from attacks on the fixes. Each file says who found it. [The known issues](../docs/reference/known-issues.md) name those that are open.
 
 - [404-before-changes-are-known](bugs/404-before-changes-are-known.md): Feeds that might lack a new lane could vouch for a 404
 - [404-while-a-lane-is-in-doubt](bugs/404-while-a-lane-is-in-doubt.md): A look-up denied a saved event while its lane was in doubt
