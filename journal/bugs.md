@@ -116,10 +116,10 @@
 | A leader that was itself slow dropped the healthy holder that it had heard least lately. The lane then needed the slow node for every commit | the simulation, seed 111307 at 3c4a22c, where holders are dropped after 300 ms and not 30 s | a holder's silence counts only beyond a quorum's silence and delay; `ShrinkingTest` |
 | History was copied at one file for each round trip, so with small journal segments an emptied node gained only about 35 entries a second in each lane | the simulation, seed 120174 at 3c4a22c | a request fetches a full reply, which is then split into files; `HistoryTransferTest` |
 | The simulation itself waited for the former holders of a lane to catch up, though its node had been removed while joining, and nobody runs such a lane | the simulation, seed 113791 at 3c4a22c | it does not wait for a lane that has neither holders nor events |
-| The simulation breaks two links for good among five nodes, and may then remove a node. In seed 119618 at 3c4a22c, both links led from one node, which restarted and reached only two of the four regions that were left. It rightly refused events, since it could not check its clock. [The guarantees](../docs/reference/guarantees.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
+| The simulation breaks two links for good among five nodes, and may then remove a node. In seed 119618 at 3c4a22c, both links led from one node, which restarted and reached only two of the four regions that were left. It rightly refused events, since it could not check its clock. [The guarantees](../docs/reference/failures.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
 | A few simulation seeds, whose journal segments are tiny, ran for many minutes: the checker copied a whole disk and read its whole journal for each committed entry that had already been packed | thousands of seeds | `SyncedJournal` reads only the newest segments, while the older ones are unchanged since it last read them; `SyncedJournalTest` |
 | Once removals had left only three active nodes, no fourth node passed their lane messages on, though a leaving node was still running. With two broken links at one holder, no lane started again after restarts, so finals and the removal waited for good | the simulation, seed 201593 at 05105ea | a leaving node passes them on; `ChangingMembersTest` |
-| With that fix, seed 201593 at 05105ea ends its removal and still reports `RECOVERY`: three nodes are left, both broken links end at one of them, and it can neither check its clock nor hear from the other holders. [The guarantees](../docs/reference/guarantees.md#nodes) cover one broken link among three nodes | the simulation | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
+| With that fix, seed 201593 at 05105ea ends its removal and still reports `RECOVERY`: three nodes are left, both broken links end at one of them, and it can neither check its clock nor hear from the other holders. [The guarantees](../docs/reference/failures.md#nodes) cover one broken link among three nodes | the simulation | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
 | Owners whose links to another owner were broken computed their archives' gaps from the lanes, range by range, and were not whole within 30 s | the simulation, seeds 216507 and 220368 at 05105ea | both pass at that commit with only "Copy stored finals through another node when a link is broken" added |
 | All three owners of some keys lost their archives, had to replay about 70 s of the lanes, and were not ready within 30 s. The replay never stopped, but ran at only 1 to 2 times real time, because the seed cuts each read of a lane from 1 MiB to 72 bytes and a stream's credit to 25 kB. `ReplayPace` did not hold it back: the seed also fails without any pacing, and passes with reads of the usual size | the simulation, seed 205982 at 05105ea | [reads that wait for the disk run as one job](replay-stalls.md#every-read-waited-for-a-turn-of-its-own), which also cures seeds 1012955 and 1018241, and the cause of 3704834259 at dee1ede; `ReplayStallsTest` |
 | `ReplayPace` saves up the allowance that a replay does not use, also while the replay is not paced at all. In one replay the limit was 650 s ahead of the frontier, so the rest of it was not paced. That can only make a replay faster than intended | tracing seed 205982 at 05105ea | on busy lanes the limit stays within 3 s of the frontier; `ReplayPaceTest` |
@@ -132,8 +132,8 @@
 | A process hung after it had claimed an incarnation in a lane where it was to stand in, and its machine was replaced. It woke, heard of its replacement from one holder, and at once claimed a higher number in that lane. It was then told in another lane that it had been replaced, and the replacement was told so in the first, so both exited | the simulation, seed 310057 at 4a21367 (`NO_HALTS`) | a claim that was overtaken is given up, and every holder must answer again before the next; `UnfinishedClaimTest`. A process that has started also asks its own lane first (`ReplacementCheck`). Two that start at the same time can still stop each other, which loses nothing |
 | During a replay, an owner read a stored copy of an id that lay more than two horizons before the new copy, and so could not matter. That read did not hold the frontier back far enough, and `keep` deleted the file first. The owner took that for damage, and computed the partition again. No answer was wrong | the simulation, seed 319084 at 4a21367 (`DAMAGE_IS_REAL`) | such a copy is not read; `DeduplicatorTest` |
 | The only active node of a cluster started while its clock was an hour behind. Its three peers were running, but were still joining and so had no say about the time. It believed its clock without waiting for them, took the clock's return for a jump, and waited for `clock accept`. Finals and the joins waited with it | the simulation, seed 307582 at 4a21367 (`RECOVERY`) | a cluster of one can no longer grow, so a joining node always has at least three peers with a say. The simulation's `ClockTrustMonitor` no longer counts joining nodes |
-| Two links into one node were broken for good among six nodes, and three other nodes were then removed. That node heard neither of the two that were left, so its finals waited. [The guarantees](../docs/reference/guarantees.md#nodes) cover one broken link among three nodes | the simulation, seed 319345 at 4a21367 (`RECOVERY`) | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
-| Two links of one node were broken for good among six nodes, two other nodes were removed, and the node restarted. With its own, it reached two of the four regions that were left, so it could not check its clock and refused events. [The guarantees](../docs/reference/guarantees.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation, seed 300155 at 4a21367 (`RECOVERY`) | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
+| Two links into one node were broken for good among six nodes, and three other nodes were then removed. That node heard neither of the two that were left, so its finals waited. [The guarantees](../docs/reference/failures.md#nodes) cover one broken link among three nodes | the simulation, seed 319345 at 4a21367 (`RECOVERY`) | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
+| Two links of one node were broken for good among six nodes, two other nodes were removed, and the node restarted. With its own, it reached two of the four regions that were left, so it could not check its clock and refused events. [The guarantees](../docs/reference/failures.md#nodes) cover one broken link among four nodes, and need a starting node to reach most regions directly | the simulation, seed 300155 at 4a21367 (`RECOVERY`) | `BrokenLinks` mends a link when removals leave more broken than the guarantees cover; `FaultLimitsTest` |
 | A stand-in had copied 35 entries of a joining node's lane, and that node was removed before it became active. The stand-in kept the file: it deletes copies once the lane's usual holders have everything, and such a lane has none. This only wastes a little disk space | the simulation, seed 318235 at 4a21367 (`RECOVERY`) | the files of a lane that has no holders in the layout are deleted, and not fetched again; `HistoryTransferTest` |
 | The simulation reported a node that was ready, or led a lane, after its disk had hung for 9 s. The disk had in fact hung for 8 s, during which the node stepped aside, then worked for 16 ms, and had then hung for only 1 s more. The node has 5 s to notice | the simulation, seed 316806 at 4a21367 (`HUNG_DISK_STEPS_ASIDE`) | `DiskTrouble` counts from the start of the present hang; `FaultLimitsTest` |
 | **Safety.** A node that was restored from a backup revived an old configuration, with a former holder that had been emptied in the meantime. So did a replaced process, in a lane that had three holders throughout | an outside review of dee1ede | [a node is whole only once it has learnt every lane again](never-shrink-a-quorum.md); `OldConfigurationTest` |

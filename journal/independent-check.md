@@ -190,7 +190,7 @@ Later changes to the engine have had only `check/run --short`. After "Probe an i
 noticed", all was kept, with 20,518 copies saved. So it was at "Record the latest run of the outside check", with 15,280.
 
 Not run at all: `--timed`, `replicas = 5` under faults, and the
-[known hole](../docs/reference/guarantees.md#nodes) in which a replaced process splits a lane that had two holders. This check does not draw that
+[known hole](../docs/reference/failures.md#nodes) in which a replaced process splits a lane that had two holders. This check does not draw that
 sequence of faults, so its passing says nothing about it.
 
 ## A review of changed tests

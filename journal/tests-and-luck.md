@@ -56,7 +56,7 @@ clusters too once they are whole. We tried the fix on real processes with an emp
 | Partitions left over | Nothing was checked if any link was broken, or if the node thought that an owner was away | Only a broken link between that node and an owner of that partition excuses it |
 | Lanes are whole, and copied files are freed | Nothing was checked if any link was broken | No excuse |
 | `TRUE_STAMPS` | A witness that had ever lied counted against `clock_faults` for the rest of the run | It counts until 7 s after its clock is mended |
-| `NOT_EARLY`, when most clocks lie after days have passed | Any error | A horizon, 10 s, and the possible drift. Only `clock accept` is still allowed, as [the limits](../docs/reference/guarantees.md#clocks) say |
+| `NOT_EARLY`, when most clocks lie after days have passed | Any error | A horizon, 10 s, and the possible drift. Only `clock accept` is still allowed, as [the limits](../docs/reference/failures.md#clocks) say |
 | That drift | 2,000 ppm | 1,000 ppm: what a clock may drift, and as much again that its node allows for |
 | Clocks may be believed wrongly | After any suspended machine and any start. A removed node counted as one that never knew the time | Only if most regions have a member that does not know the time |
 | The worst liars, in `NarrowedClockTest` | Any quarter of the honest nodes could refuse | Only an exact clock may, and only while some lie |

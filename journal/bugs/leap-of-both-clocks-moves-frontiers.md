@@ -13,4 +13,4 @@ Until most clocks have agreed in answers that were all asked for after the gap, 
 
 **Cost.** After a pause of over 250 ms, the frontiers that a node moves can lag by the rest of the pause, until one peer has answered. For 6 s they also lag if all answers take over 300 ms.
 
-**Left.** A leap of up to 250 ms can't be told from the wait between two timers. It is one of the small errors that [can't be seen](../../docs/reference/guarantees.md#clocks).
+**Left.** A leap of up to 250 ms can't be told from the wait between two timers. It is one of the small errors that [can't be seen](../../docs/reference/failures.md#clocks).

@@ -11,7 +11,7 @@
 | The source of finals stays RUNNING after an end that it does not know | dismissed | By reading. `HedgedRead` asks again after `Missing` and `Unavailable`. `Lost` ends only a reader that takes no incomplete windows, and `BeforeStart` answers only for an empty window, which is not read in pages |
 | A hold's move is refused while its node does not lead, yet it moves | dismissed | By reading. The producer has asked to let go of that time, and the lane's leader heeds the hold. One that stuck would stall finals |
 | A hold that is renewed at one time is refused once that is a horizon old, and still keeps finals back | dismissed | By reading. It lapses a horizon after it was last set, and keeps finals no further back than that, as the manual says |
-| A hold on one node ends with that node, and is saved only after it is confirmed | as documented | [The guarantees](../../docs/reference/guarantees.md#holds) say both. The sink's are on every node, so only a power cut of all, within about 200 ms of its very first hold, takes them. Not run |
+| A hold on one node ends with that node, and is saved only after it is confirmed | as documented | [The guarantees](../../docs/reference/failures.md#holds) say both. The sink's are on every node, so only a power cut of all, within about 200 ms of its very first hold, takes them. Not run |
 | A slow clock with a partition to itself delays finals | shows, and no fix is possible | [sink-slow-clock-stalls-finals](../bugs/sink-slow-clock-stalls-finals.md) |
 | A changed transform or converter makes a redelivered record count twice, or a letter too | fixed | [sink-changed-transform](../bugs/sink-changed-transform.md) |
 | Amounts are checked only in JSON, and under their own name | fixed | [sink-amount-check-has-gaps](../bugs/sink-amount-check-has-gaps.md) |

@@ -1,7 +1,7 @@
 package io.tidemark.testkit;
 
 /**
- * Marks an assertion as expected to fail, for a bug under "Known issues" in the README, or a case
+ * Marks an assertion as expected to fail, for a bug in docs/reference/known-issues.md, or a case
  * that the guarantees call impossible.
  */
 public final class KnownBug {
@@ -21,6 +21,6 @@ public final class KnownBug {
       return;
     }
     throw new AssertionError(
-        name + " no longer shows. Keep the assertion without this mark, and update the README.");
+        name + " no longer shows. Keep the assertion without this mark, and unlist the bug.");
   }
 }
