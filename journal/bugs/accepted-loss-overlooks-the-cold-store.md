@@ -19,7 +19,7 @@ It took a cold store, and an accepted loss of all of a partition's owners. Only 
 | 36.2, 40.8, 41.8 | The owners give their files up after `keep_local`. From then on each answers with the signal |
 
 **Cause.** A record is made from the nodes' reports alone, and an emptied node reports nothing of the store. So the owners went by `LossRecord.storedBeforeMicros`, and began three windows before the store's end.
-A gap waits for the manifest (`ColdSync.worthWaitingFor`), but those windows were no gap. Afterwards a read prefers the disk, and `ColdReview` compares only lanes with the store, since archives have no hashes.
+A gap waits for the manifest (`ColdSync.worthWaitingFor`), but those windows were no gap. Afterwards a read prefers the disk, and `ManifestComparison` compares only lanes with the store, since archives have no hashes.
 The check is right: the cluster had the event all along. Such answers last for `keep_local`, which was 0 here.
 
 The same blindness has two more costs. Windows that the store has whole are called incomplete. And a lane that has lost all its holders keeps no entry, so its stored ones are superseded, and the audit no longer replays them.
@@ -35,13 +35,13 @@ Our first design had four steps, and three things were wrong with it:
   We could have salvaged their events into the lane instead. But that is up to three minutes of the whole cluster's events through one node.
 - **It wrote each series' next manifest,** so that an upload under way would lose its race. A full store would then have stopped all finals. The record's epoch now cuts each archive where the coordinator saw it end, which takes no write.
 
-Having `ColdReview` drop local incomplete windows that the store has would have been less work. But the poorer answers would still be given until the first review, and the two other costs would stay.
+Having `ManifestComparison` drop local incomplete windows that the store has would have been less work. But the poorer answers would still be given until the first review, and the two other costs would stay.
 
 500 seeds of `--cold --disasters` and more stories then found four faults:
 
 | Found by | Fault | Fix |
 |---|---|---|
-| Seeds 80, 93, 153, 208, 239 | Windows were computed from cold lanes too slowly, or never. Each small read of a feed went to the store, and reads that a relay had given up filled the node's one queue for 25 s | `ColdChunks` reads ahead, and feeds share its runs. All five then passed |
+| Seeds 80, 93, 153, 208, 239 | Windows were computed from cold lanes too slowly, or never. Each small read of a feed went to the store, and reads that a relay had given up filled the node's one queue for 25 s | `ColdEntryReader` reads ahead, and feeds share its runs. All five then passed |
 | Seed 350 | An archive keeps an event with the window where its stamp begins. One in the last stored window counted in the next, which was computed without it | Such events are salvaged from the store |
 | Seed 495 | Backups had heard of a join from after the last upload. They took it for a lost change, and refused the store's record for ever | A change is lost only if it is earlier than the time up to which manifests vouch for the description |
 | A story of reverted snapshots | The store's number as a copy was the one `int` that a message can't carry, so a salvage from it never began. None of the seeds had come that way | One less |

@@ -12,7 +12,7 @@ Windows that are shorter than a second share a sync and a note.
 
 | other option | why not |
 |---|---|
-| Excuse what is missing beyond the archive's `SyncMark` | The last 10 s of a stopped node's finals could be cut or spoilt unseen. [An earlier try](../segments.md#found-on-the-way) was undone for that reason |
+| Excuse what is missing beyond the archive's `OpenFileMark` | The last 10 s of a stopped node's finals could be cut or spoilt unseen. [An earlier try](../segments.md#found-on-the-way) was undone for that reason |
 | The same, and sync at a stop | That leaves the blind spot on nodes that run, or were killed. Unsynced bytes that were cut off look just like bytes that were torn |
 | Sync each window, however short | A hundred syncs a second for each partition at `window=10ms`, on the disk whose syncs receipts wait for |
 

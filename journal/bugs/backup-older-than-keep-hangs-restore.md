@@ -7,7 +7,7 @@ Meanwhile no node was `whole`, and the windows between the backup and the store'
 
 **Cause.** [A removed stretch in the middle of a series](longer-keep-never-whole.md) stayed a gap. The loss rightly did not cover it.
 
-**Fix.** It is now a removed gap. Here only the store remembers the removal, so a holder notes the manifest's start as its own furthest removal (`ColdReview`). The backup's windows stay readable.
+**Fix.** It is now a removed gap. Here only the store remembers the removal, so a holder notes the manifest's start as its own furthest removal (`ManifestComparison`). The backup's windows stay readable.
 
 **Test.** `RemovedFinalsTest.aBackupThatEndsBeforeTheStoreBeginsIsRestoredWithAllThatItHas`.
 

@@ -6,7 +6,7 @@ Found by an independent tester of the cold store, on real processes.
 
 **Cause.** A new owner left its gap to the store on the manifest's word, and the former owners took that claim for a copy.
 
-**Fix.** A former node deletes what a proper one calls cold only as it reads that back itself (`ColdHandover.prove`). If it can't, it uploads those positions again.
+**Fix.** A former node deletes what a proper one calls cold only as it reads that back itself (`LocalEviction.prove`). If it can't, it uploads those positions again.
 
 **Tests.** `ColdLossTest.aFormerHolderKeepsItsFilesUntilItHasReadThemBack`. It forces the order, by cutting the former holders off until the new ones have made their claim.
 

@@ -4,7 +4,7 @@ A manifest that covered a file was enough to delete it. Reading the code gave th
 
 | The store | What happened | Fix |
 |---|---|---|
-| A `file:` path whose mount is missing, or that is not shared | Each node made the folder on its own machine, uploaded there, read it back, and deleted its files. In a container, the history ended with the container | Each node leaves an object with its number. Files go only once most of the series' nodes have one there (`ColdUsers`) |
+| A `file:` path whose mount is missing, or that is not shared | Each node made the folder on its own machine, uploaded there, read it back, and deleted its files. In a container, the history ended with the container | Each node leaves an object with its number. Files go only once most of the series' nodes have one there (`SharingNodes`) |
 | One that has lost objects since their upload, or was copied in part | A day lies between reading back and deleting, and nobody looked again | Each node lists a piece's objects before it deletes. It keeps the files of a piece that lacks one, and raises the alert |
 | That of a copy of the cluster, with the same identity | The lanes noticed it by their hashes. The archives have none, so their files went, and reads gave the copy's finals | No archive's file goes while one of the node's lanes has not been seen to fit |
 

@@ -7,7 +7,7 @@ It answered `Removed` for those windows, and went on doing so. [The contract](..
 No event is lost, and no final changes. It takes a `keep` that has passed those windows on all of their owners, and is then raised.
 
 **Cause.** A start makes a gap of what was removed. `SeriesPolicy.removal` gives up such a gap in an archive only as far as the lanes lack its events.
-But `ColdReview.giveUpRemovedStart`, which [lets a restore end](restore-waits-for-removed-history.md), gives it up as far as the store's manifest says, for lanes and archives alike.
+But `ManifestComparison.giveUpRemovedStart`, which [lets a restore end](restore-waits-for-removed-history.md), gives it up as far as the store's manifest says, for lanes and archives alike.
 It races with `GapFiller`: in that seed one partition was computed again, and another was not.
 
 **Fix.** The manifest's word ends a lane's start as before. An archive now follows the lanes, as it does without a store.
@@ -17,7 +17,7 @@ It races with `GapFiller`: in that seed one partition was computed again, and an
 | The loss is accepted | Those windows |
 |---|---|
 | before the removal | stay removed, with all before them, on the manifest's word |
-| while the owners want them again | become incomplete, since `ColdSurvey` no longer counts them as removed |
+| while the owners want them again | become incomplete, since `ColdReportBuilder` no longer counts them as removed |
 
 **Tests.** `RemovedFinalsTest.soTheyAreWithAColdStore`, and `soTheyAreAfterTheLossOfEveryDisk`: plain, with a closed lane, and with both kinds of loss. A restore with a member that is gone was not tried.
 

@@ -7,7 +7,7 @@ If it had `ADD card`, that field's values later showed under the next field's na
 
 **Cause.** Readers took the highest rank that was listed, and nothing tied that to the manifests.
 
-**Fix.** Each manifest ends with a copy of the description that it was written under. Every reader chooses through `ColdDescriptions`, which takes the newest among those and `cluster/`. So such a store lacks nothing ([the options](../descriptions-in-manifests.md)).
+**Fix.** Each manifest ends with a copy of the description that it was written under. Every reader chooses through `DescriptionChooser`, which takes the newest among those and `cluster/`. So such a store lacks nothing ([the options](../descriptions-in-manifests.md)).
 An earlier fix only refused a store whose manifests showed a later loss, only in two commands, and had no way out.
 
 Manifests of 0.2.0 have no copy. If they show an unknown loss, or events in a lane that the description does not count, every reader refuses, and names an object in `given-up/` that the operator may create.

@@ -4,7 +4,7 @@
 
 **How it showed.** After a block snapshot, 1,200 cents were saved and uploaded. Two disks were lost, and the loss was accepted. All nodes were then reverted to the snapshot, and the window was final with 0.
 
-**Cause.** `ColdWitness` ignored a manifest of any other epoch than the node's.
+**Cause.** `StoredFrontiers` ignored a manifest of any other epoch than the node's.
 
 **Fix.** Of a later epoch, it takes the entries before the cut, which both epochs share.
 That alone would miss a second revert to the same snapshot, since the first one's loss cuts the lane at the snapshot's end. So it also takes the pieces which that loss has superseded.

@@ -18,7 +18,7 @@ If no other running node has heard of the event, its window is final with 0. The
 | [A note outside the folder](../copied-folders.md#a-note-outside-the-folder), and `mark_dir` | Used. The note [follows each receipt](unseen-rollback.md) |
 | **The machine's memory** | Built (`MemoryNotes`). By default the note lies beside the data, so `zfs rollback` or a merged LVM snapshot takes both back, and needs no boot. The note now has a twin in `/dev/shm` |
 | **The ids of the drives** | Built (`Drives`, `DriveStamps`). A snapshot that is restored to a new volume is a copy. We had feared false alarms, but one drive in common will do, a drive without an id says nothing, and the ids are noted every 10 s |
-| **The cold store** | Built (`ColdWitness`). We had dismissed it as minutes behind, but most snapshots are hours old. A restarted quorum asks it like a member, and stops the lane if it has a later frontier |
+| **The cold store** | Built (`StoredFrontiers`). We had dismissed it as minutes behind, but most snapshots are hours old. A restarted quorum asks it like a member, and stops the lane if it has a later frontier |
 | The ids of partitions, logical volumes and file systems | They are in the snapshot |
 | The boot id, or the time since the last write | They are the same after a power cut |
 | The hypervisor's generation id | Linux does not give it out. Its driver (`drivers/virt/vmgenid.c`) feeds it to the random pool, and sends a `uevent` if it changes while the kernel runs. So nothing shows a change across a boot. On a Firecracker guest that has the device, no file in its two folders in sysfs has the id. No virtual machine was reverted |

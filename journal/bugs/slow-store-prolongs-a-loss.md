@@ -6,7 +6,7 @@
 
 **Found by.** The simulation, with `--seeds 414 --disasters --cold` at 6e567325.
 
-**Cause.** The nodes stand still while the store is listed three times (`ColdSight`), and while each series is read (`ColdSurvey`).
+**Cause.** The nodes stand still while the store is listed three times (`ObservedStore`), and while each series is read (`ColdReportBuilder`).
 
 **Tried, and not kept.** Making eight of a listing's requests at once. With three simulated nodes, and calls of up to 2 s, the record came after so many seconds, in one run each:
 

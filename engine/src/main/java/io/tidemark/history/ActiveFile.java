@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * A series' open file, which takes its appends, and the {@link SyncMark} that goes with it. Any
+ * A series' open file, which takes its appends, and the {@link OpenFileMark} that goes with it. Any
  * thread may call {@link #published} and {@link #isBegun}. The other calls are made under the
  * catalog's lock.
  */
@@ -94,8 +94,8 @@ final class ActiveFile {
    * even if it is lost, but not one that was begun after the last sync.
    */
   Optional<Span> recover() throws IOException {
-    Optional<SyncMark> mark = SyncMark.load(disk, series);
-    markSequence = mark.map(SyncMark::sequence).orElse(0L);
+    Optional<OpenFileMark> mark = OpenFileMark.load(disk, series);
+    markSequence = mark.map(OpenFileMark::sequence).orElse(0L);
     writer =
         mark.map(
             one ->
@@ -114,14 +114,15 @@ final class ActiveFile {
     return writer.map(HistoryWriter::span);
   }
 
-  private Optional<HistoryWriter> scan(String path, Optional<SyncMark> mark) throws IOException {
+  private Optional<HistoryWriter> scan(String path, Optional<OpenFileMark> mark)
+      throws IOException {
     try (HistoryFile file = new HistoryFile(disk, series, path)) {
-      FileIndex index = file.scan(mark.map(SyncMark::bytes).orElse(0L));
+      FileIndex index = file.scan(mark.map(OpenFileMark::bytes).orElse(0L));
       return mark.or(
               () ->
                   index.entries().stream()
                       .findFirst()
-                      .map(first -> SyncMark.at(first.span().start())))
+                      .map(first -> OpenFileMark.at(first.span().start())))
           .map(synced -> new HistoryWriter(disk, series, path, index, synced));
     }
   }

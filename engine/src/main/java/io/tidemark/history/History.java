@@ -7,12 +7,12 @@ import io.tidemark.history.Message.Fetch;
 import io.tidemark.history.Message.Inventory;
 import io.tidemark.history.Message.Survey;
 import io.tidemark.history.cold.ColdContext;
-import io.tidemark.history.cold.ColdCopy;
 import io.tidemark.history.cold.ColdSeries;
 import io.tidemark.history.cold.ColdStatus;
 import io.tidemark.history.cold.ColdStore;
 import io.tidemark.history.cold.ColdSync;
-import io.tidemark.history.cold.ColdWitness;
+import io.tidemark.history.cold.SeriesSnapshot;
+import io.tidemark.history.cold.StoredFrontiers;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.Permits;
@@ -319,16 +319,16 @@ public final class History {
   }
 
   /** A job that reads what the cold store has of any series. There must be a store. */
-  public Supplier<ColdCopy> coldCopy(SeriesId id) {
+  public Supplier<SeriesSnapshot> coldSnapshot(SeriesId id) {
     ColdSeries stored = coldSeries(id).orElseThrow();
-    return () -> new ColdCopy(stored);
+    return () -> new SeriesSnapshot(stored);
   }
 
   /** Empty without a cold store. Each has a worker of its own. */
-  public Optional<ColdWitness> newColdWitness(IntSupplier identity) {
+  public Optional<StoredFrontiers> newStoredFrontiers(IntSupplier identity) {
     return context
         .cold()
-        .map(cold -> new ColdWitness(cold, host.worker("cold-witness", host.loop()), identity));
+        .map(cold -> new StoredFrontiers(cold, host.worker("cold-witness", host.loop()), identity));
   }
 
   /** Uploads what the cold store lacks now, and not at the end of the period. */

@@ -47,11 +47,11 @@ public final class HistoryWriter implements Appender {
   private Range doubtfulBytes;
 
   HistoryWriter(Disk disk, SeriesId series, String path, Boundary start) {
-    this(disk, series, path, FileIndex.EMPTY, SyncMark.at(start));
+    this(disk, series, path, FileIndex.EMPTY, OpenFileMark.at(start));
   }
 
   /** Goes on with a file that an earlier process left open, in which a scan found those blocks. */
-  HistoryWriter(Disk disk, SeriesId series, String path, FileIndex index, SyncMark mark) {
+  HistoryWriter(Disk disk, SeriesId series, String path, FileIndex index, OpenFileMark mark) {
     this.disk = disk;
     this.series = series;
     this.path = path;
@@ -208,9 +208,9 @@ public final class HistoryWriter implements Appender {
   }
 
   /** Makes the records durable, and returns the mark that says so. */
-  SyncMark sync(long sequence) throws IOException {
+  OpenFileMark sync(long sequence) throws IOException {
     syncRecords();
-    return new SyncMark(sequence, written, emptyUntil, index.bytes());
+    return new OpenFileMark(sequence, written, emptyUntil, index.bytes());
   }
 
   /** Ends the file with its index, durably. The caller then gives it its name. */

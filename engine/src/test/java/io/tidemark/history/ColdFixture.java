@@ -6,9 +6,9 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.history.HistoryCluster.TestNode;
-import io.tidemark.history.cold.ColdRef;
 import io.tidemark.history.cold.ColdStatus;
 import io.tidemark.history.cold.ColdStore;
+import io.tidemark.history.cold.SpanRef;
 import io.tidemark.host.Counters;
 import io.tidemark.testkit.world.SimulatedStore;
 import java.io.IOException;
@@ -59,7 +59,7 @@ abstract class ColdFixture {
 
   long dataBytes() {
     return store.objects().entrySet().stream()
-        .filter(object -> object.getKey().contains(ColdRef.PART))
+        .filter(object -> object.getKey().contains(SpanRef.PART))
         .mapToLong(object -> object.getValue().length)
         .sum();
   }

@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.history.HistoryCluster.TestNode;
-import io.tidemark.history.cold.ColdCopy;
-import io.tidemark.history.cold.ColdDescriptions;
-import io.tidemark.history.cold.ColdRef;
 import io.tidemark.history.cold.ColdStore;
+import io.tidemark.history.cold.DescriptionChooser;
+import io.tidemark.history.cold.SeriesSnapshot;
+import io.tidemark.history.cold.SpanRef;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
 import io.tidemark.host.Permits;
@@ -199,7 +199,7 @@ class ColdLossTest extends ColdFixture {
       assertThat(status(node).problems()).first().asString().contains("has lost objects");
     }
 
-    ColdCopy copy = cluster.node(0).history.coldCopy(LANE).get();
+    SeriesSnapshot copy = cluster.node(0).history.coldSnapshot(LANE).get();
     assertThat(copy.without(Ranges.of(Range.ALL)).coverage().gaps())
         .isEqualTo(cluster.node(0).history.lacking(LANE));
 
@@ -209,7 +209,7 @@ class ColdLossTest extends ColdFixture {
     assertAllIsReadableEverywhere();
   }
 
-  /** The patrol would need many rounds for so many pieces. */
+  /** The scrubber would need many rounds for so many pieces. */
   @Tag("slow")
   @Test
   void oneMissingObjectHasAllOthersLookedFor() throws IOException {
@@ -220,7 +220,7 @@ class ColdLossTest extends ColdFixture {
       cluster.runSeconds(2);
     }
     for (int upload = 10; upload <= 250; upload += 40) {
-      assertThat(under(DATA + "0/" + upload + "-").keySet().removeIf(n -> n.contains(ColdRef.PART)))
+      assertThat(under(DATA + "0/" + upload + "-").keySet().removeIf(n -> n.contains(SpanRef.PART)))
           .isTrue();
     }
     History history = cluster.node(1).history;
@@ -249,7 +249,7 @@ class ColdLossTest extends ColdFixture {
   void oneReadFindsAllOfAStretchOfDamageAndUploadsGoOn(boolean seeks) throws IOException {
     leaveOldEntries();
     under(DATA).entrySet().stream()
-        .filter(object -> object.getKey().contains(ColdRef.PART))
+        .filter(object -> object.getKey().contains(SpanRef.PART))
         .forEach(object -> Arrays.fill(object.getValue(), (byte) 0));
     for (int number : cluster.proper) {
       HistoryReader reader = cluster.restart(number).lane().coldReader();
@@ -361,7 +361,7 @@ class ColdLossTest extends ColdFixture {
     cluster.runSeconds(15);
 
     ColdStore cold = new ColdStore(store, new Counters(), 0).enter(SampleCluster.IDENTITY);
-    assertThat(new ColdDescriptions(cold).newest(Epoch::read)).contains(Epoch.FIRST);
+    assertThat(new DescriptionChooser(cold).newest(Epoch::read)).contains(Epoch.FIRST);
   }
 
   /** No node has ever seen it sound, as when it was garbled on its way to the store. */
@@ -373,10 +373,10 @@ class ColdLossTest extends ColdFixture {
     under(MANIFESTS).firstEntry().getValue()[9] ^= 1;
     Set<String> pieces =
         under(DATA).keySet().stream()
-            .filter(name -> name.contains(ColdRef.PART))
+            .filter(name -> name.contains(SpanRef.PART))
             .collect(Collectors.toSet());
     IntStream.of(cluster.proper).forEach(cluster::restart);
-    assertThat(cluster.node(0).history.coldCopy(LANE).get().coverage().end().position())
+    assertThat(cluster.node(0).history.coldSnapshot(LANE).get().coverage().end().position())
         .isLessThan(entries);
     assertThatThrownBy(() -> stored(LANE)).hasMessageContaining("is damaged");
     cluster.runSeconds(30);

@@ -5,12 +5,12 @@ import static io.tidemark.history.SampleSeries.boundary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.history.cold.ColdIndex;
-import io.tidemark.history.cold.ColdRef;
 import io.tidemark.history.cold.ColdSeries;
 import io.tidemark.history.cold.ColdStore;
 import io.tidemark.history.cold.ColdUpload;
 import io.tidemark.history.cold.Manifest;
+import io.tidemark.history.cold.ManifestTree;
+import io.tidemark.history.cold.SpanRef;
 import io.tidemark.host.Counters;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.host.SizeLimit;
@@ -58,7 +58,7 @@ class ColdUploadTest {
   }
 
   private List<String> parts() {
-    return objects.objects().keySet().stream().filter(name -> name.contains(ColdRef.PART)).toList();
+    return objects.objects().keySet().stream().filter(name -> name.contains(SpanRef.PART)).toList();
   }
 
   private void assertStored(long until) throws IOException {
@@ -110,7 +110,7 @@ class ColdUploadTest {
     ObjectStore spoiling =
         new Harmed(
             (name, content) ->
-                content[content.length / 2] ^= (byte) (name.contains(ColdRef.PART) ? 1 : 0));
+                content[content.length / 2] ^= (byte) (name.contains(SpanRef.PART) ? 1 : 0));
 
     assertThatThrownBy(() -> begin(spoiling, 0, 50))
         .hasMessageContaining("reads back with other bytes");
@@ -159,16 +159,16 @@ class ColdUploadTest {
       manifest =
           manifest
               .next(piece, manifest.garbage().size())
-              .with(new ColdRef(0, span, piece + ColdRef.PART, 0, 0, Hash.ORIGIN));
+              .with(new SpanRef(0, span, piece + SpanRef.PART, 0, 0, Hash.ORIGIN));
       manifest =
-          new ColdIndex(store, manifest)
+          new ManifestTree(store, manifest)
               .removeBefore(Boundary.ofTime((piece + 1 - pieces) * step), Micros.NEVER);
       manifest =
-          new ColdIndex(store, manifest)
+          new ManifestTree(store, manifest)
               .packed(
                   SizeLimit.COLD_PAGE_REFS.usual(),
                   page -> {
-                    String name = ++uploads + ColdRef.PAGE;
+                    String name = ++uploads + SpanRef.PAGE;
                     store.put(id + "/" + name, page, page.length);
                     return name;
                   });
@@ -178,11 +178,11 @@ class ColdUploadTest {
     assertThat(mostRefs).isLessThan(300);
     assertThat(uploads).as("pages written").isLessThan(2L * pieces / 20);
     deleted.addAll(manifest.garbage());
-    assertThat(deleted.stream().filter(name -> name.endsWith(ColdRef.PART))).hasSize(pieces);
+    assertThat(deleted.stream().filter(name -> name.endsWith(SpanRef.PART))).hasSize(pieces);
     for (long piece = pieces; piece < 2L * pieces; piece += 997) {
       long before = objects.requests();
-      assertThat(new ColdIndex(store, manifest).pieceAt(piece * step + 1).orElseThrow().name())
-          .isEqualTo(piece + ColdRef.PART);
+      assertThat(new ManifestTree(store, manifest).pieceAt(piece * step + 1).orElseThrow().name())
+          .isEqualTo(piece + SpanRef.PART);
       assertThat(objects.requests() - before).isLessThanOrEqualTo(3);
     }
   }

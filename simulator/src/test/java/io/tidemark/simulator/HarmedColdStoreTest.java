@@ -8,7 +8,7 @@ import io.tidemark.history.Catalog;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
-import io.tidemark.history.cold.ColdCopy;
+import io.tidemark.history.cold.SeriesSnapshot;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.node.Node;
@@ -171,7 +171,7 @@ class HarmedColdStoreTest extends LossStories {
   private Ranges lostByStore(SeriesId series) {
     var store = ClusterDescription.storeOf(world.store(), nodes[0].identity());
     var cluster = new ClusterDescription("", world.layout(), records());
-    return ColdCopy.of(store, cluster, series).without(Ranges.of(Range.ALL)).coverage().gaps();
+    return SeriesSnapshot.of(store, cluster, series).without(Ranges.of(Range.ALL)).coverage().gaps();
   }
 
   private long storedBeforeMicros() {

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
-import io.tidemark.history.cold.ColdDescriptions;
+import io.tidemark.history.cold.DescriptionChooser;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.recovery.identity.ClusterDescription;
 import io.tidemark.recovery.identity.NamedStore;
@@ -124,10 +124,10 @@ class LostDescriptionTest extends LossStories {
     save(2, "through the last member", 5);
     uploadAll();
     dropTheCopies();
-    var descriptions = new ColdDescriptions(ClusterDescription.storeOf(world.store(), identity));
+    var descriptions = new DescriptionChooser(ClusterDescription.storeOf(world.store(), identity));
     descriptions.series().forEach(descriptions::note);
     var smaller = new Layout(Cluster.standard(1, world.layout().settings()));
-    Function<Layout, ColdDescriptions.Choice<Layout>> readAs =
+    Function<Layout, DescriptionChooser.Choice<Layout>> readAs =
         layout -> descriptions.newest(in -> layout, Micros.BEGINNING, one -> one).orElseThrow();
 
     assertThat(readAs.apply(world.layout()).lacksLane()).isFalse();

@@ -7,7 +7,7 @@ import io.tidemark.cli.members.MembersResponse;
 import io.tidemark.cli.members.RemoveGoneMembers;
 import io.tidemark.cluster.ColdUrl;
 import io.tidemark.cluster.Layout;
-import io.tidemark.history.cold.ColdMarks;
+import io.tidemark.history.cold.StoreProgress;
 import io.tidemark.host.ColdStoreException;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.host.SavedIdentity;
@@ -39,14 +39,14 @@ final class ColdRestore {
   private final Situation situation;
   private final String url;
   private final StoredCluster stored;
-  private final ColdMarks marks;
+  private final StoreProgress marks;
 
   private ColdRestore(Situation situation, String url) throws IOException {
     this.situation = situation;
     this.url = url;
     ObjectStore objects = ObjectStores.at(ColdUrl.parse(url));
     stored = StoredCluster.find(objects, situation.identity());
-    marks = ColdMarks.of(ClusterDescription.storeOf(objects, stored.identity()));
+    marks = StoreProgress.of(ClusterDescription.storeOf(objects, stored.identity()));
   }
 
   static boolean isSuggested(Situation situation) {

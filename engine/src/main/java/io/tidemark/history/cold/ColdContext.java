@@ -24,7 +24,7 @@ public record ColdContext(
     Supplier<ColdStore.Description> cluster,
     Worker reviews,
     Worker uploads,
-    ColdUsers users,
+    SharingNodes users,
     Set<SeriesId> uncheckedLanes,
     Supplier<Permits> permits,
     long periodMicros) {
@@ -42,7 +42,7 @@ public record ColdContext(
                     cluster,
                     host.worker("cold-reviews", host.loop()),
                     host.worker("cold-uploads", host.loop()),
-                    new ColdUsers(store, host.self(), periodMicros),
+                    new SharingNodes(store, host.self(), periodMicros),
                     new HashSet<>(),
                     permits,
                     periodMicros));

@@ -48,7 +48,7 @@ public final class ColdSeries implements RemoteSeries {
    * The newest manifest at some moment.
    *
    * @param own the same without what this epoch has cut off. The next manifest is made from it
-   * @param usable that, with all that the {@link ColdAncestry} adds. Readers go by it
+   * @param usable that, with all that the {@link SeriesAncestry} adds. Readers go by it
    * @param sequences those of the manifests that were listed, newest first
    */
   public record Head(
@@ -58,10 +58,10 @@ public final class ColdSeries implements RemoteSeries {
   private final SeriesId id;
   private final Epoch epoch;
   private final boolean cuts;
-  private final ColdAncestry ancestry;
+  private final SeriesAncestry ancestry;
   private final AtomicReference<Optional<Head>> known = new AtomicReference<>(Optional.empty());
 
-  private final ColdDamage damage = new ColdDamage();
+  private final KnownDamage damage = new KnownDamage();
 
   public ColdSeries(ColdStore store, SeriesId id, ColdStore.Description cluster) {
     this(store, id, cluster.epochOf(id), cluster.ancestorsOf(id), true);
@@ -73,7 +73,7 @@ public final class ColdSeries implements RemoteSeries {
     this.id = id;
     this.epoch = epoch;
     this.cuts = cuts;
-    ancestry = new ColdAncestry(store, id, ancestors);
+    ancestry = new SeriesAncestry(store, id, ancestors);
   }
 
   /** Only what one identity has stored itself, as that epoch sees it. */
@@ -86,7 +86,7 @@ public final class ColdSeries implements RemoteSeries {
     return new ColdSeries(store, id, Epoch.FIRST, List.of(), false);
   }
 
-  ColdAncestry ancestry() {
+  SeriesAncestry ancestry() {
     return ancestry;
   }
 
@@ -98,7 +98,7 @@ public final class ColdSeries implements RemoteSeries {
     return epoch;
   }
 
-  ColdDamage damage() {
+  KnownDamage damage() {
     return damage;
   }
 
@@ -165,7 +165,7 @@ public final class ColdSeries implements RemoteSeries {
       return read(position, reader -> reader.seek(limit));
     } catch (MissingHistoryException e) {
       // It has failed at the piece that has the limit, which need not have that position.
-      new ColdIndex(store, lastKnown())
+      new ManifestTree(store, lastKnown())
           .lowest(ref -> !limit.admits(ref.span().end()))
           .ifPresent(ref -> damage.suspect(Ranges.of(ref.range()).without(damage.lost())));
       throw e;
@@ -177,13 +177,13 @@ public final class ColdSeries implements RemoteSeries {
    *
    * @throws MissingHistoryException if the store does not have it, or gives it damaged twice
    */
-  <T> T read(long position, Function<ColdReader, T> reading) throws MissingHistoryException {
+  <T> T read(long position, Function<ManifestReader, T> reading) throws MissingHistoryException {
     Optional<Manifest> last = requireNonNull(known.get()).map(Head::usable);
     try {
-      return reading.apply(new ColdReader(store, last.orElseGet(this::newestReadable)));
+      return reading.apply(new ManifestReader(store, last.orElseGet(this::newestReadable)));
     } catch (MalformedException stale) {
       try {
-        return reading.apply(new ColdReader(store, newestReadable()));
+        return reading.apply(new ManifestReader(store, newestReadable()));
       } catch (MalformedException e) {
         Range rest = restOfPiece(position);
         damage.suspect(Ranges.of(rest).without(damage.lost()));
@@ -199,9 +199,9 @@ public final class ColdSeries implements RemoteSeries {
   /** What a reader should pass over after damage at a position. */
   private Range restOfPiece(long position) {
     Manifest manifest = lastKnown();
-    Optional<ColdRef> ref;
+    Optional<SpanRef> ref;
     try {
-      ref = new ColdIndex(store, manifest).pieceAt(position);
+      ref = new ManifestTree(store, manifest).pieceAt(position);
     } catch (MalformedException pageIsDamaged) {
       ref = manifest.refs().stream().filter(one -> one.range().contains(position)).findFirst();
     }
@@ -343,7 +343,7 @@ public final class ColdSeries implements RemoteSeries {
     Manifest own =
         !cuts || stored.epoch().equals(epoch)
             ? stored
-            : new ColdIndex(store, stored).cutAt(epoch.partsFrom(stored.epoch()), epoch);
+            : new ManifestTree(store, stored).cutAt(epoch.partsFrom(stored.epoch()), epoch);
     return new Head(stored, own, own, sequences, source);
   }
 
@@ -356,8 +356,8 @@ public final class ColdSeries implements RemoteSeries {
   Head cutAt(Head head, long position) {
     return new Head(
         head.stored,
-        new ColdIndex(store, head.own).cutAt(position, epoch),
-        new ColdIndex(store, head.usable).cutAt(position, epoch),
+        new ManifestTree(store, head.own).cutAt(position, epoch),
+        new ManifestTree(store, head.usable).cutAt(position, epoch),
         head.sequences,
         head.source);
   }

@@ -39,14 +39,14 @@ import java.util.stream.IntStream;
  * <pre>
  * IDENTITY/cluster/RANK.EPOCH.HASH                                   a {@link Description}
  * IDENTITY/ended                                                     its {@link #heir}
- * IDENTITY/given-up/RANK...                                          see {@link ColdDescriptions}
- * IDENTITY/nodes/NUMBER.MOMENT                                       one of the {@link ColdUsers}
+ * IDENTITY/given-up/RANK...                                          see {@link DescriptionChooser}
+ * IDENTITY/nodes/NUMBER.MOMENT                                       one of the {@link SharingNodes}
  * IDENTITY/lane-3/manifests/COUNTDOWN                                a {@link Manifest}
- * IDENTITY/lane-3/data/THOUSANDS/SEQUENCE-UPLOAD.part0.EPOCH.HASH    some of a {@link ColdPiece}
- * IDENTITY/lane-3/data/THOUSANDS/SEQUENCE-UPLOAD.page0.EPOCH.HASH    a page of the {@link ColdIndex}
+ * IDENTITY/lane-3/data/THOUSANDS/SEQUENCE-UPLOAD.part0.EPOCH.HASH    some of a {@link PieceIndex}
+ * IDENTITY/lane-3/data/THOUSANDS/SEQUENCE-UPLOAD.page0.EPOCH.HASH    a page of the {@link ManifestTree}
  * </pre>
  *
- * A name is one within the cluster's own folder, unless it has a {@link ColdRef#of keeper}.
+ * A name is one within the cluster's own folder, unless it has a {@link SpanRef#of keeper}.
  */
 public final class ColdStore {
   private static final String ENDED = "ended";
@@ -226,9 +226,9 @@ public final class ColdStore {
     return HexFormat.of().toHexDigits(Long.MAX_VALUE - number);
   }
 
-  /** As {@link ColdDescriptions#newest}, with one manifest read after another. */
+  /** As {@link DescriptionChooser#newest}, with one manifest read after another. */
   public <T> Optional<T> description(Function<WireReader, T> decoder) {
-    var descriptions = new ColdDescriptions(this);
+    var descriptions = new DescriptionChooser(this);
     descriptions.series().forEach(descriptions::note);
     return descriptions.newest(decoder);
   }
@@ -236,10 +236,10 @@ public final class ColdStore {
   /** The name in the {@link ObjectStore}. Only reads and listings may leave the own folder. */
   String fullName(String name) {
     int folderEnd = name.indexOf('/') + 1;
-    String keeper = ColdRef.keeperOf(name.substring(folderEnd));
+    String keeper = SpanRef.keeperOf(name.substring(folderEnd));
     return keeper.isEmpty()
         ? root + name
-        : keeper.replace(ColdRef.KEEPER_END, '/')
+        : keeper.replace(SpanRef.KEEPER_END, '/')
             + name.substring(0, folderEnd)
             + name.substring(folderEnd + keeper.length());
   }
@@ -251,7 +251,7 @@ public final class ColdStore {
   void describe(Description description) {
     byte[] bytes = sealed(description.writeTo(new WireWriter()).toBytes());
     String name =
-        ColdDescriptions.FOLDER
+        DescriptionChooser.FOLDER
             + String.join(
                 ".",
                 countdown(description.rank()),
@@ -322,7 +322,7 @@ public final class ColdStore {
   }
 
   /** The bytes to which a reference leads, checked by its hash. */
-  WireReader read(String folder, ColdRef ref) {
+  WireReader read(String folder, SpanRef ref) {
     byte[] bytes = read(folder + ref.name(), ref.offset(), ref.lengthBytes());
     if (!Hash.of(bytes, 0, bytes.length).equals(ref.hash())) {
       throw damage(folder + ref.name(), "does not have the hash that its manifest gives");

@@ -17,8 +17,8 @@ import io.tidemark.history.SeriesRules;
 import io.tidemark.history.Span;
 import io.tidemark.history.Testimony;
 import io.tidemark.history.Witnesses;
-import io.tidemark.history.cold.ColdInspection.Outcome;
 import io.tidemark.history.cold.ColdSeries.Head;
+import io.tidemark.history.cold.ReviewJob.Outcome;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
@@ -47,10 +47,10 @@ import org.slf4j.LoggerFactory;
  * review --> ask the series' other nodes --> upload a piece --> write the manifest
  * </pre>
  *
- * Every node of the series reviews ({@link ColdInspection}). It goes on only if the manifest is
- * still the one that it saw last, so that no other node is at work. The first of the nodes has its
- * round when the oldest history that is not stored has waited for a period, and each other a turn
- * later. All that only saves work: any number may upload at once.
+ * Every node of the series reviews ({@link ReviewJob}). It goes on only if the manifest is still
+ * the one that it saw last, so that no other node is at work. The first of the nodes has its round
+ * when the oldest history that is not stored has waited for a period, and each other a turn later.
+ * All that only saves work: any number may upload at once.
  */
 public final class ColdSync {
   private static final Logger LOG = LoggerFactory.getLogger(ColdSync.class);
@@ -76,7 +76,7 @@ public final class ColdSync {
   private final SeriesRules rules;
   private final SeriesPolicy policy;
   private final Witnesses witnesses;
-  private final ColdInspection inspection;
+  private final ReviewJob reviewJob;
   private final Runnable onChange;
   private State state = new Idle();
 
@@ -100,7 +100,7 @@ public final class ColdSync {
   private boolean hasMoreToReview;
 
   /** Rounds follow each other at once while there is a backlog, and must not each wait for one. */
-  private long patrolAtMicros = Micros.BEGINNING;
+  private long scrubAtMicros = Micros.BEGINNING;
 
   /**
    * What is left of the listing that {@link #confirm} has begun, and the time that it was given.
@@ -137,7 +137,7 @@ public final class ColdSync {
   private Ranges passedOver = Ranges.NONE;
 
   /** The review that was begun last, and the gaps that it could see. */
-  private Optional<ColdReview> lastReview = Optional.empty();
+  private Optional<ManifestComparison> lastReview = Optional.empty();
 
   private Ranges reviewedGaps = Ranges.NONE;
 
@@ -157,7 +157,7 @@ public final class ColdSync {
     host = context.host();
     series = catalog.coldSeries().orElseThrow();
     witnesses = new Witnesses(context, catalog, rules, () -> isHurried = true);
-    inspection = new ColdInspection(context, catalog, cold.users());
+    reviewJob = new ReviewJob(context, catalog, cold.users());
     noteFit(false);
     unstoredSinceMicros = context.nowMicros();
     roundAtMicros = context.nowMicros() + host.random().nextLong(cold.turnMicros());
@@ -373,8 +373,8 @@ public final class ColdSync {
   }
 
   private void review(Ranges unoffered, boolean isDue) {
-    ColdReview review =
-        new ColdReview(
+    ManifestComparison review =
+        new ManifestComparison(
             catalog,
             series,
             policy.localFromMicros(),
@@ -388,25 +388,25 @@ public final class ColdSync {
     isFlushed &= !isDue;
     // An archive has no hashes. Only the lanes show that the store is that of a copy of the
     // cluster.
-    boolean mayHandOver = catalog.id().kind() == SeriesKind.LANE || cold.uncheckedLanes().isEmpty();
+    boolean mayEvict = catalog.id().kind() == SeriesKind.LANE || cold.uncheckedLanes().isEmpty();
     hasMoreToReview = false;
-    boolean patrols = isDue && context.nowMicros() >= patrolAtMicros;
-    patrolAtMicros = patrols ? context.nowMicros() + cold.periodMicros() / 2 : patrolAtMicros;
+    boolean scrubs = isDue && context.nowMicros() >= scrubAtMicros;
+    scrubAtMicros = scrubs ? context.nowMicros() + cold.periodMicros() / 2 : scrubAtMicros;
     var order =
-        new ColdInspection.Order(
+        new ReviewJob.Order(
             review,
             manifest.filter(known -> known.sequence() > 0).isEmpty(),
-            patrols,
+            scrubs,
             unlisted.with(unsearched),
             cold.isWritable()
                 ? List.of(rules.properNodes(catalog.id().number()), context.laneHolders().get())
                 : List.of(),
-            mayHandOver,
+            mayEvict,
             Optional.of(toProve).filter(unused -> isFormer()),
             context.nowMicros());
     run(
         cold.reviews(),
-        () -> inspection.run(order),
+        () -> reviewJob.run(order),
         outcome -> {
           Head head = outcome.head();
           note(outcome);
@@ -580,7 +580,7 @@ public final class ColdSync {
     sequenceAtLastRound = isOwn ? newest.stored().sequence() : round.base.stored().sequence();
     Ranges replaced =
         isOwn ? new Ranges(upload.span().map(Span::range).stream().toList()) : Ranges.NONE;
-    series.damage().settle(new ColdProof.Finding(replaced, Ranges.NONE));
+    series.damage().settle(new ReadBackCheck.Finding(replaced, Ranges.NONE));
     mendable = mendable.without(replaced);
     take(newest.usable());
     upload.span().ifPresent(span -> adjustWait(span, upload.pieceBytes()));

@@ -60,7 +60,7 @@ public final class ColdUpload {
   private final long id;
   private final List<String> written = new ArrayList<>();
   private int deletedGarbage;
-  private Optional<ColdRef> piece = Optional.empty();
+  private Optional<SpanRef> piece = Optional.empty();
   private long pieceBytes;
 
   public ColdUpload(
@@ -76,7 +76,7 @@ public final class ColdUpload {
 
   /** What {@link #copy} has stored. */
   Optional<Span> span() {
-    return piece.map(ColdRef::span);
+    return piece.map(SpanRef::span);
   }
 
   long pieceBytes() {
@@ -119,7 +119,7 @@ public final class ColdUpload {
     }
   }
 
-  /** As {@link ColdAncestry#expire}. Returns why it has failed, if so. The upload can go on. */
+  /** As {@link SeriesAncestry#expire}. Returns why it has failed, if so. The upload can go on. */
   Optional<String> sweepAncestors(long keptFromMicros) {
     try {
       series.ancestry().expire(base.stored().removed(), keptFromMicros, id);
@@ -137,7 +137,7 @@ public final class ColdUpload {
     }
     if (hasTheRest && stored.sequence() > 0) {
       // The neighbours, since an earlier sweep may have failed or been left out.
-      String neighbours = ColdRef.neighboursOf(prefixOf(stored.sequence()));
+      String neighbours = SpanRef.neighboursOf(prefixOf(stored.sequence()));
       store.list(stored.folder() + neighbours, Integer.MAX_VALUE).stream()
           .filter(this::isOfALoser)
           .forEach(store::delete);
@@ -189,7 +189,7 @@ public final class ColdUpload {
       }
     }
     boolean needsObjects = hasRecords || !parts.stored.isEmpty();
-    piece = span.map(whole -> needsObjects ? parts.finish(whole) : ColdRef.idle(whole));
+    piece = span.map(whole -> needsObjects ? parts.finish(whole) : SpanRef.idle(whole));
     pieceBytes = parts.bytes();
   }
 
@@ -202,18 +202,19 @@ public final class ColdUpload {
    *
    * @param removed the cluster has removed all before this
    * @param keptFromMicros of that, only the pieces before this time are deleted
-   * @param lostPages as {@link ColdIndex#without}. This disk must have all of their positions
+   * @param lostPages as {@link ManifestTree#without}. This disk must have all of their positions
    */
   Head commit(Boundary removed, long keptFromMicros, List<Range> lostPages) {
     Manifest begun = base.own().next(id, deletedGarbage);
     Manifest grown =
         piece
-            .map(one -> new ColdIndex(store, begun).without(one.span(), lostPages).with(one))
+            .map(one -> new ManifestTree(store, begun).without(one.span(), lostPages).with(one))
             .orElse(begun);
     Manifest next =
-        new ColdIndex(store, new ColdIndex(store, grown).removeBefore(removed, keptFromMicros))
+        new ManifestTree(
+                store, new ManifestTree(store, grown).removeBefore(removed, keptFromMicros))
             .packed(
-                tuning.get(SizeLimit.COLD_PAGE_REFS), page -> put(ColdRef.PAGE, page, page.length));
+                tuning.get(SizeLimit.COLD_PAGE_REFS), page -> put(SpanRef.PAGE, page, page.length));
     if (next.equals(base.stored().next(id, 0)) && base.source() == Source.READ) {
       return base;
     }
@@ -268,7 +269,7 @@ public final class ColdUpload {
 
   /** Gathers blocks, and stores them an object at a time. */
   private final class Parts {
-    private final List<ColdPiece.Part> stored = new ArrayList<>();
+    private final List<PieceIndex.Part> stored = new ArrayList<>();
     private final List<Location> locations = new ArrayList<>();
     private final WireWriter open = new WireWriter();
     private long storedBytes;
@@ -280,7 +281,7 @@ public final class ColdUpload {
     void add(StoredBlock block) {
       long needed = open.size() + BlockHeader.MAX_FRAME_BYTES + (long) block.header().storedBytes();
       if (open.size() > 0 && needed > tuning.get(SizeLimit.COLD_OBJECT_BYTES)) {
-        stored.add(new ColdPiece.Part(put(ColdRef.PART, open.array(), open.size()), open.size()));
+        stored.add(new PieceIndex.Part(put(SpanRef.PART, open.array(), open.size()), open.size()));
         storedBytes += open.size();
         open.clear();
       }
@@ -289,16 +290,16 @@ public final class ColdUpload {
       block.bytes().forEach(open::raw);
     }
 
-    ColdRef finish(Span span) {
+    SpanRef finish(Span span) {
       FileIndex blocks = FileIndex.EMPTY.with(locations);
       if (!blocks.ranges().equals(Ranges.of(span.range()))) {
         throw new MalformedException("The blocks of a piece do not cover " + span.range() + ".");
       }
-      byte[] index = new ColdPiece(stored, blocks).toBytes();
+      byte[] index = new PieceIndex(stored, blocks).toBytes();
       int offset = open.size();
       open.raw(index);
-      String name = put(ColdRef.PART, open.array(), open.size());
-      return new ColdRef(0, span, name, offset, index.length, Hash.of(index, 0, index.length));
+      String name = put(SpanRef.PART, open.array(), open.size());
+      return new SpanRef(0, span, name, offset, index.length, Hash.of(index, 0, index.length));
     }
   }
 }

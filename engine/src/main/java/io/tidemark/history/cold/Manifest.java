@@ -21,8 +21,8 @@ import java.util.stream.Stream;
  * the next number, and the store lets only one writer take a number. So the newest one is the
  * truth, and an object that it does not lead to is no part of the history.
  *
- * <p>It is the root of a tree ({@link ColdIndex}), so its size grows only with the logarithm of the
- * history's length, and with the number of holes.
+ * <p>It is the root of a tree ({@link ManifestTree}), so its size grows only with the logarithm of
+ * the history's length, and with the number of holes.
  *
  * @param uploads the random ids of the uploads that made this manifest and the last ones before it
  * @param removed {@code keep} has removed all before this. Its hash still commits to that
@@ -37,8 +37,8 @@ public record Manifest(
     List<Long> uploads,
     Epoch epoch,
     Boundary removed,
-    List<ColdRef> refs,
-    List<ColdRef> superseded,
+    List<SpanRef> refs,
+    List<SpanRef> superseded,
     List<String> garbage,
     ClusterTimes times) {
   /** Stands for the upload of a manifest that nobody could read. Its objects are never deleted. */
@@ -83,8 +83,8 @@ public record Manifest(
         in.list(WireReader::int64),
         Epoch.read(in),
         Boundary.read(in),
-        in.list(ColdRef::read),
-        in.list(ColdRef::read),
+        in.list(SpanRef::read),
+        in.list(SpanRef::read),
         in.list(WireReader::string),
         ClusterTimes.read(in));
   }
@@ -109,7 +109,7 @@ public record Manifest(
   /** What can be read, as unbroken spans. */
   List<Span> spans() {
     List<Span> spans = new ArrayList<>();
-    for (ColdRef ref : refs) {
+    for (SpanRef ref : refs) {
       Boundary start = ref.span().start().orLater(removed);
       if (!spans.isEmpty() && spans.get(spans.size() - 1).end().position() == start.position()) {
         start = spans.remove(spans.size() - 1).start();
@@ -159,8 +159,8 @@ public record Manifest(
   }
 
   /** With a piece that lies in a hole, or beyond the end. Idle spans that touch become one. */
-  public Manifest with(ColdRef piece) {
-    List<ColdRef> all = new ArrayList<>(refs);
+  public Manifest with(SpanRef piece) {
+    List<SpanRef> all = new ArrayList<>(refs);
     int place =
         (int) refs.stream().filter(ref -> ref.range().from() < piece.range().from()).count();
     if (place > 0
@@ -174,7 +174,7 @@ public record Manifest(
     return with(all, superseded, List.of());
   }
 
-  Manifest with(List<ColdRef> newRefs, List<ColdRef> newSuperseded, List<String> moreGarbage) {
+  Manifest with(List<SpanRef> newRefs, List<SpanRef> newSuperseded, List<String> moreGarbage) {
     List<String> all = Stream.concat(garbage.stream(), moreGarbage.stream()).toList();
     return new Manifest(
         series, sequence, uploads, epoch, removed, newRefs, newSuperseded, all, times);
@@ -195,7 +195,7 @@ public record Manifest(
     return sequence == other.sequence && inherited().equals(other.inherited());
   }
 
-  private List<ColdRef> inherited() {
+  private List<SpanRef> inherited() {
     return refs.stream().filter(ref -> !ref.keeper().isEmpty()).toList();
   }
 }

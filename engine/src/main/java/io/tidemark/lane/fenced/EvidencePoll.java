@@ -76,7 +76,7 @@ final class EvidencePoll {
     nextNode = left.length > MEMBERS_PER_PERIOD ? left[MEMBERS_PER_PERIOD] : 0;
     if (awaitsStore() && !isAskingStore) {
       isAskingStore = true;
-      shared.coldWitness().get().orElseThrow().askFrontier(holders.lane, this::takeFromStore);
+      shared.storedFrontiers().get().orElseThrow().askFrontier(holders.lane, this::takeFromStore);
     }
   }
 
@@ -87,7 +87,7 @@ final class EvidencePoll {
   }
 
   boolean awaitsStore() {
-    return shared.coldWitness().get().isPresent()
+    return shared.storedFrontiers().get().isPresent()
         && !hasHeardStore
         && ageMicros() < LEAST_WAIT_MICROS;
   }

@@ -2,7 +2,7 @@ package io.tidemark.lane.fenced;
 
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.MemberState;
-import io.tidemark.history.cold.ColdWitness;
+import io.tidemark.history.cold.StoredFrontiers;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.CommitPoint;
@@ -52,7 +52,7 @@ final class FencedLane implements Lane {
       MembershipPolls polls,
       LaneDirectory directory,
       LongSupplier archivedBeforeMicros,
-      Supplier<Optional<ColdWitness>> coldWitness,
+      Supplier<Optional<StoredFrontiers>> storedFrontiers,
       IntFunction<Trail> trail) {
 
     LaneHello.Copy blankCopy() {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
-import io.tidemark.history.cold.ColdWitness;
+import io.tidemark.history.cold.StoredFrontiers;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
@@ -62,7 +62,7 @@ public final class FencedLanes {
   private BooleanSupplier tooManyDisksAreFull = () -> false;
 
   private LongSupplier archivedBeforeMicros = () -> Micros.BEGINNING;
-  private Optional<ColdWitness> coldWitness = Optional.empty();
+  private Optional<StoredFrontiers> storedFrontiers = Optional.empty();
 
   /**
    * Reads the disk.
@@ -100,7 +100,7 @@ public final class FencedLanes {
             polls,
             directory,
             () -> archivedBeforeMicros.getAsLong(),
-            () -> coldWitness,
+            () -> storedFrontiers,
             this::trail);
     home = open(host.self());
     followLayout();
@@ -119,8 +119,8 @@ public final class FencedLanes {
   }
 
   /** Has such a lane ask the cold store too. */
-  public void takeColdWitness(ColdWitness witness) {
-    coldWitness = Optional.of(witness);
+  public void takeStoredFrontiers(StoredFrontiers witness) {
+    storedFrontiers = Optional.of(witness);
   }
 
   /**

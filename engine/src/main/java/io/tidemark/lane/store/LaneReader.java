@@ -25,14 +25,14 @@ public final class LaneReader {
   private final LaneState state;
   private final LaneLog.Shared shared;
   private final Catalog catalog;
-  private final ColdChunks cold;
+  private final ColdEntryReader cold;
 
   LaneReader(LaneLog log, LaneState state, LaneLog.Shared shared) {
     this.log = log;
     this.state = state;
     this.shared = shared;
     catalog = log.catalog();
-    cold = new ColdChunks(catalog, shared.coldReading(), shared.host().loop());
+    cold = new ColdEntryReader(catalog, shared.coldReading(), shared.host().loop());
   }
 
   /** As {@link Lane#read}, but for any entries up to and including {@code upTo}. */

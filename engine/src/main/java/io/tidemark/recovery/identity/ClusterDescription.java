@@ -6,8 +6,8 @@ import io.tidemark.history.Epoch;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.history.cold.Ancestor;
-import io.tidemark.history.cold.ColdDescriptions;
 import io.tidemark.history.cold.ColdStore;
+import io.tidemark.history.cold.DescriptionChooser;
 import io.tidemark.host.Counters;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.lane.fenced.LaneEnding;
@@ -68,7 +68,7 @@ public record ClusterDescription(String clusterId, Layout layout, LossRecords lo
 
   @Override
   public long rank() {
-    return ColdDescriptions.rankOf(
+    return DescriptionChooser.rankOf(
         lastCutMicros(losses), losses.agreed().size() + layout.version());
   }
 

@@ -1,9 +1,9 @@
 package io.tidemark.recovery.identity;
 
 import io.tidemark.cluster.ColdSettings;
-import io.tidemark.history.cold.ColdDescriptions;
-import io.tidemark.history.cold.ColdMarks;
 import io.tidemark.history.cold.ColdStore;
+import io.tidemark.history.cold.DescriptionChooser;
+import io.tidemark.history.cold.StoreProgress;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.OneTimeCode;
@@ -155,12 +155,12 @@ public final class FoundingPoll {
     Optional<ColdStore> store =
         host.coldStore().map(objects -> ClusterDescription.storeOf(objects, named.identity()));
     Optional<ClusterDescription> described =
-        store.flatMap(cold -> new ColdDescriptions(cold).any(ClusterDescription::read));
+        store.flatMap(cold -> new DescriptionChooser(cold).any(ClusterDescription::read));
     if (described.isEmpty()) {
       throw new NotRestorableException(
           "%s finds no cluster %08x in its cold store. Set cold to that store's URL, and restart the nodes."
               .formatted(self, named.identity()));
-    } else if (!ColdMarks.of(store.orElseThrow()).includes(named.marks())) {
+    } else if (!StoreProgress.of(store.orElseThrow()).includes(named.marks())) {
       throw new NotRestorableException(
           "%s finds less history in its cold store than the command does, so it has an older copy. Mend its mount or its setting cold, and restart the nodes."
               .formatted(self));

@@ -1,7 +1,7 @@
 package io.tidemark.recovery.identity;
 
 import io.tidemark.cluster.ColdUrl;
-import io.tidemark.history.cold.ColdMarks;
+import io.tidemark.history.cold.StoreProgress;
 import java.util.Optional;
 
 /**
@@ -11,8 +11,8 @@ import java.util.Optional;
  * @param url empty for whichever store the nodes have
  * @param marks what the operator's command has seen there
  */
-public record NamedStore(int identity, Optional<ColdUrl> url, ColdMarks marks) {
+public record NamedStore(int identity, Optional<ColdUrl> url, StoreProgress marks) {
   public static NamedStore anyWith(int identity) {
-    return new NamedStore(identity, Optional.empty(), ColdMarks.NONE);
+    return new NamedStore(identity, Optional.empty(), StoreProgress.NONE);
   }
 }

@@ -3,8 +3,8 @@ package io.tidemark.recovery.loss;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
-import io.tidemark.history.cold.ColdMarks;
 import io.tidemark.history.cold.ColdStore;
+import io.tidemark.history.cold.StoreProgress;
 import io.tidemark.host.Host;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.Timing;
@@ -59,7 +59,7 @@ final class Attempt {
   private final Host host;
   private final LossRecords records;
   private final Calls.Group calls;
-  private final ColdReads coldReads;
+  private final RetriedStoreReads coldReads;
   private final Consumer<RecordsNotice> inForce;
   private final NavigableMap<Integer, Report> reports = new TreeMap<>();
   private final Set<Integer> asked = new HashSet<>();
@@ -90,7 +90,7 @@ final class Attempt {
     host = node.host();
     reported = host.layout();
     this.calls = calls.group(this::end);
-    coldReads = new ColdReads(host);
+    coldReads = new RetriedStoreReads(host);
   }
 
   /** The absent nodes are asked too. One that has just come back takes part, and loses nothing. */
@@ -236,7 +236,7 @@ final class Attempt {
    * looks before the others and after them, and what they see must lie between.
    */
   private void compareStores(Runnable agreed) {
-    ColdSight.take(
+    ObservedStore.take(
         node,
         records,
         ballot.word(),
@@ -245,15 +245,15 @@ final class Attempt {
             askAll(
                 Calls.Kind.LIST_STORE,
                 out -> {},
-                ColdSight::read,
-                sights ->
-                    ColdSight.take(
+                ObservedStore::read,
+                observations ->
+                    ObservedStore.take(
                         node,
                         records,
                         ballot.word(),
                         coldReads,
                         after -> {
-                          doubt = doubtAbout(before, sights, after);
+                          doubt = doubtAbout(before, observations, after);
                           if (doubt.isEmpty()) {
                             agreed.run();
                           } else {
@@ -269,20 +269,20 @@ final class Attempt {
   }
 
   private Optional<String> doubtAbout(
-      ColdSight before, Map<Integer, ColdSight> sights, ColdSight after) {
+      ObservedStore before, Map<Integer, ObservedStore> observations, ObservedStore after) {
     Cluster cluster = host.layout().cluster();
-    for (Map.Entry<Integer, ColdSight> theirs : sights.entrySet()) {
-      ColdSight sight = theirs.getValue();
-      if (!sight.follows(before) || !after.follows(sight)) {
+    for (Map.Entry<Integer, ObservedStore> theirs : observations.entrySet()) {
+      ObservedStore observed = theirs.getValue();
+      if (!observed.follows(before) || !after.follows(observed)) {
         return Optional.of(
-            ColdSight.describeConflict(
-                cluster.name(host.self()), after, cluster.name(theirs.getKey()), sight));
+            ObservedStore.describeConflict(
+                cluster.name(host.self()), after, cluster.name(theirs.getKey()), observed));
       }
     }
     // A running cluster leaves objects within seconds, and restored nodes leave none.
     return after
         .marks()
-        .filter(ColdMarks.NONE::equals)
+        .filter(StoreProgress.NONE::equals)
         .filter(none -> isRestore())
         .map(none -> NO_TRACE);
   }
@@ -321,9 +321,9 @@ final class Attempt {
   private void readStore(long passedMicros) {
     int version = host.layout().version();
     if (node.history().coldStore().isPresent()) {
-      var survey = new ColdSurvey(node, coldReads, records);
-      survey.start(
-          reports.values(), described -> planWith(survey, described, version, passedMicros));
+      var builder = new ColdReportBuilder(node, coldReads, records);
+      builder.start(
+          reports.values(), described -> planWith(builder, described, version, passedMicros));
     } else {
       plan(ColdReport.NONE, passedMicros);
     }
@@ -337,7 +337,10 @@ final class Attempt {
    * @param version that of the layout with which the survey began
    */
   private void planWith(
-      ColdSurvey survey, Optional<RecordsNotice> described, int version, long passedMicros) {
+      ColdReportBuilder builder,
+      Optional<RecordsNotice> described,
+      int version,
+      long passedMicros) {
     leavesStoredRecords =
         described
             .filter(notice -> !records.agreed().containsAll(notice.records().agreed()))
@@ -351,12 +354,12 @@ final class Attempt {
                     && host.layout().fits(notice.changes()));
     if (current.isPresent() && !records.merge(current.get().records()).equals(records)) {
       end();
-      inForce.accept(survey.withLaterChanges(current.get(), host.layout().history()));
+      inForce.accept(builder.withLaterChanges(current.get(), host.layout().history()));
       return;
     }
     current.ifPresent(notice -> node.changes().learn(notice.changes(), Micros.BEGINNING));
     if (host.layout().version() == version) {
-      ColdReport cold = survey.report(current.map(RecordsNotice::changes));
+      ColdReport cold = builder.report(current.map(RecordsNotice::changes));
       plan(cold, passedMicros);
     } else {
       step = Step.FREEZING;

@@ -6,7 +6,7 @@ import io.tidemark.history.Catalogs;
 import io.tidemark.history.History;
 import io.tidemark.history.Range;
 import io.tidemark.history.SeriesId;
-import io.tidemark.history.cold.ColdCopy;
+import io.tidemark.history.cold.SeriesSnapshot;
 import io.tidemark.host.ColdStoreException;
 import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.SkipPoint;
@@ -23,13 +23,13 @@ import java.util.stream.IntStream;
 
 /** Gives one lane's salvage what only the cold store has. Use it on the node's loop. */
 final class ColdSalvage {
-  private final ColdReads reads;
+  private final RetriedStoreReads reads;
   private final History history;
   private final Settings settings;
   private final int lane;
-  private Optional<ColdCopy> opened = Optional.empty();
+  private Optional<SeriesSnapshot> opened = Optional.empty();
 
-  ColdSalvage(ColdReads reads, History history, Settings settings, int lane) {
+  ColdSalvage(RetriedStoreReads reads, History history, Settings settings, int lane) {
     this.settings = settings;
     this.reads = reads;
     this.history = history;
@@ -81,12 +81,12 @@ final class ColdSalvage {
     return chosen;
   }
 
-  private <T> void read(Function<ColdCopy, T> reading, Consumer<T> done) {
+  private <T> void read(Function<SeriesSnapshot, T> reading, Consumer<T> done) {
     opened.ifPresentOrElse(
         copy -> reads.read(() -> reading.apply(copy), done),
         () ->
             reads.read(
-                history.coldCopy(SeriesId.lane(lane)),
+                history.coldSnapshot(SeriesId.lane(lane)),
                 copy -> {
                   opened = Optional.of(copy);
                   read(reading, done);

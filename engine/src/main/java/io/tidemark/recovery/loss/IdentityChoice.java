@@ -1,7 +1,7 @@
 package io.tidemark.recovery.loss;
 
-import io.tidemark.history.cold.ColdDescriptions;
 import io.tidemark.history.cold.ColdStore;
+import io.tidemark.history.cold.DescriptionChooser;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
@@ -60,7 +60,7 @@ record IdentityChoice(
 
   private boolean mayDescend(int identity) {
     try {
-      return new ColdDescriptions(store.of(identity))
+      return new DescriptionChooser(store.of(identity))
           .any(decoder)
           .filter(notice -> notice.records().descendsFrom(own))
           .isPresent();

@@ -45,7 +45,7 @@ final class Participant {
   private static final class Promise {
     final Ballot ballot;
     final long token;
-    final ColdReads coldReads;
+    final RetriedStoreReads coldReads;
     final List<Calls.Group> gatherings = new ArrayList<>();
 
     /** For each lane that it was asked to gather, the last entry once that is done. */
@@ -59,7 +59,7 @@ final class Participant {
     /** Whether something that was reported, here or elsewhere, has turned out not to be there. */
     boolean broken;
 
-    Promise(Ballot ballot, long token, ColdReads coldReads) {
+    Promise(Ballot ballot, long token, RetriedStoreReads coldReads) {
       this.coldReads = coldReads;
       this.ballot = ballot;
       this.token = token;
@@ -135,7 +135,7 @@ final class Participant {
       LOG.warn("An operator has accepted a loss. This node saves no event until that is recorded.");
       current.ifPresent(old -> old.gatherings.forEach(Calls.Group::close));
       current.ifPresent(old -> old.coldReads.close());
-      var promise = new Promise(ballot, host.random().nextLong(), new ColdReads(host));
+      var promise = new Promise(ballot, host.random().nextLong(), new RetriedStoreReads(host));
       current = Optional.of(promise);
       store.freeze(ballot);
       node.owner().freeze();
@@ -226,14 +226,14 @@ final class Participant {
 
   private void listStore(Caller caller, Promise promise) {
     if (promise.atStore.add(caller)) {
-      ColdSight.take(
+      ObservedStore.take(
           node,
           store.records(),
           promise.ballot.word(),
           promise.coldReads,
-          sight -> {
+          observed -> {
             promise.atStore.remove(caller);
-            answer(caller, sight::writeTo);
+            answer(caller, observed::writeTo);
           });
     }
   }

@@ -1,6 +1,6 @@
 package io.tidemark.server.cold;
 
-import io.tidemark.history.cold.ColdDescriptions;
+import io.tidemark.history.cold.DescriptionChooser;
 import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.recovery.identity.ClusterDescription;
@@ -19,12 +19,12 @@ import java.util.concurrent.Executors;
  * A cluster as a cold store describes it.
  *
  * @param descriptions from which that one was chosen
- * @param lacksLane as in {@link ColdDescriptions.Choice}
+ * @param lacksLane as in {@link DescriptionChooser.Choice}
  */
 public record StoredCluster(
     int identity,
     ClusterDescription description,
-    ColdDescriptions descriptions,
+    DescriptionChooser descriptions,
     boolean lacksLane) {
   private static final int READS_AT_ONCE = 16;
 
@@ -36,7 +36,7 @@ public record StoredCluster(
    */
   public static StoredCluster find(ObjectStore objects, OptionalInt identity) throws IOException {
     int chosen = choose(objects, identity);
-    var descriptions = new ColdDescriptions(ClusterDescription.storeOf(objects, chosen));
+    var descriptions = new DescriptionChooser(ClusterDescription.storeOf(objects, chosen));
     noteAll(descriptions);
     return newest(chosen, descriptions);
   }
@@ -77,7 +77,7 @@ public record StoredCluster(
     return newest(identity, descriptions);
   }
 
-  private static StoredCluster newest(int identity, ColdDescriptions descriptions)
+  private static StoredCluster newest(int identity, DescriptionChooser descriptions)
       throws IOException {
     try {
       return descriptions
@@ -89,7 +89,7 @@ public record StoredCluster(
     }
   }
 
-  private static void noteAll(ColdDescriptions descriptions) {
+  private static void noteAll(DescriptionChooser descriptions) {
     ExecutorService threads = Executors.newFixedThreadPool(READS_AT_ONCE);
     try {
       descriptions.series().stream()

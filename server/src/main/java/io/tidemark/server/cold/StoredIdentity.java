@@ -1,6 +1,6 @@
 package io.tidemark.server.cold;
 
-import io.tidemark.history.cold.ColdDescriptions;
+import io.tidemark.history.cold.DescriptionChooser;
 import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.recovery.identity.ClusterDescription;
@@ -27,7 +27,7 @@ public record StoredIdentity(
       ColdStore store = ClusterDescription.storeOf(objects, identity);
       OptionalInt heir = store.heir();
       try {
-        new ColdDescriptions(store)
+        new DescriptionChooser(store)
             .any(ClusterDescription::read)
             .ifPresent(one -> all.add(new StoredIdentity(identity, Optional.of(one), heir)));
       } catch (MalformedException damaged) {

@@ -6,7 +6,7 @@ import io.tidemark.event.Event;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
-import io.tidemark.history.cold.ColdCopy;
+import io.tidemark.history.cold.SeriesSnapshot;
 import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
@@ -367,7 +367,7 @@ public final class ReplicationChecker {
       if (cluster.isPresent() && cluster.get().rank() > newestRank) {
         newestRank = cluster.get().rank();
         ColdStore asItIs = new ColdStore(garbled, new Counters(), 0).enter(identity);
-        stored = ColdCopy.of(asItIs, cluster.get(), SeriesId.lane(lane)).coverage().present();
+        stored = SeriesSnapshot.of(asItIs, cluster.get(), SeriesId.lane(lane)).coverage().present();
       }
     }
     return stored;

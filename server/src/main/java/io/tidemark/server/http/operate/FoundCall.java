@@ -3,7 +3,7 @@ package io.tidemark.server.http.operate;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cluster.ColdUrl;
 import io.tidemark.event.Refusal;
-import io.tidemark.history.cold.ColdMarks;
+import io.tidemark.history.cold.StoreProgress;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.recovery.identity.FoundOutcome;
 import io.tidemark.recovery.identity.NamedStore;
@@ -56,14 +56,14 @@ public final class FoundCall {
     }
   }
 
-  private static ColdMarks marksIn(JsonNode reached) {
+  private static StoreProgress marksIn(JsonNode reached) {
     if (!reached.isMissingNode()
         && !(reached.isObject() && reached.valueStream().allMatch(JsonNode::isIntegralNumber))) {
       throw Problem.malformed("reached", "'reached' must be an object of whole numbers.");
     }
     NavigableMap<String, Long> marks = new TreeMap<>();
     reached.forEachEntry((name, number) -> marks.put(name, number.longValue()));
-    return new ColdMarks(marks);
+    return new StoreProgress(marks);
   }
 
   private static HttpReply reply(FoundOutcome outcome) {

@@ -7,10 +7,10 @@ import io.tidemark.history.ClusterTimes;
 import io.tidemark.history.Coverage;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
-import io.tidemark.history.cold.ColdCopy;
-import io.tidemark.history.cold.ColdDescriptions;
-import io.tidemark.history.cold.ColdDescriptions.Choice;
 import io.tidemark.history.cold.ColdStore;
+import io.tidemark.history.cold.DescriptionChooser;
+import io.tidemark.history.cold.DescriptionChooser.Choice;
+import io.tidemark.history.cold.SeriesSnapshot;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.lane.fenced.StoredLane;
@@ -35,17 +35,17 @@ import java.util.function.Supplier;
  * Makes the {@link ColdReport}, once all nodes have reported. It only reads, so a full store will
  * do. An upload that ends later is superseded by the record.
  */
-final class ColdSurvey {
+final class ColdReportBuilder {
   private final NodeParts node;
   private final Layout layout;
-  private final ColdReads reads;
+  private final RetriedStoreReads reads;
   private final LossRecords records;
   private final NavigableMap<Integer, StoredLane> lanes = new TreeMap<>();
   private final NavigableMap<Integer, Ranges> windows = new TreeMap<>();
   private ClusterTimes times = ClusterTimes.UNKNOWN;
   private long describedBeforeMicros = Micros.BEGINNING;
 
-  ColdSurvey(NodeParts node, ColdReads reads, LossRecords records) {
+  ColdReportBuilder(NodeParts node, RetriedStoreReads reads, LossRecords records) {
     this.records = records;
     this.node = node;
     this.reads = reads;
@@ -100,7 +100,7 @@ final class ColdSurvey {
   }
 
   private void readDescription(ColdStore store, Consumer<Optional<RecordsNotice>> done) {
-    var descriptions = new ColdDescriptions(store);
+    var descriptions = new DescriptionChooser(store);
     long cutMicros = records.endings().mapToLong(LaneEnding::sinceMicros).max().orElse(0);
     Runnable choose =
         () ->
@@ -155,11 +155,11 @@ final class ColdSurvey {
   }
 
   private <T> void read(
-      SeriesId id, Function<ColdCopy, T> summary, Map<Integer, T> into, Runnable next) {
-    Supplier<ColdCopy> newest = node.history().coldCopy(id);
+      SeriesId id, Function<SeriesSnapshot, T> summary, Map<Integer, T> into, Runnable next) {
+    Supplier<SeriesSnapshot> newest = node.history().coldSnapshot(id);
     reads.read(
         () -> {
-          ColdCopy copy = newest.get();
+          SeriesSnapshot copy = newest.get();
           return Map.entry(copy.clusterTimes(), summary.apply(copy));
         },
         found -> {
@@ -188,14 +188,14 @@ final class ColdSurvey {
   }
 
   /** The owners want the {@code suspects}, even if a shorter {@code keep} once removed them. */
-  private static Ranges windowsOf(ColdCopy archive, Ranges suspects) {
+  private static Ranges windowsOf(SeriesSnapshot archive, Ranges suspects) {
     Coverage coverage = archive.without(suspects).coverage();
     Ranges removed = Ranges.of(Micros.BEGINNING, coverage.removed().position());
     return coverage.present().with(removed.without(suspects));
   }
 
   /** Entries that may be of another chain than the disks' count as if they were not committed. */
-  private static StoredLane asDisk(int lane, ColdCopy copy, List<Boundary> edges) {
+  private static StoredLane asDisk(int lane, SeriesSnapshot copy, List<Boundary> edges) {
     Coverage coverage = copy.coverage();
     Boundary end = endOfSharedChain(copy, edges);
     List<MissingEntries> holes =
@@ -217,7 +217,7 @@ final class ColdSurvey {
    * The store has another chain if all of the lane's disks once went back unnoticed. It then counts
    * only up to the last place at which it has the hash that a disk has.
    */
-  private static Boundary endOfSharedChain(ColdCopy copy, List<Boundary> edges) {
+  private static Boundary endOfSharedChain(SeriesSnapshot copy, List<Boundary> edges) {
     Coverage coverage = copy.coverage();
     List<Boundary> newestFirst =
         edges.stream()

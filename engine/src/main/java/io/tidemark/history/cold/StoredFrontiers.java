@@ -14,14 +14,14 @@ import java.util.function.IntSupplier;
  * What the cold store knows that a node's disk may not. It does not go back when machines are
  * reverted, and may be in reach when members are not. Use it on the node's loop.
  */
-public final class ColdWitness {
+public final class StoredFrontiers {
   private final ColdContext cold;
   private final Worker worker;
 
   /** It only reads, so it need not wait until this is confirmed. */
   private final IntSupplier identity;
 
-  public ColdWitness(ColdContext cold, Worker worker, IntSupplier identity) {
+  public StoredFrontiers(ColdContext cold, Worker worker, IntSupplier identity) {
     this.identity = identity;
     this.cold = cold;
     this.worker = worker;

@@ -16,22 +16,22 @@ import org.slf4j.LoggerFactory;
  * What the cold store had of one series at one moment. Later uploads don't change it. Its calls
  * block, and throw as those of the {@link ColdStore} do.
  */
-public final class ColdCopy {
-  private static final Logger LOG = LoggerFactory.getLogger(ColdCopy.class);
+public final class SeriesSnapshot {
+  private static final Logger LOG = LoggerFactory.getLogger(SeriesSnapshot.class);
 
   private final Manifest manifest;
   private final ColdStore store;
-  private final ColdReader reader;
+  private final ManifestReader reader;
   private final Coverage coverage;
 
   /** Reads the newest manifest, or the last sound one if that is damaged for good. */
-  public ColdCopy(ColdSeries series) {
+  public SeriesSnapshot(ColdSeries series) {
     this(series.store(), newestOf(series), Ranges.NONE);
   }
 
   /** The same for a reader that is no node. */
-  public static ColdCopy of(ColdStore store, ColdStore.Description cluster, SeriesId id) {
-    return new ColdCopy(new ColdSeries(store, id, cluster));
+  public static SeriesSnapshot of(ColdStore store, ColdStore.Description cluster, SeriesId id) {
+    return new SeriesSnapshot(new ColdSeries(store, id, cluster));
   }
 
   private static Manifest newestOf(ColdSeries series) {
@@ -42,10 +42,10 @@ public final class ColdCopy {
     return head.usable();
   }
 
-  private ColdCopy(ColdStore store, Manifest manifest, Ranges lost) {
+  private SeriesSnapshot(ColdStore store, Manifest manifest, Ranges lost) {
     this.store = store;
     this.manifest = manifest;
-    reader = new ColdReader(store, manifest);
+    reader = new ManifestReader(store, manifest);
     Coverage sound = manifest.coverage();
     for (Range range : lost.list()) {
       sound = sound.withGap(new Span(boundaryAt(range.from()), boundaryAt(range.until())));
@@ -54,9 +54,10 @@ public final class ColdCopy {
   }
 
   /** The same, with a gap for all within those ranges that can't be read back. */
-  public ColdCopy without(Ranges suspects) {
-    Ranges lost = new ColdProof(store, manifest).lostOf(suspects);
-    return new ColdCopy(store, manifest, lost.with(coverage.gaps().within(manifest.ranges())));
+  public SeriesSnapshot without(Ranges suspects) {
+    Ranges lost = new ReadBackCheck(store, manifest).lostOf(suspects);
+    return new SeriesSnapshot(
+        store, manifest, lost.with(coverage.gaps().within(manifest.ranges())));
   }
 
   /** Its holes are gaps. */

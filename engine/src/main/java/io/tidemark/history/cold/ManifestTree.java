@@ -30,47 +30,47 @@ import java.util.stream.Stream;
  * change what it leads to, its references are taken back into the manifest. With a piece every
  * three minutes, 13 months take three levels of pages.
  */
-public final class ColdIndex {
+public final class ManifestTree {
   /** One manifest gives up no more objects than these, so that it stays small. */
   private static final int MAX_GARBAGE = 256;
 
-  private record Page(List<ColdRef> refs) {}
+  private record Page(List<SpanRef> refs) {}
 
   private final ColdStore store;
   private final Manifest manifest;
 
-  public ColdIndex(ColdStore store, Manifest manifest) {
+  public ManifestTree(ColdStore store, Manifest manifest) {
     this.store = store;
     this.manifest = manifest;
   }
 
-  public Optional<ColdRef> pieceAt(long position) {
+  public Optional<SpanRef> pieceAt(long position) {
     return firstPiece(ref -> ref.range().until() > position)
         .filter(piece -> piece.range().contains(position));
   }
 
   /** For a position that the manifest has: its piece, or else the page above that can't be read. */
-  ColdRef lowestAt(long position) {
+  SpanRef lowestAt(long position) {
     return lowest(ref -> ref.range().until() > position).orElseThrow();
   }
 
   /** As {@link #firstPiece}, but it ends at a page that can't be read. */
-  Optional<ColdRef> lowest(Predicate<ColdRef> test) {
-    Optional<ColdRef> found = Optional.empty();
-    for (List<ColdRef> refs = manifest.refs(); !refs.isEmpty(); ) {
+  Optional<SpanRef> lowest(Predicate<SpanRef> test) {
+    Optional<SpanRef> found = Optional.empty();
+    for (List<SpanRef> refs = manifest.refs(); !refs.isEmpty(); ) {
       found = refs.stream().filter(test).findFirst();
       refs = found.map(this::readableChildren).orElse(List.of());
     }
     return found;
   }
 
-  private static Optional<ColdRef> refAt(List<ColdRef> refs, long position) {
+  private static Optional<SpanRef> refAt(List<SpanRef> refs, long position) {
     return refs.stream().filter(ref -> ref.range().contains(position)).findFirst();
   }
 
   /** The boundary at that position, if a piece begins or ends there. It reads the fewest pages. */
   Optional<Boundary> edgeAt(long position) {
-    for (List<ColdRef> refs = manifest.refs(); !refs.isEmpty(); ) {
+    for (List<SpanRef> refs = manifest.refs(); !refs.isEmpty(); ) {
       Optional<Boundary> edge =
           refs.stream()
               .flatMap(ref -> Stream.of(ref.span().start(), ref.span().end()))
@@ -85,8 +85,8 @@ public final class ColdIndex {
   }
 
   /** The first piece that passes a test. All later pieces must pass it too, and their pages. */
-  Optional<ColdRef> firstPiece(Predicate<ColdRef> test) {
-    Optional<ColdRef> found = manifest.refs().stream().filter(test).findFirst();
+  Optional<SpanRef> firstPiece(Predicate<SpanRef> test) {
+    Optional<SpanRef> found = manifest.refs().stream().filter(test).findFirst();
     while (found.isPresent() && found.get().level() > 0) {
       found = children(found.get()).stream().filter(test).findFirst();
     }
@@ -96,9 +96,9 @@ public final class ColdIndex {
   /** The last edge of a piece that lies wholly before a time, or else where the series starts. */
   Boundary lastEdgeBefore(long micros) {
     Boundary edge = manifest.removed();
-    for (List<ColdRef> refs = manifest.refs(); !refs.isEmpty(); ) {
-      List<ColdRef> below = List.of();
-      for (ColdRef ref : refs) {
+    for (List<SpanRef> refs = manifest.refs(); !refs.isEmpty(); ) {
+      List<SpanRef> below = List.of();
+      for (SpanRef ref : refs) {
         if (!ref.span().end().isBefore(micros)) {
           below = ref.span().start().isBefore(micros) ? readableChildren(ref) : below;
           break;
@@ -112,11 +112,11 @@ public final class ColdIndex {
 
   /** In a new epoch, in which all from that position on is superseded. */
   Manifest cutAt(long position, Epoch epoch) {
-    List<ColdRef> kept = new ArrayList<>();
-    List<ColdRef> superseded = new ArrayList<>(manifest.superseded());
+    List<SpanRef> kept = new ArrayList<>();
+    List<SpanRef> superseded = new ArrayList<>(manifest.superseded());
     List<String> garbage = new ArrayList<>();
-    for (Deque<ColdRef> left = new ArrayDeque<>(manifest.refs()); !left.isEmpty(); ) {
-      ColdRef ref = left.remove();
+    for (Deque<SpanRef> left = new ArrayDeque<>(manifest.refs()); !left.isEmpty(); ) {
+      SpanRef ref = left.remove();
       if (ref.range().until() <= position) {
         kept.add(ref);
       } else if (ref.range().from() >= position) {
@@ -124,11 +124,11 @@ public final class ColdIndex {
       } else if (ref.level() > 0) {
         unpack(ref, left, garbage);
       } else {
-        kept.add(ref.upTo(new ColdReader(store, manifest).boundaryAt(position)));
+        kept.add(ref.upTo(new ManifestReader(store, manifest).boundaryAt(position)));
         superseded.add(ref);
       }
     }
-    superseded.removeIf(ColdRef::isIdle);
+    superseded.removeIf(SpanRef::isIdle);
     // Positions that were removed may be used again too.
     Boundary removed = manifest.removed();
     if (position < removed.position()) {
@@ -147,11 +147,11 @@ public final class ColdIndex {
    * @param lostPages the ranges of those that go whole if the span touches them
    */
   Manifest without(Span lost, List<Range> lostPages) {
-    List<ColdRef> kept = new ArrayList<>();
-    List<ColdRef> superseded = new ArrayList<>(manifest.superseded());
+    List<SpanRef> kept = new ArrayList<>();
+    List<SpanRef> superseded = new ArrayList<>(manifest.superseded());
     List<String> garbage = new ArrayList<>();
-    for (Deque<ColdRef> left = new ArrayDeque<>(manifest.refs()); !left.isEmpty(); ) {
-      ColdRef ref = left.remove();
+    for (Deque<SpanRef> left = new ArrayDeque<>(manifest.refs()); !left.isEmpty(); ) {
+      SpanRef ref = left.remove();
       if (!ref.range().overlaps(lost.range())) {
         kept.add(ref);
       } else if (ref.level() > 0 && lostPages.contains(ref.range())) {
@@ -178,11 +178,11 @@ public final class ColdIndex {
    * one of them has mended is superseded.
    */
   Manifest between(List<Span> spans, long until) {
-    List<ColdRef> kept = new ArrayList<>();
-    List<ColdRef> superseded = new ArrayList<>();
+    List<SpanRef> kept = new ArrayList<>();
+    List<SpanRef> superseded = new ArrayList<>();
     Range wanted = new Range(manifest.removed().position(), until);
-    for (Deque<ColdRef> left = new ArrayDeque<>(manifest.refs()); !left.isEmpty(); ) {
-      ColdRef ref = left.remove();
+    for (Deque<SpanRef> left = new ArrayDeque<>(manifest.refs()); !left.isEmpty(); ) {
+      SpanRef ref = left.remove();
       Range needed = ref.range().within(wanted);
       Optional<Span> other = spans.stream().filter(one -> one.range().overlaps(needed)).findFirst();
       if (needed.isEmpty() || other.filter(one -> one.range().contains(needed)).isPresent()) {
@@ -195,7 +195,7 @@ public final class ColdIndex {
       } else if (ref.level() > 0) {
         unpack(ref, left, new ArrayList<>());
       } else if (other.isEmpty()) {
-        kept.add(ref.upTo(new ColdReader(store, manifest).boundaryAt(until)));
+        kept.add(ref.upTo(new ManifestReader(store, manifest).boundaryAt(until)));
       } else {
         Span span = other.get();
         if (needed.from() < span.range().from()) {
@@ -210,7 +210,7 @@ public final class ColdIndex {
   }
 
   /** Whether its objects serve one of those too. */
-  private static boolean isAmong(ColdRef ref, List<ColdRef> refs) {
+  private static boolean isAmong(SpanRef ref, List<SpanRef> refs) {
     return refs.stream().anyMatch(one -> one.name().equals(ref.name()));
   }
 
@@ -221,13 +221,13 @@ public final class ColdIndex {
   public Manifest removeBefore(Boundary first, long keptFromMicros) {
     Boundary removed = manifest.removed().orLater(first);
     List<String> garbage = new ArrayList<>();
-    List<ColdRef> refs =
+    List<SpanRef> refs =
         dropOldest(
             manifest.refs(),
             edge -> edge.position() <= removed.position() && edge.isBefore(keptFromMicros),
             ref -> isAmong(ref, manifest.superseded()),
             garbage);
-    List<ColdRef> superseded =
+    List<SpanRef> superseded =
         dropOldest(
             manifest.superseded().stream()
                 .sorted(Comparator.comparingLong(ref -> ref.span().end().latestMicros()))
@@ -239,14 +239,14 @@ public final class ColdIndex {
   }
 
   /** A page that is lost goes like a piece, and leaves behind the objects that it led to. */
-  private List<ColdRef> dropOldest(
-      List<ColdRef> refs,
+  private List<SpanRef> dropOldest(
+      List<SpanRef> refs,
       Predicate<Boundary> isRemoved,
-      Predicate<ColdRef> isShared,
+      Predicate<SpanRef> isShared,
       List<String> garbage) {
-    Deque<ColdRef> left = new ArrayDeque<>(refs);
+    Deque<SpanRef> left = new ArrayDeque<>(refs);
     while (!left.isEmpty() && manifest.garbage().size() + garbage.size() < MAX_GARBAGE) {
-      ColdRef ref = left.element();
+      SpanRef ref = left.element();
       if (isRemoved.test(ref.span().start()) && !readableChildren(ref).isEmpty()) {
         unpack(left.remove(), left, garbage);
       } else if (isRemoved.test(ref.span().end())) {
@@ -265,23 +265,23 @@ public final class ColdIndex {
    * @param pages stores a page
    */
   public Manifest packed(int pageRefs, Function<byte[], String> pages) {
-    List<ColdRef> all = new ArrayList<>();
-    for (ColdRef ref : manifest.refs()) {
+    List<SpanRef> all = new ArrayList<>();
+    for (SpanRef ref : manifest.refs()) {
       all.add(ref);
       while (all.size() >= 2 * pageRefs && isRun(all.subList(all.size() - pageRefs, all.size()))) {
-        List<ColdRef> run = all.subList(all.size() - pageRefs, all.size());
+        List<SpanRef> run = all.subList(all.size() - pageRefs, all.size());
         byte[] bytes = new WireWriter().list(run, (to, one) -> one.writeTo(to)).toBytes();
         Span span = new Span(run.get(0).span().start(), run.get(pageRefs - 1).span().end());
         Hash hash = Hash.of(bytes, 0, bytes.length);
         int level = run.get(0).level() + 1;
         run.clear();
-        all.add(new ColdRef(level, span, pages.apply(bytes), 0, bytes.length, hash));
+        all.add(new SpanRef(level, span, pages.apply(bytes), 0, bytes.length, hash));
       }
     }
     return manifest.with(all, manifest.superseded(), List.of());
   }
 
-  private static boolean isRun(List<ColdRef> refs) {
+  private static boolean isRun(List<SpanRef> refs) {
     return IntStream.range(1, refs.size())
         .allMatch(
             i ->
@@ -289,8 +289,8 @@ public final class ColdIndex {
                     && refs.get(i).range().from() == refs.get(i - 1).range().until());
   }
 
-  private void unpack(ColdRef page, Deque<ColdRef> left, List<String> garbage) {
-    List<ColdRef> children = children(page);
+  private void unpack(SpanRef page, Deque<SpanRef> left, List<String> garbage) {
+    List<SpanRef> children = children(page);
     for (int i = children.size() - 1; i >= 0; i--) {
       left.addFirst(children.get(i));
     }
@@ -298,13 +298,13 @@ public final class ColdIndex {
   }
 
   /** None for a piece, and for a page that is missing or damaged. */
-  private List<ColdRef> readableChildren(ColdRef ref) {
+  private List<SpanRef> readableChildren(SpanRef ref) {
     return ref.level() == 0
         ? List.of()
         : ColdStore.unlessDamaged(() -> children(ref)).orElse(List.of());
   }
 
-  private List<ColdRef> children(ColdRef page) {
+  private List<SpanRef> children(SpanRef page) {
     return store
         .cached(
             manifest.folder() + page.name(),
@@ -312,7 +312,7 @@ public final class ColdIndex {
             4L * page.lengthBytes(),
             () ->
                 new Page(
-                    store.read(manifest.folder(), page).list(in -> ColdRef.read(in).below(page))))
+                    store.read(manifest.folder(), page).list(in -> SpanRef.read(in).below(page))))
         .refs();
   }
 }

@@ -8,22 +8,23 @@ import java.util.List;
 /**
  * The index of what one upload has stored. The blocks lie as in a {@link HistoryFile}, each after
  * its header, but are cut into objects, so that none need be larger than a node's memory. The last
- * object ends with this index, and the piece's {@link ColdRef} leads there.
+ * object ends with this index, and the piece's {@link SpanRef} leads there.
  *
  * @param earlier the objects before that last one
  * @param blocks their offsets count through all of the objects
  */
-record ColdPiece(List<Part> earlier, FileIndex blocks) {
+record PieceIndex(List<Part> earlier, FileIndex blocks) {
   /** An object, and how many bytes of blocks it has. */
   record Part(String name, int bytes) {}
 
-  static ColdPiece read(WireReader in) {
-    return new ColdPiece(in.list(one -> new Part(one.string(), one.natural())), FileIndex.read(in));
+  static PieceIndex read(WireReader in) {
+    return new PieceIndex(
+        in.list(one -> new Part(one.string(), one.natural())), FileIndex.read(in));
   }
 
   /** With the names by which a reader that has come by that reference finds its objects. */
-  ColdPiece below(ColdRef ref) {
-    return new ColdPiece(
+  PieceIndex below(SpanRef ref) {
+    return new PieceIndex(
         earlier.stream().map(part -> new Part(ref.keeper() + part.name, part.bytes)).toList(),
         blocks);
   }

@@ -1,13 +1,13 @@
 package io.tidemark.history.cold;
 
 import io.tidemark.history.Ranges;
-import io.tidemark.history.cold.ColdProof.Finding;
+import io.tidemark.history.cold.ReadBackCheck.Finding;
 
 /**
  * What a node has learnt of the harm to one series' objects in the cold store. It is forgotten at a
  * restart, so it is never a reason to delete. Any thread may use it.
  */
-final class ColdDamage {
+final class KnownDamage {
   private volatile Ranges lost = Ranges.NONE;
   private volatile Ranges suspects = Ranges.NONE;
   private volatile boolean lacksManifest;
@@ -21,7 +21,7 @@ final class ColdDamage {
     lacksManifest = isLacking;
   }
 
-  /** What the manifest has, and a {@link ColdProof} has found missing or damaged. */
+  /** What the manifest has, and a {@link ReadBackCheck} has found missing or damaged. */
   Ranges lost() {
     return lost;
   }

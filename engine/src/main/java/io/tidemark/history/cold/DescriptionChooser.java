@@ -29,7 +29,7 @@ import java.util.function.Predicate;
  * A name in {@code given-up/} begins with a rank, as one in {@code cluster/} does. It gives up the
  * descriptions up to that rank.
  */
-public final class ColdDescriptions {
+public final class DescriptionChooser {
   static final String FOLDER = "cluster/";
   private static final String GIVEN_UP = "given-up/";
   private static final long NO_RANK = -1;
@@ -62,7 +62,7 @@ public final class ColdDescriptions {
   private long removedBeforeMicros = Micros.BEGINNING;
   private Optional<DescriptionCopy> newestCopy = Optional.empty();
 
-  public ColdDescriptions(ColdStore store) {
+  public DescriptionChooser(ColdStore store) {
     this.store = store;
   }
 
@@ -83,7 +83,7 @@ public final class ColdDescriptions {
   }
 
   /** Reads a series' newest sound manifest. Whoever reads the series reports any damage. */
-  public ColdDescriptions note(SeriesId id) {
+  public DescriptionChooser note(SeriesId id) {
     ColdSeries.asStored(store, id)
         .newestSound((manifest, rest) -> new Noted(manifest, DescriptionCopy.read(rest)))
         .ifPresent(this::add);
@@ -205,7 +205,7 @@ public final class ColdDescriptions {
   }
 
   private static long highestRank(List<String> names) {
-    return names.stream().mapToLong(ColdDescriptions::rankIn).max().orElse(NO_RANK);
+    return names.stream().mapToLong(DescriptionChooser::rankIn).max().orElse(NO_RANK);
   }
 
   private static long rankIn(String name) {

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  * queue. So it reads ahead, and keeps the last runs for a moment: several feeds replay the same
  * entries, and a relay that finds a read slow asks for them again.
  */
-final class ColdChunks {
+final class ColdEntryReader {
   private static final int READ_AHEAD_BYTES = 64 << 10;
   private static final int KEPT_RUNS = 16;
   private static final int KEPT_BYTES = 2 << 20;
@@ -34,7 +34,7 @@ final class ColdChunks {
 
   private Cancellable forgetting = Cancellable.NOTHING;
 
-  ColdChunks(Catalog catalog, Worker worker, Loop loop) {
+  ColdEntryReader(Catalog catalog, Worker worker, Loop loop) {
     this.catalog = catalog;
     this.worker = worker;
     this.loop = loop;

@@ -11,13 +11,13 @@ import java.util.Optional;
 /**
  * Leads to an unbroken span of a series in the cold store, and vouches for it by a hash.
  *
- * @param level 0 for a {@link ColdPiece}. Above that, it leads to a page of references of the level
- *     below
+ * @param level 0 for a {@link PieceIndex}. Above that, it leads to a page of references of the
+ *     level below
  * @param name of the object that has the piece's index or the page, within the series' folder. It
  *     is empty for a span without records, which needs no object
  * @param hash of those bytes of the object
  */
-public record ColdRef(int level, Span span, String name, int offset, int lengthBytes, Hash hash) {
+public record SpanRef(int level, Span span, String name, int offset, int lengthBytes, Hash hash) {
   /** In the names of a piece's objects, this follows what they have in common. */
   public static final String PART = ".part";
 
@@ -25,12 +25,12 @@ public record ColdRef(int level, Span span, String name, int offset, int lengthB
 
   static final char KEEPER_END = ':';
 
-  static ColdRef idle(Span span) {
-    return new ColdRef(0, span, "", 0, 0, Hash.NONE);
+  static SpanRef idle(Span span) {
+    return new SpanRef(0, span, "", 0, 0, Hash.NONE);
   }
 
-  static ColdRef read(WireReader in) {
-    return new ColdRef(
+  static SpanRef read(WireReader in) {
+    return new SpanRef(
         in.natural(), Span.read(in), in.string(), in.natural(), in.natural(), Hash.read(in));
   }
 
@@ -40,17 +40,17 @@ public record ColdRef(int level, Span span, String name, int offset, int lengthB
   }
 
   /** The same for a reader with another identity. Its name then begins with that keeper. */
-  ColdRef of(int identity) {
+  SpanRef of(int identity) {
     return keptBy(ColdStore.hex(identity) + KEEPER_END);
   }
 
   /** The same as a child of that page, whose keeper it has too. */
-  ColdRef below(ColdRef page) {
+  SpanRef below(SpanRef page) {
     return keptBy(page.keeper());
   }
 
-  private ColdRef keptBy(String keeper) {
-    return isIdle() ? this : new ColdRef(level, span, keeper + name, offset, lengthBytes, hash);
+  private SpanRef keptBy(String keeper) {
+    return isIdle() ? this : new SpanRef(level, span, keeper + name, offset, lengthBytes, hash);
   }
 
   /** The start of its name that says whose object it is. It is empty for the reader's own. */
@@ -71,13 +71,13 @@ public record ColdRef(int level, Span span, String name, int offset, int lengthB
   }
 
   /** The same piece, of which only what lies before a boundary counts. */
-  ColdRef upTo(Boundary end) {
-    return new ColdRef(level, new Span(span.start(), end), name, offset, lengthBytes, hash);
+  SpanRef upTo(Boundary end) {
+    return new SpanRef(level, new Span(span.start(), end), name, offset, lengthBytes, hash);
   }
 
   /** The same piece, of which only what lies after a boundary counts. */
-  ColdRef from(Boundary start) {
-    return new ColdRef(level, new Span(start, span.end()), name, offset, lengthBytes, hash);
+  SpanRef from(Boundary start) {
+    return new SpanRef(level, new Span(start, span.end()), name, offset, lengthBytes, hash);
   }
 
   /** How many objects a piece has. They are numbered from 0, and it is named after the last. */

@@ -23,16 +23,16 @@ import java.util.stream.Stream;
  * @param emptyUntil the positions from the last block up to this one have no records
  * @param bytes the length of those blocks
  */
-record SyncMark(long sequence, Span written, long emptyUntil, long bytes) {
+record OpenFileMark(long sequence, Span written, long emptyUntil, long bytes) {
   private static final int SLOT_BYTES = 512;
 
   /** That of a file which begins there, and has nothing yet. */
-  static SyncMark at(Boundary start) {
-    return new SyncMark(0, Span.at(start), start.position(), 0);
+  static OpenFileMark at(Boundary start) {
+    return new OpenFileMark(0, Span.at(start), start.position(), 0);
   }
 
   /** The newest sound mark. It blocks. */
-  static Optional<SyncMark> load(Disk disk, SeriesId series) throws IOException {
+  static Optional<OpenFileMark> load(Disk disk, SeriesId series) throws IOException {
     Optional<Disk.File> found = disk.openExisting(path(series));
     if (found.isEmpty()) {
       return Optional.empty();
@@ -42,16 +42,16 @@ record SyncMark(long sequence, Span written, long emptyUntil, long bytes) {
       file.read(0, slots, 0, (int) Math.min(slots.length, file.sizeBytes()));
       return Stream.of(0, SLOT_BYTES)
           .flatMap(offset -> read(new WireReader(slots, offset, SLOT_BYTES), series).stream())
-          .max(Comparator.comparingLong(SyncMark::sequence));
+          .max(Comparator.comparingLong(OpenFileMark::sequence));
     }
   }
 
-  private static Optional<SyncMark> read(WireReader slot, SeriesId series) {
+  private static Optional<OpenFileMark> read(WireReader slot, SeriesId series) {
     try {
       WireReader in = Checksums.verified(slot.bytes());
       return SeriesId.read(in).equals(series)
           ? Optional.of(
-              new SyncMark(in.int64(), Span.read(in), Boundary.inRange(in.int64()), in.int64()))
+              new OpenFileMark(in.int64(), Span.read(in), Boundary.inRange(in.int64()), in.int64()))
           : Optional.empty();
     } catch (MalformedException e) {
       return Optional.empty();

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * Reads what one {@link Manifest} leads to, and checks it. Its calls block, and throw as those of
  * the {@link ColdStore} do.
  */
-final class ColdReader {
+final class ManifestReader {
   /**
    * A request takes about as long as this much takes to come, so neighbours are read along with a
    * block.
@@ -37,21 +37,21 @@ final class ColdReader {
     }
   }
 
-  private record Place(ColdPiece.Part part, int offset) {}
+  private record Place(PieceIndex.Part part, int offset) {}
 
   private final ColdStore store;
   private final Manifest manifest;
-  private final ColdIndex index;
+  private final ManifestTree index;
 
-  ColdReader(ColdStore store, Manifest manifest) {
+  ManifestReader(ColdStore store, Manifest manifest) {
     this.store = store;
     this.manifest = manifest;
-    index = new ColdIndex(store, manifest);
+    index = new ManifestTree(store, manifest);
   }
 
   /** As {@link HistoryReader#block}. */
   StoredBlock block(long position) {
-    ColdRef ref = pieceAt(position);
+    SpanRef ref = pieceAt(position);
     if (ref.isIdle()) {
       return StoredBlock.empty(manifest.series(), ref.range());
     }
@@ -63,13 +63,13 @@ final class ColdReader {
 
   /** As {@link HistoryReader#blockBytes}. */
   int blockBytes(long position) {
-    ColdRef ref = pieceAt(position);
+    SpanRef ref = pieceAt(position);
     return ref.isIdle() ? 0 : entryAt(ref, position).block().header().contentBytes();
   }
 
   /** As {@link HistoryReader#attachment}. */
   StoredBlock attachment(long position, int number) {
-    ColdRef ref = pieceAt(position);
+    SpanRef ref = pieceAt(position);
     List<Location> attachments = ref.isIdle() ? List.of() : entryAt(ref, position).attachments();
     if (number >= attachments.size()) {
       throw new MalformedException("The cold store has another node's copy of that record.");
@@ -99,7 +99,7 @@ final class ColdReader {
 
   /** The last edge of a block that the limit admits, or else where the series starts. */
   Boundary seek(SeekLimit limit) {
-    Optional<ColdRef> first = index.firstPiece(ref -> !limit.admits(ref.span().end()));
+    Optional<SpanRef> first = index.firstPiece(ref -> !limit.admits(ref.span().end()));
     Stream<Span> spans =
         first.stream()
             .flatMap(
@@ -114,7 +114,7 @@ final class ColdReader {
         .reduce(manifest.removed(), Boundary::orLater);
   }
 
-  private ColdRef pieceAt(long position) {
+  private SpanRef pieceAt(long position) {
     return index
         .pieceAt(position)
         .orElseThrow(
@@ -124,32 +124,32 @@ final class ColdReader {
                         .formatted(position, manifest.series())));
   }
 
-  private Entry entryAt(ColdRef ref, long position) {
+  private Entry entryAt(SpanRef ref, long position) {
     return piece(ref)
         .blocks()
         .entryAt(position)
         .orElseThrow(() -> store.damage(manifest.folder() + ref.name(), "lacks a block"));
   }
 
-  private ColdPiece piece(ColdRef ref) {
+  private PieceIndex piece(SpanRef ref) {
     return store.cached(
         manifest.folder() + ref.name(),
-        ColdPiece.class,
+        PieceIndex.class,
         (long) INDEX_GROWTH * ref.lengthBytes(),
-        () -> ColdPiece.read(store.read(manifest.folder(), ref)).below(ref));
+        () -> PieceIndex.read(store.read(manifest.folder(), ref)).below(ref));
   }
 
   /** All of a piece's blocks, even those beyond the reference's range. */
-  List<Entry> entriesOf(ColdRef ref) {
+  List<Entry> entriesOf(SpanRef ref) {
     return piece(ref).blocks().entries();
   }
 
   /** The name of the object that has a block, within the series' folder. */
-  String objectOf(ColdRef ref, Location block) {
+  String objectOf(SpanRef ref, Location block) {
     return placeOf(ref, block).part().name();
   }
 
-  StoredBlock read(ColdRef ref, Location block, boolean readsAlong) {
+  StoredBlock read(SpanRef ref, Location block, boolean readsAlong) {
     if (readsAlong) {
       readAheadOf(ref, block.offset());
     }
@@ -157,9 +157,9 @@ final class ColdReader {
     return read(place.part(), place.offset(), block.header(), readsAlong);
   }
 
-  private Place placeOf(ColdRef ref, Location block) {
+  private Place placeOf(SpanRef ref, Location block) {
     long offset = block.offset();
-    for (ColdPiece.Part part : piece(ref).earlier()) {
+    for (PieceIndex.Part part : piece(ref).earlier()) {
       if (offset + block.header().storedBytes() <= part.bytes()) {
         return new Place(part, (int) offset);
       }
@@ -171,14 +171,14 @@ final class ColdReader {
   /**
    * Begins to read the stretches of a piece that start after that offset, as far as there is room.
    */
-  private void readAheadOf(ColdRef ref, long offset) {
+  private void readAheadOf(SpanRef ref, long offset) {
     long left =
         Math.min(
             MOST_STRETCHES_AHEAD, store.aheadBytes(manifest.series().kind()) / STRETCH_BYTES - 1);
-    List<ColdPiece.Part> earlier = piece(ref).earlier();
+    List<PieceIndex.Part> earlier = piece(ref).earlier();
     long partStart = 0;
     for (int number = 0; number <= earlier.size() && left > 0; number++) {
-      ColdPiece.Part part = number < earlier.size() ? earlier.get(number) : lastPart(ref);
+      PieceIndex.Part part = number < earlier.size() ? earlier.get(number) : lastPart(ref);
       for (int from = 0; from < part.bytes() && left > 0; from += STRETCH_BYTES) {
         if (partStart + from > offset) {
           Stretch next = stretchAt(part, from);
@@ -190,12 +190,12 @@ final class ColdReader {
     }
   }
 
-  private static ColdPiece.Part lastPart(ColdRef ref) {
-    return new ColdPiece.Part(ref.name(), ref.offset());
+  private static PieceIndex.Part lastPart(SpanRef ref) {
+    return new PieceIndex.Part(ref.name(), ref.offset());
   }
 
   /** It reaches a little into the next, so that most blocks lie within one. */
-  private Stretch stretchAt(ColdPiece.Part part, int offset) {
+  private Stretch stretchAt(PieceIndex.Part part, int offset) {
     int from = offset - offset % STRETCH_BYTES;
     return new Stretch(
         manifest.folder() + part.name(),
@@ -208,7 +208,7 @@ final class ColdReader {
   }
 
   private StoredBlock read(
-      ColdPiece.Part part, int offset, BlockHeader header, boolean readsAlong) {
+      PieceIndex.Part part, int offset, BlockHeader header, boolean readsAlong) {
     int end = offset + header.storedBytes();
     if (end == offset) {
       return new StoredBlock(header, ByteBuffer.allocate(0));

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * <p>It serves one job, and uses nothing that was listed or read before. Its calls block, and throw
  * {@link io.tidemark.host.ColdStoreException} if the store fails, since that proves nothing.
  */
-final class ColdProof {
+final class ReadBackCheck {
   /**
    * What has been examined. The rest of what was asked about is unknown.
    *
@@ -32,17 +32,17 @@ final class ColdProof {
 
   private final ColdStore store;
   private final Manifest manifest;
-  private final ColdIndex index;
-  private final ColdReader reader;
+  private final ManifestTree index;
+  private final ManifestReader reader;
   private String listedPrefix = "";
   private List<String> listed = List.of();
   private long bytesRead;
 
-  ColdProof(ColdStore store, Manifest manifest) {
+  ReadBackCheck(ColdStore store, Manifest manifest) {
     this.store = store.afresh();
     this.manifest = manifest;
-    index = new ColdIndex(this.store, manifest);
-    reader = new ColdReader(this.store, manifest);
+    index = new ManifestTree(this.store, manifest);
+    reader = new ManifestReader(this.store, manifest);
   }
 
   long bytesRead() {
@@ -78,7 +78,7 @@ final class ColdProof {
   List<Range> lostPagesAbove(Ranges positions) {
     List<Range> pages = new ArrayList<>();
     for (Ranges left = positions.within(manifest.ranges()); !left.isEmpty(); ) {
-      ColdRef ref = index.lowestAt(left.end() - 1);
+      SpanRef ref = index.lowestAt(left.end() - 1);
       if (ref.level() > 0) {
         pages.add(ref.range());
       }
@@ -93,7 +93,7 @@ final class ColdProof {
     List<Range> lost = new ArrayList<>();
     long before = bytesRead;
     for (int n = 0; !left.isEmpty() && n < maxPieces && bytesRead - before < maxBytes; n++) {
-      ColdRef ref = index.lowestAt(left.end() - 1);
+      SpanRef ref = index.lowestAt(left.end() - 1);
       if (ref.level() > 0) {
         lost.add(ref.range());
       } else if (!ref.isIdle()) {
@@ -110,7 +110,7 @@ final class ColdProof {
   }
 
   /** The other blocks of a piece may be the only copy of theirs, so they still count. */
-  private List<Range> lostBlocks(ColdRef ref, List<String> objects, Ranges wanted, boolean reads) {
+  private List<Range> lostBlocks(SpanRef ref, List<String> objects, Ranges wanted, boolean reads) {
     Optional<List<Entry>> entries =
         objects.contains(ref.name())
             ? ColdStore.unlessDamaged(() -> reader.entriesOf(ref))
@@ -128,7 +128,7 @@ final class ColdProof {
     return lost;
   }
 
-  private boolean isSound(ColdRef ref, Entry entry, List<String> objects, boolean reads) {
+  private boolean isSound(SpanRef ref, Entry entry, List<String> objects, boolean reads) {
     bytesRead += reads ? entry.bytes() : 0;
     return entry.locations(Range.ALL).stream()
         .allMatch(
@@ -141,12 +141,12 @@ final class ColdProof {
   }
 
   /** It throws {@link MalformedException} in place of false, so that it is tried again. */
-  private boolean isReadable(ColdRef ref, FileIndex.Location block) {
+  private boolean isReadable(SpanRef ref, FileIndex.Location block) {
     return reader.read(ref, block, true).header().equals(block.header());
   }
 
   /** By their names within the series' folder. One listing serves a piece's neighbours too. */
-  private List<String> listObjects(ColdRef piece) {
+  private List<String> listObjects(SpanRef piece) {
     if (!piece.neighbours().equals(listedPrefix)) {
       listed =
           store.list(manifest.folder() + piece.neighbours(), Integer.MAX_VALUE).stream()

@@ -2,7 +2,7 @@ package io.tidemark.history.cold;
 
 import io.tidemark.history.Catalog;
 import io.tidemark.history.Ranges;
-import io.tidemark.history.cold.ColdProof.Finding;
+import io.tidemark.history.cold.ReadBackCheck.Finding;
 import io.tidemark.time.Micros;
 
 /**
@@ -10,7 +10,7 @@ import io.tidemark.time.Micros;
  * more of the pieces that the node has left to it, and each review reads back what is under
  * suspicion. Its calls block, and belong to the worker of the reviews.
  */
-final class ColdPatrol {
+final class PieceScrubber {
   /** With a round every three minutes, 13 months take 12 days. */
   private static final int PIECES_A_ROUND = 32;
 
@@ -22,24 +22,24 @@ final class ColdPatrol {
   private final long maxBytes;
   private long listedFrom = Micros.NEVER;
 
-  ColdPatrol(Catalog catalog, ColdSeries series, long maxBytes) {
+  PieceScrubber(Catalog catalog, ColdSeries series, long maxBytes) {
     this.catalog = catalog;
     this.series = series;
     this.maxBytes = maxBytes;
   }
 
   /** Lists some of those positions out of turn, before a {@link #run}. Returns the rest. */
-  Ranges list(Manifest manifest, ColdProof proof, Ranges wanted) {
+  Ranges list(Manifest manifest, ReadBackCheck proof, Ranges wanted) {
     Finding found = proof.list(wanted, PIECES_ON_REQUEST);
     series.damage().suspect(found.lost().without(series.damage().lost()));
     return wanted.within(manifest.ranges()).without(found.examined());
   }
 
   /** What is lost is read again at each step, since it may have been put back or replaced. */
-  void run(Manifest manifest, ColdProof proof, boolean patrols) {
-    ColdDamage damage = series.damage();
+  void run(Manifest manifest, ReadBackCheck proof, boolean scrubs) {
+    KnownDamage damage = series.damage();
     damage.keepOnly(manifest.ranges().within(catalog.coverage().range()));
-    if (patrols) {
+    if (scrubs) {
       damage.suspect(damage.suspects().isEmpty() ? damage.lost() : Ranges.NONE);
       Ranges left = catalog.coverage().cold().within(Micros.BEGINNING, listedFrom);
       Finding found = proof.list(left, PIECES_A_ROUND);

@@ -14,14 +14,14 @@ import java.util.TreeMap;
  * @param reached by a series' folder, the number of its newest manifest. Each node that has used
  *     the store is named too, with 0
  */
-public record ColdMarks(NavigableMap<String, Long> reached) {
-  public static final ColdMarks NONE = new ColdMarks(Collections.emptyNavigableMap());
+public record StoreProgress(NavigableMap<String, Long> reached) {
+  public static final StoreProgress NONE = new StoreProgress(Collections.emptyNavigableMap());
 
   /** Another store differs in all series, so a large cluster need not list each. */
   private static final int MAX_SERIES = 32;
 
   /** It blocks, and throws as the {@link ColdStore} does. */
-  public static ColdMarks of(ColdStore store) {
+  public static StoreProgress of(ColdStore store) {
     NavigableMap<String, Long> reached = new TreeMap<>();
     for (String signature : store.list("nodes/", Integer.MAX_VALUE)) {
       reached.put(signature.replaceFirst("\\..*", ""), 0L);
@@ -37,22 +37,22 @@ public record ColdMarks(NavigableMap<String, Long> reached) {
                     .forEach(
                         countdown ->
                             reached.put(folder, Long.MAX_VALUE - Long.parseLong(countdown, 16))));
-    return new ColdMarks(reached);
+    return new StoreProgress(reached);
   }
 
   /** With the marks of other identities in the same store too. It blocks. */
-  public static ColdMarks of(ColdStore store, List<Integer> others) {
+  public static StoreProgress of(ColdStore store, List<Integer> others) {
     NavigableMap<String, Long> reached = new TreeMap<>(of(store).reached);
     for (int identity : others) {
       of(store.of(identity))
           .reached
           .forEach((name, mark) -> reached.put(ColdStore.folderOf(identity) + name, mark));
     }
-    return new ColdMarks(reached);
+    return new StoreProgress(reached);
   }
 
   /** Whether this may be the store that had those marks, at the same time or later. */
-  public boolean includes(ColdMarks earlier) {
+  public boolean includes(StoreProgress earlier) {
     for (Map.Entry<String, Long> mark : earlier.reached.entrySet()) {
       if (reached.getOrDefault(mark.getKey(), -1L) < mark.getValue()) {
         return false;

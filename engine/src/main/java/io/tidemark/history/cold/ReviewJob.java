@@ -20,30 +20,31 @@ import java.util.Optional;
  *   <tr><td>shared<td>each goes when it is due, if it has just been read back
  * </table>
  */
-final class ColdInspection {
+final class ReviewJob {
   /**
    * What the loop knew when the job began.
    *
    * @param isFirst whether no manifest is known, so that one may be missing unnoticed
-   * @param patrols whether the {@link ColdPatrol} takes its next step
-   * @param toList as {@link ColdPatrol#list}
+   * @param scrubs whether the {@link PieceScrubber} takes its next step
+   * @param toList as {@link PieceScrubber#list}
    * @param signers the groups of which most must share the store. None if this node may not sign
-   * @param mayHandOver whether the node's other series allow it to give up files
-   * @param toProve for a former node, as {@link ColdHandover#prove}. It leaves nothing to the store
+   * @param mayEvict whether the node's other series allow it to give up files
+   * @param toProve for a former node, as {@link LocalEviction#prove}. It leaves nothing to the
+   *     store
    */
   record Order(
-      ColdReview review,
+      ManifestComparison review,
       boolean isFirst,
-      boolean patrols,
+      boolean scrubs,
       Ranges toList,
       List<int[]> signers,
-      boolean mayHandOver,
+      boolean mayEvict,
       Optional<Ranges> toProve,
       long nowMicros) {}
 
   /**
    * @param mendable what the store has lost, and this disk can replace
-   * @param lostPages as {@link ColdIndex#without}
+   * @param lostPages as {@link ManifestTree#without}
    * @param proven the part of {@code toProve} that has been read back
    * @param unlisted the part of {@code toList} that is left for the next job
    * @param hasMore whether another job should follow soon
@@ -59,37 +60,37 @@ final class ColdInspection {
 
   private final Catalog catalog;
   private final ColdSeries series;
-  private final ColdUsers users;
-  private final ColdPatrol patrol;
+  private final SharingNodes users;
+  private final PieceScrubber scrubber;
   private final long maxBytes;
 
-  ColdInspection(Context context, Catalog catalog, ColdUsers users) {
+  ReviewJob(Context context, Catalog catalog, SharingNodes users) {
     this.catalog = catalog;
     this.users = users;
     series = catalog.coldSeries().orElseThrow();
     maxBytes = context.host().tuning().get(SizeLimit.COLD_PIECE_BYTES);
-    patrol = new ColdPatrol(catalog, series, maxBytes);
+    scrubber = new PieceScrubber(catalog, series, maxBytes);
   }
 
   Outcome run(Order order) throws IOException {
-    ColdReview review = order.review;
+    ManifestComparison review = order.review;
     Head head = review.fit(order.isFirst ? series.newest() : series.refresh());
     Manifest manifest = head.usable();
-    ColdDamage damage = series.damage();
-    ColdProof proof = new ColdProof(series.store(), manifest);
-    Ranges unlisted = patrol.list(manifest, proof, order.toList);
-    patrol.run(manifest, proof, order.patrols);
+    KnownDamage damage = series.damage();
+    ReadBackCheck proof = new ReadBackCheck(series.store(), manifest);
+    Ranges unlisted = scrubber.list(manifest, proof, order.toList);
+    scrubber.run(manifest, proof, order.scrubs);
     review.takeBack(manifest, damage.lost());
     boolean isShared =
         !order.signers.isEmpty() && users.signAndFindMostOf(order.signers, order.nowMicros);
     boolean hasMore = order.toProve.isEmpty() && review.leaveGaps(manifest, proof, isShared);
     Ranges proven = Ranges.NONE;
-    if (isShared && order.mayHandOver) {
-      var handover = new ColdHandover(catalog, damage, proof, maxBytes);
+    if (isShared && order.mayEvict) {
+      var eviction = new LocalEviction(catalog, damage, proof, maxBytes);
       if (order.toProve.isPresent()) {
-        proven = handover.prove(manifest.ranges(), order.toProve.get());
+        proven = eviction.prove(manifest.ranges(), order.toProve.get());
       } else {
-        hasMore |= handover.leaveFiles(manifest.ranges(), review.localFromMicros());
+        hasMore |= eviction.leaveFiles(manifest.ranges(), review.localFromMicros());
       }
     }
     Ranges local = catalog.coverage().local();

@@ -10,12 +10,12 @@ import java.io.IOException;
 import java.util.Optional;
 
 /**
- * The one place that lets the cold store stand for a file. It follows a {@link ColdReview} in the
- * same job, and only if most nodes {@linkplain ColdUsers share the store}. A file goes only if all
- * of its positions have just been read back. The rest of what is due waits for the next job, once
- * this one has read about {@code maxBytes}.
+ * The one place that lets the cold store stand for a file. It follows a {@link ManifestComparison}
+ * in the same job, and only if most nodes {@linkplain SharingNodes share the store}. A file goes
+ * only if all of its positions have just been read back. The rest of what is due waits for the next
+ * job, once this one has read about {@code maxBytes}.
  */
-record ColdHandover(Catalog catalog, ColdDamage damage, ColdProof proof, long maxBytes) {
+record LocalEviction(Catalog catalog, KnownDamage damage, ReadBackCheck proof, long maxBytes) {
   /**
    * Gives up the files that lie wholly before a time. Returns whether more may be due.
    *

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * has all that it had. Only a signature that has appeared while this process watched shows that
  * another node shares it. Its calls block, and belong to the worker of the reviews.
  */
-final class ColdUsers {
+final class SharingNodes {
   private static final String FOLDER = "nodes/";
 
   /** Each running node signs at least once in a period, and is seen within another. */
@@ -34,7 +34,7 @@ final class ColdUsers {
   private long listAtMicros = Long.MIN_VALUE;
   private long signAtMicros = Long.MIN_VALUE;
 
-  ColdUsers(ColdStore store, int self, long periodMicros) {
+  SharingNodes(ColdStore store, int self, long periodMicros) {
     this.store = store;
     this.self = self;
     this.periodMicros = periodMicros;

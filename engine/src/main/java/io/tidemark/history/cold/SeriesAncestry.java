@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * A manifest leads only to objects of its own identity, so no upload can delete another's. The two
  * are put together anew at each reading, since a parent that still runs keeps changing its tree.
  */
-final class ColdAncestry {
+final class SeriesAncestry {
   /** Each gives up some hundred objects, and an upload waits for them. */
   private static final int MAX_MANIFESTS_AT_ONCE = 4;
 
@@ -37,7 +37,7 @@ final class ColdAncestry {
   /** The parent comes first. */
   private final List<Chain> chains;
 
-  ColdAncestry(ColdStore store, SeriesId id, List<Ancestor> ancestors) {
+  SeriesAncestry(ColdStore store, SeriesId id, List<Ancestor> ancestors) {
     this.store = store;
     chains =
         ancestors.stream()
@@ -62,10 +62,10 @@ final class ColdAncestry {
 
   private Manifest fill(Manifest newer, Ancestor ancestor, Manifest older) {
     long until = Math.min(ancestor.until(), newer.epoch().partsFrom(older.epoch()));
-    List<ColdRef> refs = older.refs().stream().map(ref -> ref.of(ancestor.identity())).toList();
+    List<SpanRef> refs = older.refs().stream().map(ref -> ref.of(ancestor.identity())).toList();
     Boundary removed = newer.removed().orLater(removedOf(ancestor, older, until, newer));
     Manifest rest =
-        new ColdIndex(store, older.with(refs, List.of(), List.of()).with(newer.epoch(), removed))
+        new ManifestTree(store, older.with(refs, List.of(), List.of()).with(newer.epoch(), removed))
             .between(newer.spans(), until);
     return newer
         .with(
@@ -139,7 +139,7 @@ final class ColdAncestry {
       }
       series.deleteOldManifests(head);
     }
-    var index = new ColdIndex(theirs, stored.next(upload, deleted));
+    var index = new ManifestTree(theirs, stored.next(upload, deleted));
     Manifest next = index.removeBefore(index.lastEdgeBefore(beforeMicros), beforeMicros);
     if (next.equals(stored.next(upload, 0))) {
       return false;

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 /**
  * Reads of the cold store for one ballot, each tried until it succeeds. Use it on the node's loop.
  */
-final class ColdReads {
+final class RetriedStoreReads {
   private static final int READS_AT_ONCE = 8;
 
   private final Host host;
@@ -28,7 +28,7 @@ final class ColdReads {
   private int begun;
   private boolean closed;
 
-  ColdReads(Host host) {
+  RetriedStoreReads(Host host) {
     this.host = host;
   }
 

@@ -7,8 +7,8 @@ import io.tidemark.history.HistoryReader;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.Span;
-import io.tidemark.history.cold.ColdProof.Finding;
 import io.tidemark.history.cold.ColdSeries.Head;
+import io.tidemark.history.cold.ReadBackCheck.Finding;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
@@ -16,15 +16,15 @@ import java.util.Optional;
 
 /**
  * Holds one series' files against its newest manifest, and leaves to the cold store the gaps that
- * this disk need not fill. It runs in a {@link ColdInspection}, and throws {@link
- * MalformedException} if the two do not fit. Nothing is deleted then.
+ * this disk need not fill. It runs in a {@link ReviewJob}, and throws {@link MalformedException} if
+ * the two do not fit. Nothing is deleted then.
  *
  * @param localFromMicros the disk keeps all from this time on
  * @param keptFromMicros this node's {@code keep} has passed all before this time
  * @param wanted what the disk lacks, and is to copy if it can
  * @param unoffered the part of that which no other node offers
  */
-record ColdReview(
+record ManifestComparison(
     Catalog catalog,
     ColdSeries series,
     long localFromMicros,
@@ -43,7 +43,7 @@ record ColdReview(
     }
     Head head = ofThisChain(found);
     Manifest manifest = head.usable();
-    ColdIndex index = new ColdIndex(series.store(), manifest);
+    ManifestTree index = new ManifestTree(series.store(), manifest);
     takeBackWhatIsGone(manifest);
     if (keptFromMicros > Micros.BEGINNING && !catalog.coverage().cold().isEmpty()) {
       Boundary first = index.lastEdgeBefore(keptFromMicros);
@@ -61,8 +61,8 @@ record ColdReview(
    *
    * @param isShared whether the store may stand for files that have been set aside
    */
-  boolean leaveGaps(Manifest manifest, ColdProof proof, boolean isShared) throws IOException {
-    ColdDamage damage = series.damage();
+  boolean leaveGaps(Manifest manifest, ReadBackCheck proof, boolean isShared) throws IOException {
+    KnownDamage damage = series.damage();
     Ranges lacking =
         catalog
             .coverage()
@@ -71,7 +71,7 @@ record ColdReview(
             .without(damage.lost().with(damage.suspects()))
             .without(isShared ? Ranges.NONE : catalog.doubtful());
     if (!lacking.isEmpty()) {
-      Boundary local = new ColdIndex(series.store(), manifest).lastEdgeBefore(localFromMicros);
+      Boundary local = new ManifestTree(series.store(), manifest).lastEdgeBefore(localFromMicros);
       lacking =
           lacking.within(
               Ranges.of(Micros.BEGINNING, local.position()).without(wanted).with(unoffered));
@@ -101,7 +101,7 @@ record ColdReview(
       return head;
     }
     Range last = shared.newest().orElseThrow();
-    ColdReader cold = new ColdReader(series.store(), manifest);
+    ManifestReader cold = new ManifestReader(series.store(), manifest);
     if (!cold.boundaryAt(last.until()).isBefore(series.epoch().sinceMicros())) {
       throw otherEntries(last.until());
     }
@@ -119,13 +119,13 @@ record ColdReview(
     try (HistoryReader reader = catalog.reader()) {
       return reader
           .boundaryAt(position, position - 1)
-          .equals(new ColdReader(series.store(), manifest).boundaryAt(position));
+          .equals(new ManifestReader(series.store(), manifest).boundaryAt(position));
     } catch (MalformedException e) {
       // If the store has lost that place, the next review compares an earlier one.
       Ranges place = Ranges.of(Range.at(position - 1));
       series
           .damage()
-          .settle(new ColdProof(series.store(), manifest).read(place, 1, Long.MAX_VALUE));
+          .settle(new ReadBackCheck(series.store(), manifest).read(place, 1, Long.MAX_VALUE));
       throw e;
     }
   }
@@ -142,7 +142,7 @@ record ColdReview(
     long cutFrom = manifest.sequence() == 0 ? Micros.NEVER : series.epoch().partsFrom(Epoch.FIRST);
     Ranges unexplained =
         gone.within(manifest.removed().position(), cutFrom)
-            .without(new Ranges(manifest.superseded().stream().map(ColdRef::range).toList()));
+            .without(new Ranges(manifest.superseded().stream().map(SpanRef::range).toList()));
     series.damage().noteManifest(!unexplained.isEmpty());
     if (!unexplained.isEmpty()) {
       throw new MalformedException(
@@ -163,7 +163,7 @@ record ColdReview(
   }
 
   private void leaveToStore(Manifest manifest, Range range) {
-    ColdReader cold = new ColdReader(series.store(), manifest);
+    ManifestReader cold = new ManifestReader(series.store(), manifest);
     Span span = new Span(cold.boundaryAt(range.from()), cold.boundaryAt(range.until()));
     if (!catalog.removal().leaveGapToColdStore(span)
         && Ranges.of(range).without(catalog.coverage().gaps()).isEmpty()) {
@@ -177,6 +177,6 @@ record ColdReview(
         .coverage()
         .edgeAt(position)
         .or(() -> Optional.of(manifest.removed()).filter(edge -> edge.position() == position))
-        .orElseGet(() -> new ColdReader(series.store(), manifest).boundaryAt(position));
+        .orElseGet(() -> new ManifestReader(series.store(), manifest).boundaryAt(position));
   }
 }

@@ -1,6 +1,6 @@
 package io.tidemark.recovery.loss;
 
-import io.tidemark.history.cold.ColdMarks;
+import io.tidemark.history.cold.StoreProgress;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -16,12 +16,16 @@ import java.util.stream.Stream;
  *
  * @param marks empty if it does not have the setting {@code cold}
  */
-record ColdSight(Optional<ColdMarks> marks) {
-  private static final ColdSight UNSET = new ColdSight(Optional.empty());
+record ObservedStore(Optional<StoreProgress> marks) {
+  private static final ObservedStore UNSET = new ObservedStore(Optional.empty());
 
   /** Calls back once this node's store has answered. */
   static void take(
-      NodeParts node, LossRecords records, Word word, ColdReads reads, Consumer<ColdSight> done) {
+      NodeParts node,
+      LossRecords records,
+      Word word,
+      RetriedStoreReads reads,
+      Consumer<ObservedStore> done) {
     List<Integer> others =
         Stream.concat(records.forks().stream().map(Fork::parent), Stream.of(word.identity()))
             .filter(one -> one != SavedIdentity.NONE && one != node.identity().getAsInt())
@@ -31,18 +35,19 @@ record ColdSight(Optional<ColdMarks> marks) {
         .coldStore()
         .ifPresentOrElse(
             store ->
-                reads.read(() -> new ColdSight(Optional.of(ColdMarks.of(store, others))), done),
+                reads.read(
+                    () -> new ObservedStore(Optional.of(StoreProgress.of(store, others))), done),
             () -> done.accept(UNSET));
   }
 
   /** Whether both have no store, or this may be the same store at the same time or later. */
-  boolean follows(ColdSight earlier) {
+  boolean follows(ObservedStore earlier) {
     return (marks.isPresent() && earlier.marks.isPresent())
         ? marks.get().includes(earlier.marks.get())
         : equals(earlier);
   }
 
-  static ColdSight read(WireReader in) {
+  static ObservedStore read(WireReader in) {
     if (!in.bool()) {
       return UNSET;
     }
@@ -50,7 +55,7 @@ record ColdSight(Optional<ColdMarks> marks) {
     for (int left = in.count(); left > 0; left--) {
       reached.put(in.string(), in.varint());
     }
-    return new ColdSight(Optional.of(new ColdMarks(reached)));
+    return new ObservedStore(Optional.of(new StoreProgress(reached)));
   }
 
   WireWriter writeTo(WireWriter out) {
@@ -64,7 +69,8 @@ record ColdSight(Optional<ColdMarks> marks) {
   }
 
   /** Why no record can be made, if these two nodes do not {@linkplain #follows agree}. */
-  static String describeConflict(String one, ColdSight ofOne, String other, ColdSight ofOther) {
+  static String describeConflict(
+      String one, ObservedStore ofOne, String other, ObservedStore ofOther) {
     String remedy = " If the store is lost, restart all nodes without the setting cold.";
     if (ofOne.marks.isPresent() == ofOther.marks.isPresent()) {
       return "The record waits, since %s and %s do not see the same cold store. Mend the mount or the setting cold of the one that is wrong, and restart it."
