@@ -72,11 +72,17 @@ def expect_refusal(promise: str, cluster: Cluster, name: str, words: str) -> Non
     expect("and leaves its folder as it was", contents(folder) == before)
 
 
-def has_risen(old: Cluster, name: str, oldest: bool = False) -> bool:
-    """Whether that format's version, or the oldest that is read, is higher now. 926ea8bf has no list of them."""
-    files = [one / "protocol/src/main/java/io/tidemark/wire/Format.java" for one in (old.checkout, ROOT)]
-    form = rf" {name}\(.*?, \d+" if oldest else rf" {name}\(.*\)"
-    return not files[0].exists() or len({re.findall(form, one.read_text())[0] for one in files}) > 1
+def versions(checkout: Path, name: str) -> range:
+    """Those of a format that a build reads. It writes the last. 926ea8bf has no list of them, and counts as 0."""
+    file = checkout / "protocol/src/main/java/io/tidemark/wire/Format.java"
+    if not file.exists():
+        return range(1)
+    oldest, newest = re.findall(rf" {name}\(.*?, (\d+), (\d+)\)", file.read_text())[0]
+    return range(int(oldest), int(newest) + 1)
+
+
+def has_risen(old: Cluster, name: str) -> bool:
+    return versions(old.checkout, name)[-1] < versions(ROOT, name)[-1]
 
 
 def way_back(old: Cluster, new: Cluster) -> None:
@@ -172,7 +178,7 @@ def long_outage(old: Cluster, new: Cluster) -> None:
     expect_counted(new, saved)
 
     sent = old.run("send", ROOT / "examples/events.csv", check=False)
-    if has_risen(old, "CLIENT_PROTOCOL", oldest=True):
+    if versions(old.checkout, "CLIENT_PROTOCOL")[-1] not in versions(ROOT, "CLIENT_PROTOCOL"):
         is_told = sent.returncode != 0 and "Upgrade the client" in sent.stderr
         expect("the older Java client is told to upgrade", is_told, sent)
     else:

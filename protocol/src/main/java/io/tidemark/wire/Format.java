@@ -62,8 +62,8 @@ public enum Format {
 
   /** Nodes talk only if they share it. Builds that do can replace each other node by node. */
   PEER_MESSAGES(Scope.PEERS, 11, 11),
-  /** Versions 3 and 4 have further queries. Views, and receipts' identities, need version 4. */
-  CLIENT_PROTOCOL(Scope.CLIENTS, 2, 4),
+  /** Views, gateways, booleans and receipts' identities need version 4. */
+  CLIENT_PROTOCOL(Scope.CLIENTS, 3, 4),
 
   /** The answers under {@code /v1/history}. It rises with each stored format that they contain. */
   SERVED_HISTORY(Scope.CLIENTS, 1, 2),

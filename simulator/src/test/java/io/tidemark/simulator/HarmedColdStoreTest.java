@@ -171,7 +171,10 @@ class HarmedColdStoreTest extends LossStories {
   private Ranges lostByStore(SeriesId series) {
     var store = ClusterDescription.storeOf(world.store(), nodes[0].identity());
     var cluster = new ClusterDescription("", world.layout(), records());
-    return SeriesSnapshot.of(store, cluster, series).without(Ranges.of(Range.ALL)).coverage().gaps();
+    return SeriesSnapshot.of(store, cluster, series)
+        .without(Ranges.of(Range.ALL))
+        .coverage()
+        .gaps();
   }
 
   private long storedBeforeMicros() {

@@ -1,7 +1,7 @@
 package io.tidemark.server.cold;
 
-import io.tidemark.history.cold.DescriptionChooser;
 import io.tidemark.history.cold.ColdStore;
+import io.tidemark.history.cold.DescriptionChooser;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.recovery.identity.ClusterDescription;
 import io.tidemark.server.runtime.SetupException;

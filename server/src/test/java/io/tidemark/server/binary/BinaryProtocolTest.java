@@ -32,6 +32,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Frames that are written by hand, against real processes with TLS and tokens. */
 @Timeout(180)
@@ -54,10 +56,11 @@ class BinaryProtocolTest {
     cluster.close();
   }
 
-  @Test
-  void theClientOf926ea8bfIsToldToUpgradeAndGetsNothingElse() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aClientFromBeforeVersion3IsToldToUpgradeAndGetsNothingElse(int version) throws Exception {
     try (RawClient client = new RawClient(cluster)) {
-      client.write(Frame.HELLO, 0, new WireWriter().varint(1).optional(null));
+      client.write(Frame.HELLO, 0, new WireWriter().varint(version).optional(null));
       assertThat(client.readError(0))
           .startsWith("UNSUPPORTED_VERSION")
           .contains("Upgrade the client");
