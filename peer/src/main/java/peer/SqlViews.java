@@ -25,9 +25,10 @@ final class SqlViews {
   private static final RowType ROW = (RowType) DataTypes.ROW(
       DataTypes.FIELD("amount", DataTypes.BIGINT()), DataTypes.FIELD("kind", DataTypes.STRING()),
       DataTypes.FIELD("key", DataTypes.STRING()), DataTypes.FIELD("card", DataTypes.STRING()),
-      DataTypes.FIELD("country", DataTypes.STRING())).getLogicalType();
+      DataTypes.FIELD("country", DataTypes.STRING()), DataTypes.FIELD("id", DataTypes.STRING()),
+      DataTypes.FIELD("device", DataTypes.STRING())).getLogicalType();
 
-  /** It begins with its time, as those of {@link Wire} do. The texts are key, card, country, and any that are not read. */
+  /** It begins with its time, as those of {@link Wire} do. The texts are key, card, country, id and device. */
   static byte[] event(long time, int cents, byte kind, String... texts) {
     int length = 13;
     for (String text : texts) length += 1 + text.length(); // all are ASCII
@@ -38,7 +39,7 @@ final class SqlViews {
 
   private static RowData row(byte[] event) {
     ByteBuffer in = ByteBuffer.wrap(event).position(Long.BYTES);
-    return GenericRowData.of((long) in.getInt(), KINDS[in.get()], text(in), text(in), text(in));
+    return GenericRowData.of((long) in.getInt(), KINDS[in.get()], text(in), text(in), text(in), text(in), text(in));
   }
 
   private static StringData text(ByteBuffer in) {

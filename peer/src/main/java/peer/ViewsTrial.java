@@ -30,22 +30,24 @@ final class ViewsTrial implements Trial {
   private static final String HEADER = "time,id,key,kind,amount,device,card,country";
   private static final int TIME = 0, ID = 1, KEY = 2, KIND = 3, AMOUNT = 4, DEVICE = 5, CARD = 6, COUNTRY = 7;
 
-  /** A window that meets its view's HAVING, and has one of its key's events in its last second. */
+  /** A window that meets its view's HAVING, and has one of its key's events in its last second. Or an event that alerts, by its id. */
   private record Row(String view, String key, long lastSecond, List<Long> values) {}
 
   private final Options options;
   private final Main.Span span;
-  private final Path authorizationsFile;
-  /** No view takes signals, so the check does without them. */
-  private final Writer authorizations;
+  private final boolean eachEvent;
+  private final Path recordFile;
+  /** What was sent, with Flink's whole milliseconds. It has signals only for {@link #eachEvent}, since no other view takes them. */
+  private final Writer record;
   private final Set<Row> received = ConcurrentHashMap.newKeySet();
   private final LongAdder sent = new LongAdder(), errors = new LongAdder();
 
   ViewsTrial(Options options, Main.Span span, Path folder) throws IOException {
     this.options = options;
     this.span = span;
-    authorizationsFile = folder.resolve("authorizations.csv");
-    authorizations = Files.newBufferedWriter(authorizationsFile).append(HEADER + "\n");
+    eachEvent = options.workload.judgesEachEvent();
+    recordFile = folder.resolve("sent.csv");
+    record = Files.newBufferedWriter(recordFile).append(HEADER + "\n");
   }
 
   /** A checkout builds itself when it is first used, which must not happen during the run. */
@@ -81,15 +83,14 @@ final class ViewsTrial implements Trial {
         String[] cells = line.split(",", -1);
         long time = Long.parseLong(cells[TIME]) / 1000;
         boolean isSignal = cells[KIND].equals("signal");
-        if (!isSignal) { // these are in order of time, and each signal goes with the one before it
-          while (System.currentTimeMillis() < time) LockSupport.parkNanos(200_000);
-          authorizations.write(line + "\n");
-        }
+        // Authorizations are in order of time, and each signal goes with the one before it.
+        while (!isSignal && System.currentTimeMillis() < time) LockSupport.parkNanos(200_000);
+        if (!isSignal || eachEvent) record.write(time * 1000 + line.substring(cells[TIME].length()) + "\n");
         byte[] event = SqlViews.event(time, isSignal ? 0 : Integer.parseInt(cells[AMOUNT]),
             isSignal ? Wire.SIGNAL : Wire.AUTHORIZATION, cells[KEY], cells[CARD], cells[COUNTRY], cells[ID], cells[DEVICE]);
         producer.send(new ProducerRecord<>("events", region + REGIONS * (int) (count % owned), null, event), counted);
       }
-      byte[] last = SqlViews.event(span.end() + 1000, 0, Wire.SIGNAL, "", "", ""); // closes the last window
+      byte[] last = SqlViews.event(span.end() + 1000, 0, Wire.SIGNAL, "", "", "", "", ""); // closes the last window
       for (int p = 0; p < owned; p++) producer.send(new ProducerRecord<>("events", region + REGIONS * p, null, last), counted);
       sent.add(count);
       awaitSuccess(events);
@@ -110,10 +111,10 @@ final class ViewsTrial implements Trial {
 
   @Override
   public boolean check(Cluster cluster, Map<String, Object> out) throws IOException {
-    authorizations.close();
+    record.close();
     cluster.flink.destroyForcibly(); // the replay needs its cores
-    Process replay = tidemark("replay", "--sql", options.workload.sql(), "--file", authorizationsFile, "--time", "time",
-        "--scratch", cluster.folder, "--rows", "/dev/stdout");
+    Process replay = tidemark("replay", "--sql", options.workload.sql(), "--file", recordFile, "--time", "time",
+        "--scratch", cluster.folder, eachEvent ? "--alerts" : "--rows", "/dev/stdout");
     ObjectMapper json = new ObjectMapper();
     long expected = 0, matched = 0;
     for (String line; (line = replay.inputReader().readLine()) != null; ) {
@@ -130,10 +131,12 @@ final class ViewsTrial implements Trial {
     return matched > 0 && matched == expected && matched == received.size();
   }
 
-  private static Row row(JsonNode result) {
+  private Row row(JsonNode result) {
     List<Long> values = new ArrayList<>();
-    result.required("values").forEach(bounds -> values.add(bounds.required("value").asLong()));
-    return new Row(result.required("view").asText(), result.requiredAt("/key/0").asText(),
-        result.required("window_end").asLong() / 1_000_000 - 1, values);
+    result.required("values").findValues("value").stream().filter(JsonNode::isNumber).forEach(value -> values.add(value.asLong()));
+    String view = result.required("view").asText();
+    return eachEvent
+        ? new Row(view, result.required("id").asText(), result.required("earliest").asLong() / 1_000_000, values)
+        : new Row(view, result.requiredAt("/key/0").asText(), result.required("window_end").asLong() / 1_000_000 - 1, values);
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Random;
@@ -28,6 +29,9 @@ final class Workload {
 
   /** Tidemark's statements. */
   Path sql() { return path.resolveSibling(file.required("sql").asText()); }
+
+  /** Views without GROUP BY give a result for each event. A workload has views of one sort only. */
+  boolean judgesEachEvent() throws IOException { return !Files.readString(sql()).contains("GROUP BY"); }
 
   double zipf() { return file.requiredAt("/merchants/zipf").asDouble(); }
 
