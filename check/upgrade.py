@@ -1,17 +1,16 @@
 #!/usr/bin/env python3
 """Follows docs/reference/upgrading.md with real processes of two releases that share no peer version.
 
-Usage: check/upgrade.py CHECKOUT
-
-CHECKOUT is a checkout of the earlier release.
-It takes about five minutes, and exits with 1 at the first broken promise.
+Each release is a checkout, an unpacked archive, or a commit of this repository, which is then built.
+A story takes one to three minutes, and ends at its first broken promise. The exit code is then 1.
 """
 
+import argparse
 import os
 import re
 import shutil
 import signal
-import sys
+import subprocess
 import tempfile
 import time
 from collections.abc import Callable
@@ -19,15 +18,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from record_release import SECOND, Cluster, Json, json_lines, now
+from upgrade_in_use import expect, imported, in_use
 
 ROOT = Path(__file__).resolve().parent.parent
 HORIZON_SECONDS = 30
-
-
-def expect(promise: str, is_kept: bool, seen: object = "") -> None:
-    print(f"{'ok    ' if is_kept else 'BROKEN'} {promise}", flush=True)
-    if not is_kept:
-        sys.exit(str(seen))
+Story = Callable[[Path, Path, Path], None]
 
 
 def event(serial: int) -> Json:
@@ -83,6 +78,13 @@ def versions(checkout: Path, name: str) -> range:
 
 def has_risen(old: Cluster, name: str) -> bool:
     return versions(old.checkout, name)[-1] < versions(ROOT, name)[-1]
+
+
+def expect_java_example_runs(old: Cluster) -> None:
+    url, jars = next(iter(old.nodes().values()))["http"], next(old.checkout.glob("target/dist/*"))
+    program = ["java", "-cp", f"{jars}/*", f"{old.checkout}/examples/SendAndWatch.java", url]
+    done = subprocess.run(program, capture_output=True, text=True, timeout=120)
+    expect("and its example gets a final", done.returncode == 0 and "4200" in done.stdout, done)
 
 
 def way_back(old: Cluster, new: Cluster) -> None:
@@ -183,6 +185,7 @@ def long_outage(old: Cluster, new: Cluster) -> None:
         expect("the older Java client is told to upgrade", is_told, sent)
     else:
         expect("the older Java client still sends", sent.returncode == 0, sent)
+        expect_java_example_runs(old)
     read = json_lines(old.run("get", "shop", "--event=a1", f"--sent={saved[0]['sent']}", "--json").stdout)
     expect("the older `get` still reads, by HTTP", read[0]["amount"] == 1, read)
     new.run("down")
@@ -190,21 +193,52 @@ def long_outage(old: Cluster, new: Cluster) -> None:
         expect_refusal("the older release refuses an upgraded folder", old, "london-0", "The data folder's format is")
 
 
+def on_local_cluster(story: Callable[[Cluster, Cluster], None]) -> Story:
+    def run(old_release: Path, new_release: Path, folder: Path) -> None:
+        old, new = Cluster(old_release, folder), Cluster(new_release, folder)
+        try:
+            story(old, new)
+        finally:
+            new.run("down")
+        audit = new.run("audit", check=False)
+        expect("the audit passes", audit.returncode == 0, audit)
+
+    run.__doc__ = story.__doc__
+    return run
+
+
+def built(release: str) -> Path:
+    """Builds it now, since that must be no part of an outage."""
+    folder = Path(release).resolve()
+    if not folder.is_dir():
+        folder = ROOT / "target/releases" / release
+    if not folder.is_dir():
+        archive = subprocess.check_output(["git", "-C", ROOT, "archive", release])
+        folder.mkdir(parents=True)
+        subprocess.run(["tar", "-xC", folder], input=archive, check=True)
+    subprocess.run([folder / "tidemark", "--help"], stdout=subprocess.DEVNULL, check=True)
+    return folder
+
+
 def main() -> None:
-    if len(sys.argv) != 2:
-        sys.exit(__doc__)
-    stories: list[Callable[[Cluster, Cluster], None]] = [way_back, short_outage, long_outage]
-    for story in stories:
-        print(story.__doc__)
-        with tempfile.TemporaryDirectory() as folder:
-            old, new = Cluster(Path(sys.argv[1]).resolve(), Path(folder)), Cluster(ROOT, Path(folder))
-            new.run("up", "--help")  # builds it, which must be no part of the outage
-            try:
-                story(old, new)
-            finally:
-                new.run("down")
-            audit = new.run("audit", check=False)
-            expect("the audit passes", audit.returncode == 0, audit)
+    stories: dict[str, Story] = {one.__name__: on_local_cluster(one) for one in (way_back, short_outage, long_outage)}
+    stories["in_use"] = in_use
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("old", nargs="*", help="the earlier releases")
+    parser.add_argument("--import-from", metavar="OLD", help="a release from before 926ea8bf, whose data is imported")
+    parser.add_argument("--new", default=str(ROOT), help="the later release; by default this checkout")
+    parser.add_argument("--story", action="append", choices=stories, help="may be repeated; by default all")
+    options = parser.parse_args()
+    new = built(options.new)
+    runs = [(built(old), stories[name]) for old in options.old for name in options.story or stories]
+    runs += [(built(options.import_from), imported)] if options.import_from else []
+    if not runs:
+        parser.error("Name an earlier release.")
+    for old, story in runs:
+        folder = Path(tempfile.mkdtemp(prefix="upgrade-"))
+        print(f"From {old.name}, in {folder}: {story.__doc__}", flush=True)
+        story(old, new, folder)
+        shutil.rmtree(folder)
 
 
 if __name__ == "__main__":
