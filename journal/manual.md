@@ -25,3 +25,28 @@ That covered renewing, adding, removing, replacing, a power cut with a missing m
 - The manual says to keep `ca.key` offline, and `init --renew` then printed a bare `NoSuchFileException`. It now says what to do.
 - On a machine without a network card, each `send` began with a warning from Netty.
 - A hold at the present time races with the frontier, which trails it by only tens of milliseconds. So the example places its hold at the next second.
+
+## For 0.4.0: rules that their exceptions had buried
+
+**Problem.** The guarantees had grown to 3,429 words, of which the promises took under 300. Many sentences made sense only to someone who knew the bug behind them.
+The README listed 18 known issues, and spoke of gateways only among its figures. Concepts had neither gateways nor fresh reads, and this journal's index was one table of nearly 200 rows.
+
+| Option for the guarantees | Why, or why not |
+|---|---|
+| Delete the limits | Each is true, and without it a promise would read as stronger than it is |
+| Move them all to the internals | Users need many of them, such as how a hold outlives its node |
+| **Keep the promises, the assumptions and the six limits of any design; give the rest a page of tables, by failure; move only mechanisms to the internals** | Chosen |
+
+The guarantees now have about 1,000 words, and Recovery under 1,200. **The documents as a whole did not get shorter.** `failures.md` has 1,800 words, and the contract and Operate are about as long as before.
+The text was moved and reworded, because nearly every sentence states a limit that still holds. To lose those sentences, the cases would have to leave the design.
+
+Reading the pages against each other, and against a running cluster, showed these faults:
+
+- The contract said that no final waits for the cold store. Two other pages had the exception of 3 s, and the contract now has it too.
+- Operate forbade deleting any file of a data folder, and later said when to delete `*.damaged`.
+- Start said that a cluster which is founded by mistake gives final zeros for the past. Those windows are 404.
+- Start showed three likely pairs as if they were fixed. A run gave two, since they depend on the stamps.
+- The contract lacked the commands `kafka` and `views raised`.
+
+The local commands of the README, Start and Use were pasted in order, and Start's steps for real machines were not run again. Every metric that the pages name was found on a cluster with gateways, but for the certificates' expiry, which needs TLS.
+The picture of the page is from `demo`, with one more view of one-second windows, and its attack.
