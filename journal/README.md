@@ -264,6 +264,7 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [a-lost-region.md](a-lost-region.md) | What does a lost region cost on 400 machines now, and what is still too slow? |
 | [soak.md](soak.md) | Does a cluster with views and a cold store last through half an hour of faults on real machines? |
 | [recovery-on-separate-machines.md](recovery-on-separate-machines.md) | Do finals stay quick on 18 real machines while nodes and a whole hub recover? |
+| [the-proof.md](the-proof.md) | What must the runs of 0.4.0 on separate machines answer? |
 
 ## How it is tested
 
