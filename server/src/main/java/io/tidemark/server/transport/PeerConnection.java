@@ -9,7 +9,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.WriteBufferWaterMark;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Network;
 import io.tidemark.server.limits.ClientConnection;
@@ -32,11 +31,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private static final int UNACKNOWLEDGED_MILLIS = 2_000;
 
   private static final int GREETING_SECONDS = 5;
-
-  /**
-   * Never reached: {@link LinkMemory} limits the queue, and this mark only serves to measure it.
-   */
-  private static final int HIGH_WATER_BYTES = 1 << 30;
 
   private final PeerNetwork network;
   private final Channel channel;
@@ -84,9 +78,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     live = new WideLink(network, this);
     bulk = new BulkLink(network, this);
     Sockets.giveUpAfter(channel, UNACKNOWLEDGED_MILLIS);
-    channel
-        .config()
-        .setWriteBufferWaterMark(new WriteBufferWaterMark(HIGH_WATER_BYTES, HIGH_WATER_BYTES));
     channel
         .config()
         .setRecvByteBufAllocator(
@@ -168,9 +159,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   long unsentBytes() {
-    return channel.isActive()
-        ? Math.max(0, HIGH_WATER_BYTES - channel.bytesBeforeUnwritable()) + socket.heldBytes()
-        : 0;
+    return socket.unsentBytes();
   }
 
   /** Writes frames of messages. */

@@ -2,7 +2,9 @@ package io.tidemark.server.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,6 +18,9 @@ import java.util.function.Consumer;
 final class PeerSocket {
   /** Reading pauses while so much waits for the loop, as it would if the loop itself read. */
   static final int MAX_UNDELIVERED_BYTES = 1 << 20;
+
+  /** Never reached, since {@link LinkMemory} limits the queue. So Netty has no news to pass on. */
+  private static final int HIGH_WATER_BYTES = 1 << 30;
 
   private final Channel channel;
   private final EventLoop loop;
@@ -47,6 +52,9 @@ final class PeerSocket {
     this.channel = channel;
     this.reader = reader;
     thread = loop = channel.eventLoop();
+    channel
+        .config()
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(HIGH_WATER_BYTES, HIGH_WATER_BYTES));
   }
 
   boolean isOffLoop() {
@@ -58,9 +66,11 @@ final class PeerSocket {
     return !closedHere && (isOffLoop() || isMoving || channel.isOpen());
   }
 
-  /** What was written during a move. */
-  long heldBytes() {
-    return heldBytes;
+  /** What has been written, and is not yet with the kernel. */
+  long unsentBytes() {
+    // Another thread may be closing the channel, which drops its queue while it is still active.
+    ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
+    return queue == null ? 0 : queue.totalPendingWriteBytes() + heldBytes;
   }
 
   /** The bytes in both directions since the last call. */

@@ -4,6 +4,11 @@ import static io.tidemark.server.transport.PeerFixture.connect;
 import static io.tidemark.server.transport.PeerFixture.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
+import io.tidemark.server.runtime.SecurityConfig;
+import io.tidemark.server.security.Credentials;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.buffer.ByteBuf;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
@@ -431,6 +436,37 @@ class PeerNetworkTest {
 
     assertThat(a.counters.get(Counter.MALFORMED_MESSAGES)).isEqualTo(1);
     connect(fixture.start(file, 1), 0, a);
+  }
+
+  /** The dialer has no keys yet, so its goodbye is in plain text. The other end expects none. */
+  @Test
+  void aDialerThatGivesUpJustBeforeTheAnswerToItsTlsHelloIsNoNoise(@TempDir Path secrets)
+      throws Exception {
+    SecurityConfig security = new Credentials(secrets).create(file.cluster(), file.nodes());
+    var secure = new ClusterFile("test", file.cluster(), file.nodes(), false, false, 1, security);
+    Peer a = fixture.start(secure, 0);
+    var dialer = new EmbeddedChannel();
+    Tls.of(security, file.cluster().name(1)).dialPeer(dialer);
+
+    try (var socket = new Socket("127.0.0.1", file.node(0).peer().port())) {
+      passOn(dialer, socket);
+      assertThat(socket.getInputStream().read()).isNotNegative();
+      dialer.close();
+      passOn(dialer, socket);
+      socket.getInputStream().readAllBytes();
+    }
+
+    connect(fixture.start(secure, 1), 0, a);
+    assertThat(a.counters.get(Counter.MALFORMED_MESSAGES)).isZero();
+  }
+
+  private static void passOn(EmbeddedChannel from, Socket to) throws IOException {
+    var all = new ByteArrayOutputStream();
+    for (ByteBuf bytes; (bytes = from.readOutbound()) != null; bytes.release()) {
+      bytes.readBytes(all, bytes.readableBytes());
+    }
+    assertThat(all.size()).isPositive();
+    all.writeTo(to.getOutputStream());
   }
 
   private ClusterFile with(int node, NodeEntry entry) {
