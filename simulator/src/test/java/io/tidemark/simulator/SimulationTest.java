@@ -49,6 +49,14 @@ class SimulationTest {
     }
   }
 
+  /** When they failed, a node that was given up knew of a view's end, which the others had lost. */
+  @Test
+  @Tag("slow")
+  void aNodeThatWasGivenUpMayGoByItsLostStatements() throws IOException {
+    assertThat(simulate("--seeds", "77000144").get("violations").asInt()).isZero();
+    assertThat(simulate("--seeds", "77100035", "--disasters").get("violations").asInt()).isZero();
+  }
+
   @Test
   @Tag("slow")
   void oneSeedGivesOneTraceOnAnyThread() throws IOException {

@@ -7,6 +7,7 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Schema;
 import io.tidemark.event.Event;
 import io.tidemark.history.Ranges;
+import io.tidemark.host.Host;
 import io.tidemark.owner.archive.InfluenceBounds;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
@@ -123,7 +124,10 @@ public final class ViewChecker {
       checks.add(() -> judgeRaised(raised, found, now, what));
     } else if (answer instanceof Answer.Invalid) {
       Promise.RIGHT_ANSWERS.require(
-          !isOwed(query) && answer.equals(AlertSubscription.OVER), "%s: %s", what, answer);
+          !isOwed(query, schemaOwedBy(owner)) && answer.equals(AlertSubscription.OVER),
+          "%s: %s",
+          what,
+          answer);
     } else if (answer instanceof Answer.Removed) {
       judgeRemoval(query, askedAtMicros, answer, what);
     } else if (answer instanceof Answer.ViewResults found) {
@@ -163,9 +167,19 @@ public final class ViewChecker {
     return place.after() != null ? end : end - (view.endFrom(end) == end ? view.stepMicros() : 1);
   }
 
+  /** A node that was given up in a cut still goes by the statements that were lost with it. */
+  private Schema schemaOwedBy(int node) {
+    return world
+        .machine(node)
+        .findHost()
+        .map(Host::layout)
+        .filter(changes::isGivenUp)
+        .orElseGet(world::layout)
+        .schema();
+  }
+
   /** Whether its view exists, or has ended and has that window or those alerts. */
-  private boolean isOwed(Query.OfView query) {
-    Schema schema = world.layout().schema();
+  private boolean isOwed(Query.OfView query, Schema schema) {
     Schema.EndedView ended = schema.ended(query.view()).orElse(null);
     if (ended == null) {
       return schema.views().stream().anyMatch(view -> view.id() == query.view());
