@@ -219,7 +219,7 @@ def upgrade_under_load(cluster: Machines, new: Path, store: str) -> None:
         expect(f"keys that were raised before are listed ({len(raised)})", is_listed, raised)
 
     logs = [f"--check-alerts={folder}/{name}.alerts" for name in watchers]
-    new_audit = audit(cluster, "the folders, the checkpoint and the alerts", "--dir", folder, *checkpoint, *logs)
+    new_audit = audit(cluster, "the folders, with any checkpoint and alerts,", "--dir", folder, *checkpoint, *logs)
     expect_same("it replays what the old one did", [one for one in new_audit if one["window"] < middle], old_audit)
     if store:
         audit(cluster, "the running nodes", *cluster.remote, *checkpoint)

@@ -245,6 +245,7 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [diagnosis.md](diagnosis.md) | How does `status` find the root cause of an incident? |
 | [kubernetes.md](kubernetes.md) | What does Tidemark need from Kubernetes, and how much of that was run? |
 | [releases.md](releases.md) | What is in a release, and how does the client live beside another Netty? |
+| [upgrades-to-0.4.0.md](upgrades-to-0.4.0.md) | Do clusters that are in use survive the upgrade, by the manual's steps alone? |
 
 ## Measurements
 
