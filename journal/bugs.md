@@ -927,6 +927,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [twice-replaced-view-silences-its-stream](bugs/twice-replaced-view-silences-its-stream.md): A view that was replaced twice kept its readers waiting until midnight
 - [twice-restarted-home-passes-the-hold](bugs/twice-restarted-home-passes-the-hold.md): A home that restarted twice passed its holders' hold
 - [two-finals-for-one-view-window](bugs/two-finals-for-one-view-window.md): Two finals of one view, key and window differed
+- [two-of-five-give-stale-zeros](bugs/two-of-five-give-stale-zeros.md): Two nodes of five that were cut off together gave zeros in place of 503
 - [two-rolled-back-drops-new-events](bugs/two-rolled-back-drops-new-events.md): After two holders were rolled back, later events were in no final
 - [two-starts-both-exit](bugs/two-starts-both-exit.md): Two processes that started under one name could end each other
 - [undone-removal-explains-a-loss](bugs/undone-removal-explains-a-loss.md): A removal that had been undone was taken for the cause of a later loss

@@ -6,6 +6,7 @@ import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -28,12 +29,12 @@ public record LaneSilence(
         IntStream.of(layout.members())
             .filter(node -> layout.countedFrom(node) != Micros.NEVER && !peers.isGone(node))
             .toArray();
-    // The lane of a silent node may go on under another leader.
-    long unheard =
-        IntStream.of(homes)
-            .filter(node -> peers.silenceMicros(node) > limitMicros)
-            .filter(lane -> progress.quorumAtMicros(lane) < latelyMicros)
-            .count();
-    return 2 * unheard > homes.length;
+    // The lane of a silent node may go on under another leader, and that of a near one may stand.
+    return isMost(homes, node -> peers.silenceMicros(node) > limitMicros)
+        && isMost(homes, lane -> progress.quorumAtMicros(lane) < latelyMicros);
+  }
+
+  private static boolean isMost(int[] homes, IntPredicate holds) {
+    return 2 * IntStream.of(homes).filter(holds).count() > homes.length;
   }
 }

@@ -82,6 +82,30 @@ class StaleTotalsTest {
     assertThat(read(scorer, totals()).failure()).isNull();
   }
 
+  @Test
+  void twoOfFiveThatLeadTheLaneOfASilentNodeStillGiveNoZeros() {
+    var cluster = new BareCluster(0, 1, 2, 3, 4);
+    world = cluster.world;
+    int[] side = IntStream.of(world.layout().holders(0)).filter(node -> node != 0).toArray();
+    world.network().isolate(side);
+    world.runFor(10 * SECOND);
+    QuerySender sender = cluster.node(side[0]).querySender();
+    var scorer = new TotalsReader(HedgedReads.at(side[0], world::layout, sender, world.loop()));
+    String key =
+        IntStream.range(0, 100)
+            .mapToObj(number -> KEY + number)
+            .filter(
+                one ->
+                    IntStream.of(world.layout().owners(world.layout().partitionOf(one)))
+                        .anyMatch(owner -> owner == side[0]))
+            .findFirst()
+            .orElseThrow();
+
+    assertThat(read(scorer, new TotalsRead(world.layout(), List.of(key), 1)).failure())
+        .isInstanceOfSatisfying(
+            Answer.Unavailable.class, answer -> assertThat(answer.detail()).contains("most lanes"));
+  }
+
   private void boot(Map<String, String> settings) {
     world = new World(1, Cluster.standard(6, Settings.of(settings)));
     nodes = new SimulatedCluster(world);
