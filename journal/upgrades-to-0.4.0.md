@@ -52,5 +52,5 @@ A wrong guess: 0.3.0's `quickstart.py` takes any event with `data` for a result,
 
 - Separate machines, systemd, and `apt install` over the old package.
 - A history long enough that the old nodes had left some of it to the store alone. Only the recorded folders have that.
-- A real Kafka source whose offsets were written by 0.3.0. `OldSinkTest` does that for the sink.
+- A real Kafka source whose offsets were written by 0.3.0. `OldSinkTest` does that for the sink, and passed on 23bbf40dc.
 - `tidemark adopt` is answered with "Did you mean: tidemark down?", which does not help whoever has an old runbook. Only the changelog names its successor.
