@@ -15,3 +15,6 @@ That holds for all views now. For those that cross partitions, a subscription co
   A final alert at an announced end must be right, and come after all that its partition owes there.
 - In seed 4303856 an incomplete count lacked an event that was sent again after the loss. Its owners rightly took it for a repeat of a copy that a disk had brought back.
   The check of totals already owed only the copies that count beside such ones. That of views now does the same.
+
+**Another,** at b66c62042. In seed 77100317 with `--disasters`, a view with `EXISTS` was incomplete for the window that ended where the incomplete totals began. Its owners widen those times, since a lost signal may lie just beyond a window.
+The check allowed for that in four places, and not where it judges a key's status or alerts. It now does there too, only for such views, and the contract states the margin.

@@ -59,6 +59,12 @@ class SimulationTest {
 
   @Test
   @Tag("slow")
+  void aViewWithASubqueryMayBeIncompleteJustBeforeALoss() throws IOException {
+    assertThat(simulate("--seeds", "77100317", "--disasters").get("violations").asInt()).isZero();
+  }
+
+  @Test
+  @Tag("slow")
   void oneSeedGivesOneTraceOnAnyThread() throws IOException {
     JsonNode alone = simulate("--seeds", "1..8", "--threads", "1");
 

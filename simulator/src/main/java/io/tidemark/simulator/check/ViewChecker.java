@@ -529,7 +529,8 @@ public final class ViewChecker {
       Promise.INCOMPLETE_ONLY_WHERE_LOST.require(
           cleared != null
               ? isUnsure(cleared) || losses.mayLackStatementAt(end - 1)
-              : losses.mayTouch(view.startMicros(end), end) || losses.mayLackStatementAt(end),
+              : mayTouch(requireNonNull(truths.get(view.id())).first(), view.startMicros(end), end)
+                  || losses.mayLackStatementAt(end),
           "%s is incomplete at %d",
           what,
           end);
