@@ -30,7 +30,8 @@ final class Exchange {
    * @param feed names the asker on its node
    * @param variant as {@link ViewPlan#variant}
    * @param share the keys that are wanted, unless there is an {@code onlyKey}
-   * @param mostRounds how many the asker expects to have room for, from each partition
+   * @param mostRounds how many the asker expects to have room for, from each partition. With none,
+   *     it takes these wants back
    */
   record Ask(
       long feed,

@@ -15,7 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It asks each partition's nearest owner, which in a large cluster is the one in its own hub,
  * and turns to the next if that refuses or is late. It takes a reply from anyone if that begins
- * where the partition's last one ended, so each event comes exactly once. Used on the node's loop.
+ * where the partition's last one ended, so each event comes exactly once. The others that
+ * were asked are then told, so that they don't read it too. Used on the node's loop.
  */
 final class PartialFeed {
   /** How long it stays with an owner that it has turned to. */
@@ -54,6 +57,9 @@ final class PartialFeed {
     int failures;
 
     int removals;
+
+    /** The owners that have been asked for the present position, and have not answered. */
+    final Set<Integer> askedOwners = new TreeSet<>();
 
     Source(int partition, long positionMicros) {
       this.partition = partition;
@@ -225,11 +231,32 @@ final class PartialFeed {
             source.failures == 0 && now - source.turnedAtMicros > DETOUR_MICROS ? 0 : source.turn;
         source.askedAtMicros = now;
         source.dueSinceMicros = Micros.NEVER;
-        byNode
-            .computeIfAbsent(ownerOf(source), unused -> new ArrayList<>())
-            .add(new Exchange.Want(source.partition, source.positionMicros));
+        source.askedOwners.add(ownerOf(source));
+        addWant(byNode, ownerOf(source), source);
       }
     }
+    send(byNode, mostRounds());
+  }
+
+  /** Takes back all that it has asked for. */
+  void close() {
+    Map<Integer, List<Exchange.Want>> byNode = new TreeMap<>();
+    sources.values().forEach(source -> withdraw(source, byNode));
+    send(byNode, 0);
+  }
+
+  private static void withdraw(Source source, Map<Integer, List<Exchange.Want>> byNode) {
+    source.askedOwners.forEach(node -> addWant(byNode, node, source));
+    source.askedOwners.clear();
+  }
+
+  private static void addWant(Map<Integer, List<Exchange.Want>> byNode, int node, Source source) {
+    byNode
+        .computeIfAbsent(node, unused -> new ArrayList<>())
+        .add(new Exchange.Want(source.partition, source.positionMicros));
+  }
+
+  private void send(Map<Integer, List<Exchange.Want>> byNode, int mostRounds) {
     byNode.forEach(
         (node, wants) ->
             context
@@ -242,7 +269,7 @@ final class PartialFeed {
                             plan.outline.id(),
                             plan.variant(),
                             share,
-                            mostRounds(),
+                            mostRounds,
                             onlyKey,
                             wants)
                         .toMessage()));
@@ -272,7 +299,7 @@ final class PartialFeed {
     if (context.frontierMicros() > plan.roundEnd(source.positionMicros) + pairsMicros) {
       source.dueSinceMicros = Math.min(source.dueSinceMicros, now);
       boolean isNew = plan.isCurrent(source.positionMicros, context.frontierMicros());
-      // An owner goes on with a scan that is no longer wanted, so impatience multiplies them.
+      // An owner goes on with a scan that it has begun, so impatience multiplies them.
       boolean isOld = context.frontierMicros() - source.positionMicros > Timing.GIVE_UP_MICROS;
       long scanMicros = isOld ? Timing.EXPIRY_MICROS : Timing.SILENCE_MICROS;
       long patienceMicros =
@@ -297,17 +324,21 @@ final class PartialFeed {
     if (reply.variant() != plan.variant()) {
       return;
     }
+    Map<Integer, List<Exchange.Want>> needless = new TreeMap<>();
     for (Exchange.Outcome outcome : reply.outcomes()) {
       Source source = sources.get(outcome.want().partition());
       if (source == null || source.positionMicros != outcome.want().fromMicros()) {
         continue;
       }
+      source.askedOwners.remove(node);
       if (outcome.partials() != null) {
+        withdraw(source, needless);
         take(source, node, outcome.partials());
       } else if (source.askedAtMicros != Micros.NEVER && node == ownerOf(source)) {
         refused(source, node, requireNonNull(outcome.refusal()));
       }
     }
+    send(needless, 0);
     long complete =
         sources.values().stream().mapToLong(source -> source.positionMicros).min().orElseThrow();
     trouble = complete > completeBeforeMicros ? "" : trouble;

@@ -51,6 +51,8 @@ final class PartialSource {
   /** Asks that agree in this can share a job. */
   private record Scan(long view, long variant, @Nullable ViewKey onlyKey, Exchange.Want want) {}
 
+  private record Queued(ViewPlan plan, Scan scan) {}
+
   private record Made(Partials partials, long atMicros) {}
 
   private final ViewContext context;
@@ -59,8 +61,8 @@ final class PartialSource {
   private final ViewMemory.Holding holding;
   private final Map<Scan, List<Gathering>> waiting = new HashMap<>();
   private final Map<Scan, Made> recent = new LinkedHashMap<>();
-  private final Deque<Runnable> oldScansOfShares = new ArrayDeque<>();
-  private final Deque<Runnable> oldScansOfKeys = new ArrayDeque<>();
+  private final Deque<Queued> oldScansOfShares = new ArrayDeque<>();
+  private final Deque<Queued> oldScansOfKeys = new ArrayDeque<>();
   private boolean isTurnOfKeys;
   private int oldScansRunning;
   private long recentBytes;
@@ -77,6 +79,10 @@ final class PartialSource {
 
   /** {@code plan} is this node's, if it has one. */
   void serve(int node, Exchange.Ask ask, @Nullable ViewPlan plan) {
+    if (ask.mostRounds() == 0) {
+      withdraw(node, ask);
+      return;
+    }
     Gathering reply = new Gathering(node, ask);
     for (Exchange.Want want : ask.wants()) {
       Scan scan = new Scan(ask.view(), ask.variant(), ask.onlyKey(), want);
@@ -89,11 +95,24 @@ final class PartialSource {
       } else if (others == null) {
         waiting.put(scan, new ArrayList<>(List.of(reply)));
         begin(plan, scan);
-      } else if (others.stream()
-          .anyMatch(other -> other.node == node && other.ask.feed() == ask.feed())) {
+      } else if (others.stream().anyMatch(other -> other.isFor(node, ask.feed()))) {
         reply.leaveOut();
       } else {
         others.add(reply);
+      }
+    }
+  }
+
+  private void withdraw(int node, Exchange.Ask ask) {
+    for (Exchange.Want want : ask.wants()) {
+      List<Gathering> replies =
+          waiting.get(new Scan(ask.view(), ask.variant(), ask.onlyKey(), want));
+      if (replies != null) {
+        replies.stream()
+            .filter(reply -> reply.isFor(node, ask.feed()))
+            .findFirst()
+            .filter(replies::remove)
+            .ifPresent(Gathering::leaveOut);
       }
     }
   }
@@ -124,31 +143,32 @@ final class PartialSource {
       read(plan, scan, all, WAIT_MICROS, () -> {});
       return;
     }
-    Deque<Runnable> queue = scan.onlyKey() == null ? oldScansOfShares : oldScansOfKeys;
-    queue.add(
-        () -> {
-          BitSet wanted = new BitSet();
-          requireNonNull(waiting.get(scan)).forEach(reply -> wanted.set(reply.ask.share()));
-          read(
-              plan,
-              scan,
-              wanted,
-              0,
-              () -> {
-                oldScansRunning--;
-                beginOldScan();
-              });
-        });
-    beginOldScan();
+    (scan.onlyKey() == null ? oldScansOfShares : oldScansOfKeys).add(new Queued(plan, scan));
+    beginOldScans();
   }
 
-  private void beginOldScan() {
-    boolean takesKey = oldScansOfShares.isEmpty() || (isTurnOfKeys && !oldScansOfKeys.isEmpty());
-    Deque<Runnable> queue = takesKey ? oldScansOfKeys : oldScansOfShares;
-    if (oldScansRunning < OLD_SCANS_AT_ONCE && !queue.isEmpty()) {
+  private void beginOldScans() {
+    while (oldScansRunning < OLD_SCANS_AT_ONCE
+        && !(oldScansOfShares.isEmpty() && oldScansOfKeys.isEmpty())) {
+      boolean takesKey = oldScansOfShares.isEmpty() || (isTurnOfKeys && !oldScansOfKeys.isEmpty());
+      Queued next = (takesKey ? oldScansOfKeys : oldScansOfShares).remove();
+      BitSet wanted = new BitSet();
+      requireNonNull(waiting.get(next.scan())).forEach(reply -> wanted.set(reply.ask.share()));
+      if (wanted.isEmpty()) {
+        waiting.remove(next.scan());
+        continue;
+      }
       oldScansRunning++;
       isTurnOfKeys = !takesKey;
-      queue.remove().run();
+      read(
+          next.plan(),
+          next.scan(),
+          wanted,
+          0,
+          () -> {
+            oldScansRunning--;
+            beginOldScans();
+          });
     }
   }
 
@@ -167,6 +187,13 @@ final class PartialSource {
             .mapToInt(reply -> reply.ask.mostRounds())
             .min()
             .orElseThrow();
+    long firstEndMicros = plan.roundEnd(want.fromMicros());
+    long untilMicros =
+        Math.min(
+            Math.min(
+                plan.settings.windowOf(want.fromMicros() + mostMicros),
+                firstEndMicros + (rounds - 1) * plan.roundMicros()),
+            Math.max(firstEndMicros, plan.stopMicros()));
 
     Consumer<Exchange.Outcome> end =
         outcome -> {
@@ -177,10 +204,8 @@ final class PartialSource {
         want.partition(),
         new FinalEvents.Request<Partials>(
             want.fromMicros(),
-            plan.roundEnd(want.fromMicros()),
-            Math.min(
-                plan.settings.windowOf(want.fromMicros() + mostMicros),
-                plan.roundEnd(want.fromMicros()) + Math.max(0, rounds - 1) * plan.roundMicros()),
+            firstEndMicros,
+            untilMicros,
             waitMicros,
             urgency(plan, want, shares),
             plan.hasSubqueries,
@@ -238,6 +263,10 @@ final class PartialSource {
       this.node = node;
       this.ask = ask;
       left = ask.wants().size();
+    }
+
+    boolean isFor(int asker, long feed) {
+      return node == asker && ask.feed() == feed;
     }
 
     void add(Exchange.Outcome outcome) {

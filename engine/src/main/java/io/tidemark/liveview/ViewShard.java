@@ -357,6 +357,7 @@ final class ViewShard {
   void close() {
     isClosed = true;
     upkeep.cancel();
+    feed.close();
     lists.clear();
     holding.close();
     backlog.close();

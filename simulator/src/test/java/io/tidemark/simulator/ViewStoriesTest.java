@@ -367,6 +367,42 @@ class ViewStoriesTest {
     end(subscribers, 100);
   }
 
+  @Test
+  void anOwnerDoesNotReadWhatOthersHaveGivenWhileItWasBusy() {
+    ViewOutline view = create("by_device", 120, DEVICE, ID, 1_000);
+    send(30, 200, 200);
+    int partitions = world.layout().partitions();
+    IntStream.range(0, nodes.size()).forEach(this::restart);
+    List<Runnable> resumptions =
+        IntStream.range(0, partitions)
+            .mapToObj(partition -> world.machine(0).disk().stall("owner-old_views-" + partition))
+            .toList();
+    world.runFor(40 * SECOND);
+    assertThat(eventsRead(0)).isZero();
+
+    resumptions.forEach(Runnable::run);
+    world.runFor(10 * SECOND);
+
+    assertThat(eventsRead(0)).as("the two scans that had begun").isLessThan(sent / 2);
+    checkPresentAt(0, view);
+  }
+
+  @Test
+  void theAlertsOfAViewThatHasEndedNeedNoEventsFromAfterItsEnd() {
+    ViewOutline view = create("brief", 2, DEVICE, KEY, 0);
+    send(3, 200, 200);
+    run("DROP VIEW brief");
+    int ofItsTime = sent;
+    send(30, 1_000, 200);
+    IntStream.range(0, nodes.size()).forEach(this::restart);
+    story.awaitWhole();
+
+    end(List.of(follow(view, 0)), 100);
+
+    assertThat(eventsRead(0) + eventsRead(1) + eventsRead(2))
+        .isBetween((long) ofItsTime, (long) sent - ofItsTime);
+  }
+
   private long eventsRead(int node) {
     return world.machine(node).host().counters().get(Counter.VIEW_EVENTS_READ);
   }
