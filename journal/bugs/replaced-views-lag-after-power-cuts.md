@@ -1,10 +1,30 @@
 # Alerts of views that are replaced all the time lag after power cuts
 
-**Open, and not traced.** The alerts' values were right.
+**Two causes are fixed, and a limit is left.** The alerts' values were right.
 
 **Found by.** [An independent record of clients' calls](../fixes-since-0.3.0.md#the-same-checks-after-the-work-on-speed), on 1d4045019.
 
-**How it shows.** Three nodes on five crowded cores took 45,000 events a second, and the power of all was cut. Two views were replaced every few seconds. Their alerts were about 100 s behind, and one reader of each was still 13 and 31 s behind at the end.
-We don't know whether 0.3.0 does better on such cores.
+**How it showed.** Three nodes on four or five crowded cores took 45,000 events a second, and the power of all was cut seven times in 100 s. Two of about ten views were replaced every few seconds.
+Their readers were about 100 s behind, and had not caught up a minute after the last start.
 
-**Test.** None.
+**Cause.** After a start of all nodes, every view reads its events again. A log of each such scan showed up to 300 in one node's queue, and waits of up to 67 s. A reader asks for a version only when it has finished the one before, so it waited that long for each.
+The queue had much that nobody needed:
+
+- A scan for an ended view went on past its end: 57 s of events for a version that had lived for 5.
+- A feed that has waited for 5 s asks the next owner. So all three read the same events, also after one had answered, and after the reader had gone.
+
+**Fix.** A scan stops at its view's end. A feed takes its asks back when it has an answer or is closed, and a scan that nobody waits for is dropped.
+
+| The same scenario | Longest wait in the queue | The two readers |
+|---|---|---|
+| Before | Not logged | Over 60 s behind, 70 s after the last start |
+| Before | 67 s | Over 100 s behind, 75 s after it |
+| After | 39 s | Current 52 s after it |
+
+The versions differ between runs, and other work shared the cores. We did not time the two changes apart on real processes.
+
+**Not done.** Turns by view would not help, since most scans are of different views. One scan for all views that want the same pages would, but it is a redesign.
+
+**What is left.** Views that are behind get between a quarter of a core and half of a node's cores. While cuts come faster than they can catch up with that, alerts stand still.
+
+**Test.** `ViewStoriesTest`: `theAlertsOfAViewThatHasEndedNeedNoEventsFromAfterItsEnd` read 88,219 events for a view that had 600, and `anOwnerDoesNotReadWhatOthersHaveGivenWhileItWasBusy`.

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It asks each partition's nearest owner, which in a large cluster is the one in its own hub,
  * and turns to the next if that refuses or is late. It takes a reply from anyone if that begins
- * where the partition's last one ended, so each event comes exactly once. The others that
- * were asked are then told, so that they don't read it too. Used on the node's loop.
+ * where the partition's last one ended, so each event comes exactly once. The others that were
+ * asked are then told, so that they don't read it too. Used on the node's loop.
  */
 final class PartialFeed {
   /** How long it stays with an owner that it has turned to. */
