@@ -28,3 +28,6 @@ The versions differ between runs, and other work shared the cores. We did not ti
 **What is left.** Views that are behind get between a quarter of a core and half of a node's cores. While cuts come faster than they can catch up with that, alerts stand still.
 
 **Test.** `ViewStoriesTest`: `theAlertsOfAViewThatHasEndedNeedNoEventsFromAfterItsEnd` read 88,219 events for a view that had 600, and `anOwnerDoesNotReadWhatOthersHaveGivenWhileItWasBusy`.
+
+**A second reading** found nothing to mend. A withdrawal that is lost or late, or that names a position which the feed has since given up, costs only a needless scan or one more ask. No shard asks for events from after its view's end.
+Forty new seeds held. So did real processes whose members changed during 35 faults, with 14 views replaced and 9,440 alerts checked. The flood was not run again.
