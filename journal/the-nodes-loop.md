@@ -57,4 +57,14 @@ So the runs did not show either race. The second run was more than its five core
 
 **Not tried:** a change of certificates during a move (it touches only new connections), Java's own sockets in place of epoll, and separate machines.
 
-**Left as it is.** If a socket thread closes a channel between the two questions of `PeerConnection.unsentBytes`, the link seems to hold 1 GB until its next charge. That could cost refusals for a moment, and was not seen.
+## A third reading
+
+It found no fault in those two fixes, and mended two more. Each has a test that failed before.
+
+- **A closing channel seemed to hold 1 GB.** Netty drops a channel's queue while it is still active, so asking in another order would not have helped. The loop now reads the queue's own size.
+- **The `SSLProtocolException` of starved nodes needs no race.** In Java 25, "Unexpected exception" wraps an alert in plain text that comes after the keys have changed. A dialer sends one if it gives up, after 5 s, before it has read the answer to its hello.
+  A test with only those steps logged the very same line. The connection was over anyway, but the node counted a malformed message. It now closes quietly.
+
+Six nodes and 24 gateways then ran `bench --secure` on four cores. Two nodes were killed, and each new process was stopped for half of the time, and once for some seconds when it had begun to listen.
+One run before this change and one after it had no such exception and no wrong answer, so they don't tell the two apart.
+**A slow first answer remains.** Those nodes listened 21 to 29 s after their starts, and answered a probe after 27 to 33 s. So most of that time passes before the first connection.

@@ -113,7 +113,7 @@ In the first new run, hubs' nodes computed for 12% of their time, were in the ke
 
 **Faults,** as above, on the new build alone: totals 277/839, pairs 323/909, receipts 112/441, and 3.0% of pairs missed. No totals took over 1 s, and one window's pairs took 1,021 ms. 3.8 million copies were refused as `overloaded`, and nothing was shed or wrong.
 Three owners were ready 21, 23 and 36 s after their starts. The two on the slowest machines took 25 and 26 s even to answer a probe, and were not ready when we stopped looking, 69 and 24 s after their starts.
-Each of those two closed one connection with `SSLProtocolException` while it started, which no run of the old build had shown. [Two races in moving sockets](the-nodes-loop.md) were mended afterwards. We don't know whether either was the cause.
+Each of those two closed one connection with `SSLProtocolException` while it started, which no run of the old build had shown. [Two races in moving sockets](the-nodes-loop.md) were mended afterwards. Neither is needed to explain it: [a dialer that gives up](the-nodes-loop.md#a-third-reading) causes the same line.
 
 ### The peak again
 
