@@ -1,9 +1,18 @@
 # A node refuses to move a hold around a restart
 
-**Open, and not traced.** Counts were right, and the refusal allows a retry.
+**Fixed.** Counts were right, and the refusal allowed a retry.
 
 **Found by.** The trial of `check/run` that restarts a node under a hold, at 67,000 events a second on five crowded cores.
 
-**How it shows.** On 1d4045019 the holding node answered one of 147 calls with 503, "can't reach its replicas, or is still catching up", which breaks promise 94. The trial held on a20b52c61. It had failed that promise once before, also on starved cores.
+**How it showed.** On 1d4045019 the holding node answered one of 147 calls with 503, "can't reach its replicas, or is still catching up", which breaks promise 94. It had failed that promise once before, also on starved cores.
 
-**Test.** None that fails every time.
+**Cause.** A node that is silent for some hundred milliseconds loses its lane to another holder, and has it back about a second later. Meanwhile it moved its hold, and the other leader honoured that, but the answer was a refusal.
+That run's logs are gone. A new run held, but in it two healthy nodes lost their lanes, each for 0.9 s. Neither had the trial's hold. In the simulator, a pause of 1 s gives this refusal every time.
+
+**A wrong guess:** that a holder's restart makes the home step down. Twenty simulated restarts, with and without a disk, refused none of the calls, which came every 10 ms.
+
+**Fix.** The node confirms a move forward if it has led within the last 5 s, keeps up with the present leader, and the lane has not passed that time.
+
+**What is left.** A node that has no leader in reach still refuses, since it can't know where its lane is. So it does in the first moment after a pause, and cores that are starved enough can still fail that trial.
+
+**Test.** `HoldsThroughRestartsTest.aHoldCanBeMovedWhileAPauseHasCostItsNodeTheLaneForAMoment`.

@@ -19,6 +19,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.PacedHost;
 import io.tidemark.host.Permits;
 import io.tidemark.host.Permits.Action;
+import io.tidemark.host.Timing;
 import io.tidemark.lane.EventActivity;
 import io.tidemark.lane.Lane;
 import io.tidemark.lane.fenced.FencedLanes;
@@ -283,7 +284,7 @@ public final class Ingest {
     if (!Names.isId(spelled, 0, spelled.length)) {
       return rules.badName("name", Names.ID_RULE);
     }
-    if (laneBlocker() != null) {
+    if (laneBlocker() != null && !isHeldByOtherLeader(name, fromMicros)) {
       // The lane's next leader honours this node's holds, so one that stuck would stall all finals.
       Holds.Hold old = holds.find(name);
       if (old != null && fromMicros > old.fromMicros()) {
@@ -300,6 +301,22 @@ public final class Ingest {
       host.counters().add(Counter.HOLDS_REFUSED, 1);
     }
     return refused;
+  }
+
+  /**
+   * Whether another holder has led this node's lane for only a moment, as after a pause, and keeps
+   * it back for that hold. It knows of no new one yet, nor of a move back.
+   */
+  private boolean isHeldByOtherLeader(String name, long fromMicros) {
+    Holds.Hold old = holds.find(name);
+    long passedMicros = clock.passedMicros();
+    return LaneWriter.NOT_LEADING.equals(laneBlocker())
+        && old != null
+        && fromMicros >= Math.max(old.fromMicros(), home.promisedMicros())
+        && !home.lags()
+        && passedMicros != Micros.BEGINNING
+        && home.quorumAtMicros()
+            > passedMicros - host.layout().settings().paced(Timing.EXPIRY_MICROS);
   }
 
   public long promisedMicros() {

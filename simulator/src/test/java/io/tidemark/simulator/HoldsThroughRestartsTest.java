@@ -8,6 +8,7 @@ import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -282,6 +284,50 @@ class HoldsThroughRestartsTest {
     world.runFor(8 * SECOND);
 
     assertThat(send(from)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void aHoldCanBeMovedWhileAPauseHasCostItsNodeTheLaneForAMoment(int size) {
+    boot(size);
+    long from = hold(0);
+    world.machine(0).pause();
+    world.runFor(SECOND);
+    world.machine(0).resume();
+    world.runFor(SECOND / 4);
+    assertThat(frontierOf(0)).as("another leads").isEqualTo(Micros.BEGINNING);
+
+    long moved = from + SECOND / 2;
+    assertThat(holdAtHome("backlog", moved)).isNull();
+    assertThat(holdAtHome("backlog", moved)).isNull();
+    assertThat(holdAtHome("backlog", from)).as("a move back").isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(holdAtHome("new", moved)).as("a new hold").isEqualTo(Refusal.UNAVAILABLE);
+
+    awaitReady();
+    world.runFor(8 * SECOND);
+    assertThat(send(moved)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  @Test
+  void butNotOnceTheLaneHasGoneOnWithoutIt() {
+    boot(3);
+    long from = hold(0);
+    world.machine(0).pause();
+    world.runFor(7 * SECOND);
+    world.machine(0).resume();
+
+    for (int i = 0; i < 300; i++) {
+      assertThat(holdAtHome("backlog", from + i)).isNotNull();
+      world.runFor(SECOND / 100);
+    }
+  }
+
+  private @Nullable Refusal holdAtHome(String name, long fromMicros) {
+    List<Receipt.@Nullable Refused> got = new ArrayList<>();
+    nodes.call(0, node -> got.add(node.hold(name, fromMicros, "token")));
+    assertThat(world.runUntil(() -> !got.isEmpty(), SECOND)).isTrue();
+    Receipt.Refused refused = got.get(0);
+    return refused == null ? null : refused.refusal();
   }
 
   @Test
