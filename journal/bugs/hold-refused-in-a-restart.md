@@ -16,3 +16,12 @@ That run's logs are gone. A new run held, but in it two healthy nodes lost their
 **What is left.** A node that has no leader in reach still refuses, since it can't know where its lane is. So it does in the first moment after a pause, and cores that are starved enough can still fail that trial.
 
 **Test.** `HoldsThroughRestartsTest.aHoldCanBeMovedWhileAPauseHasCostItsNodeTheLaneForAMoment`.
+
+## A second reading
+
+In the simulator, a hold was renewed every 10 ms through 112 faults: pauses, cuts in one and both directions, and reset connections, of 0.6 to 5.3 s, on 3 and 6 nodes. Each confirmation was compared with another node's frontier.
+
+**Found.** A node that is cut off stops leading but keeps its own term, so it did not count as lagging. It confirmed moves for about 4.5 s, where it had refused within a second, and in the last 250 ms the lane had already passed them.
+Now the term must be another holder's (`norByANodeThatIsCutOff`). After that no confirmation was behind the frontier, and pauses of up to 3 s still gave no refusal.
+
+**Not tried:** real processes.

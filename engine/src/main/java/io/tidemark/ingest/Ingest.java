@@ -313,7 +313,7 @@ public final class Ingest {
     return LaneWriter.NOT_LEADING.equals(laneBlocker())
         && old != null
         && fromMicros >= Math.max(old.fromMicros(), home.promisedMicros())
-        && !home.lags()
+        && home.follows()
         && passedMicros != Micros.BEGINNING
         && home.quorumAtMicros()
             > passedMicros - host.layout().settings().paced(Timing.EXPIRY_MICROS);

@@ -110,6 +110,9 @@ public interface Lane {
   /** Whether this copy learns of commits much later than it should, if at all. */
   boolean lags();
 
+  /** Whether the term is another holder's, which is in touch, and this copy keeps up with it. */
+  boolean follows();
+
   /** Whether this node leads, but the reports of a quorum of holders are overdue. */
   boolean isCutOff();
 

@@ -322,6 +322,19 @@ class HoldsThroughRestartsTest {
     }
   }
 
+  @Test
+  void norByANodeThatIsCutOff() {
+    boot(3);
+    long from = hold(0);
+    world.network().isolate(0);
+    world.runFor(SECOND);
+
+    for (int i = 0; i < 50; i++) {
+      assertThat(holdAtHome("backlog", from + i)).isEqualTo(Refusal.UNAVAILABLE);
+      world.runFor(SECOND / 10);
+    }
+  }
+
   private @Nullable Refusal holdAtHome(String name, long fromMicros) {
     List<Receipt.@Nullable Refused> got = new ArrayList<>();
     nodes.call(0, node -> got.add(node.hold(name, fromMicros, "token")));

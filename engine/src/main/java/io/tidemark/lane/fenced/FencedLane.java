@@ -255,6 +255,11 @@ final class FencedLane implements Lane {
   }
 
   @Override
+  public boolean follows() {
+    return !holders.ownsTerm() && !lags();
+  }
+
+  @Override
   public boolean isCutOff() {
     return role instanceof LaneLeader leader
         && !leader.hearsQuorum(HolderReporter.PERIOD_MICROS + Timing.TICK_MICROS);
