@@ -13,8 +13,8 @@ A scorer there got 200 and zeros for a merchant with 750 payments a second. Only
 | **The answering node refuses, if it has had no news of most lanes' homes for 2 s** | Chosen. Gossip has that news already. A query of its own asks for the totals anyway |
 
 The node looks at its peers only if the frontier is over 2 s old too. So a calm read pays nothing, and slow gossip in a large cluster can't refuse totals that are fresh.
-A silent node's lane counts as heard while it has a quorum under another leader. Without that, two nodes that had outlived a region of five refused every read under `grace` (`norAreMostNodesIfTheirLanesGoOn`).
-Silent homes and lanes without a quorum are counted apart, or [two nodes of five can miss that they are cut off](bugs/two-of-five-give-stale-zeros.md).
+Silent nodes are no reason if all their lanes have gone on under other leaders. Without that, two nodes that had outlived a region of five refused every read under `grace` (`norAreMostNodesIfTheirLanesGoOn`).
+It must be all of them, or [two nodes of five can miss that they are cut off](bugs/two-of-five-give-stale-zeros.md).
 A plain refusal would make the reader wait 4 s for the owners that it can't reach. So this one starts the short round of all owners that a stale answer started before.
 
 ## Final zeros before the start

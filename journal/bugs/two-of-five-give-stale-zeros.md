@@ -8,8 +8,14 @@ A card with about 20 payments read as 0 or 1. The answers were provisional, and 
 **Cause.** `LaneSilence` called a lane unheard if its home was silent *and* it had no quorum, and refused if most lanes were. The two nodes were the other holders of a silent node's lane, and led it, so that one was heard.
 So was the lane of one of the two, which had no quorum, since its home was not silent. That left two unheard lanes of five, though only two ran.
 
-**Fix.** The two conditions are counted apart: it refuses if most homes are silent, and most lanes have had no quorum. All that was refused before still is. Nodes whose lanes go on after most of the others have died still answer, and so do most members in a stall.
+**Fix.** A node refuses if most homes are silent, unless all their lanes have gone on within its reach. Only then can none of them be saving events elsewhere. A second reading broke two earlier forms of this, in the simulator:
 
-**Test.** `StaleTotalsTest.twoOfFiveThatLeadTheLaneOfASilentNodeStillGiveNoZeros`.
+| It refuses if most homes are silent, and | Result |
+|---|---|
+| most lanes have had no quorum for 2 s | Another two of the five led four lanes, and answered, while the fifth lane could save every event |
+| any silent home's lane has had none for 2 s | With `grace`, 16 nodes that had outlived a region of 20 refused a read. Gossip takes its lanes in turn, so news of one may be older than that |
+| **any silent home's lane has had none for 2 s, nor since 2 s after the last home fell silent** | Chosen. Both cases are right |
 
-**What is left.** Either half of an even split still answers, with what its own half has saved.
+**Tests.** `StaleTotalsTest`: `twoOfFiveThatLeadTheLaneOfASilentNodeStillGiveNoZeros`, `norDoTheyIfTheyLeadMostLanesWhileAnotherGoesOnWithoutThem` and `norAreTheyInALargerClusterWhereNewsOfEachLaneTakesLonger`.
+
+**What is left.** Either half of an even split still answers, with what its own half has saved. When most nodes die at once under `grace` or a hold, reads are refused until there is news of all their lanes.

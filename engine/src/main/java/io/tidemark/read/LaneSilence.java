@@ -6,7 +6,6 @@ import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
-import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -21,7 +20,8 @@ public record LaneSilence(
   public boolean isOfMost(long frontier) {
     Layout layout = host.layout();
     long limitMicros = layout.settings().paced(Timing.FAILOVER_MICROS);
-    long latelyMicros = nowMicros.getAsLong() - limitMicros;
+    long now = nowMicros.getAsLong();
+    long latelyMicros = now - limitMicros;
     if (frontier >= latelyMicros) {
       return false;
     }
@@ -29,12 +29,15 @@ public record LaneSilence(
         IntStream.of(layout.members())
             .filter(node -> layout.countedFrom(node) != Micros.NEVER && !peers.isGone(node))
             .toArray();
-    // The lane of a silent node may go on under another leader, and that of a near one may stand.
-    return isMost(homes, node -> peers.silenceMicros(node) > limitMicros)
-        && isMost(homes, lane -> progress.quorumAtMicros(lane) < latelyMicros);
-  }
-
-  private static boolean isMost(int[] homes, IntPredicate holds) {
-    return 2 * IntStream.of(homes).filter(holds).count() > homes.length;
+    int[] silent =
+        IntStream.of(homes).filter(node -> peers.silenceMicros(node) > limitMicros).toArray();
+    if (2 * silent.length <= homes.length) {
+      return false;
+    }
+    // If all their lanes have gone on here since the last of them fell silent, they can't be saving
+    // events elsewhere. News of one lane may take seconds, so it need not be recent as well.
+    long silenceMicros = IntStream.of(silent).mapToLong(peers::silenceMicros).min().orElseThrow();
+    long sinceMicros = Math.min(latelyMicros, now - silenceMicros + limitMicros);
+    return IntStream.of(silent).anyMatch(lane -> progress.quorumAtMicros(lane) < sinceMicros);
   }
 }

@@ -83,10 +83,40 @@ class StaleTotalsTest {
   }
 
   @Test
+  void norAreTheyInALargerClusterWhereNewsOfEachLaneTakesLonger() {
+    int[] regions = IntStream.range(0, 36).map(node -> Math.min(node / 4, 4)).toArray();
+    var cluster = new BareCluster(Settings.of(Map.of("grace", "10s")), regions);
+    world = cluster.world;
+    IntStream.range(16, 36).forEach(node -> world.machine(node).crash());
+    world.runFor(10 * SECOND);
+    QuerySender sender = cluster.node(0).querySender();
+    var scorer = new TotalsReader(HedgedReads.at(0, world::layout, sender, world.loop()));
+
+    for (int i = 0; i < 20; i++) {
+      assertThat(read(scorer, totals()).failure()).isNull();
+      world.runFor(SECOND / 4);
+    }
+  }
+
+  @Test
   void twoOfFiveThatLeadTheLaneOfASilentNodeStillGiveNoZeros() {
     var cluster = new BareCluster(0, 1, 2, 3, 4);
     world = cluster.world;
-    int[] side = IntStream.of(world.layout().holders(0)).filter(node -> node != 0).toArray();
+
+    assertRefusesOnceCutOff(
+        cluster, IntStream.of(world.layout().holders(0)).filter(node -> node != 0).toArray());
+  }
+
+  @Test
+  void norDoTheyIfTheyLeadMostLanesWhileAnotherGoesOnWithoutThem() {
+    var cluster = new BareCluster(0, 1, 2, 3, 4);
+    world = cluster.world;
+    assertThat(world.layout().holders(4)).doesNotContain(0, 2);
+
+    assertRefusesOnceCutOff(cluster, 2, 0);
+  }
+
+  private void assertRefusesOnceCutOff(BareCluster cluster, int... side) {
     world.network().isolate(side);
     world.runFor(10 * SECOND);
     QuerySender sender = cluster.node(side[0]).querySender();
