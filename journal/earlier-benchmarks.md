@@ -7,6 +7,209 @@ generator, with syncs on. **Every run of a cluster here checked every answer, an
 doubled.** Times are in ms. A figure without a range is a single run. Over 20 to 50 windows, p99 is the
 worst window. [docs/internals/benchmarking.md](../docs/internals/benchmarking.md) explains the fields.
 
+## From 0.3.0 to 242f19d7
+
+0.3.0 is 4a45fbc6, and 18ee6e9d has its engine. The first 10 s of a run are not timed, unless stated.
+
+### Six nodes, 2 million events a second
+
+```sh
+bench/compare.py 4a45fbc6 242f19d7 --case warm   # everyday.json, seconds 60 to 90
+```
+
+| All sustained | 0.3.0 | 242f19d7 | Goal | | Roofline |
+|---|---|---|---|---|---|
+| CPU | 2.94–3.44 | 2.66–2.72 | 0.6 times | **missed**: 0.89 | [0.27](after-the-columns.md) |
+| Receipts, p50; p99 | 18–20; 40–119 | 16–17; 32–34 | no later | met | 0.7: one sync |
+| Totals, p50; p99 | 37–47; 86–233 | 33–36; 48–61 | no later | met | |
+| Pairs, p50; p99 | 103–120; 170–238 | 78–79; 100–104 | | | |
+| Missed pairs, of 16 million | not reported | 2,612–4,700 | | | |
+| The largest process, MB | 2,836–3,231 | 3,201–3,243 | no more | level by the medians, and **more** in two of three pairs | |
+| Bytes written for each event | 167 | 167–168 | 180 | met | 45: three copies of its 15 bytes of entropy |
+| Bytes at rest | 109–110 | 109 | 120 | met | 90: three copies in each of two orders |
+| Bytes between nodes | 90–92 | 90 | 100 | met | 68: 4.5 copies |
+
+No event was shed, or refused as `overloaded`. The host disturbed the run with 3.44. The journal has [every run](one-visit-for-an-id.md#against-030).
+
+#### Against the first whole version
+
+```sh
+./tidemark bench workloads/steady.json --nodes 6 --rate 2000000 --seconds 20
+```
+
+| All sustained | [The baseline](baseline.md), 4d41e30b | 18ee6e9d |
+|---|---|---|
+| Totals; pairs, p99 | 220–225; 384–399 | 120–131; 210–217 |
+| Receipts, p50; p99 | 6; 75–100 | **17–18**; 38–44 |
+| CPU, which in so short a run includes much compiling | 3.55–3.75 | **3.62–3.80** |
+| Messages for each node and second | 1,404–1,415 | 575–577 |
+
+### The highest rates
+
+```sh
+./tidemark bench workloads/everyday.json --nodes 6 --rate 3000000 --seconds 30
+./tidemark bench workloads/everyday.json --nodes 6 --rate 5000000 --seconds 25 --dir /dev/shm
+./tidemark bench workloads/one-key.json  --nodes 6 --rate 5000000 --seconds 30 --dir /dev/shm   # times the last 10 s
+./tidemark bench workloads/everyday.json --nodes 400 --per-process 25 --rate 1000000 --wan --seconds 30
+```
+
+| At 18ee6e9d | Events a second | Sustained | Receipts; totals; pairs, p99 | CPU |
+|---|---|---|---|---|
+| One disk | 3 million | yes | 44; 87; 180 | 3.06 |
+| Folders in memory | 5 million | yes | 111; 297; 421 | 3.27 |
+| Three keys, in memory | 5 million | yes | 45; 325; 643 | 2.07 |
+| 400 nodes | 1 million | **no**: 826,000 were saved on time | 13,460; 4,272; 4,272 | 33.4 |
+
+Each rate is its goal, except the second: that goal is twice what 926ea8bf holds, or nearly 8 million, and **was not tried**.
+`--rate` multiplies the merchants too, which makes three keys of one. A single key [holds 6 million a second](threads-in-a-partition.md#six-processes), with 43, 139 and 183 ms in the worse of two runs, and does not hold 8.
+The disk takes 550 to 760 MB/s, which is 3.2 to 4.5 million events at the bytes above. The 400 nodes would need more than the machine's 32 cores.
+
+### 48 nodes, at 242f19d7
+
+```sh
+wan="--nodes 48 --per-process 4 --rate 240000 --wan"
+./tidemark bench workloads/everyday.json $wan --seconds 30
+```
+
+| All sustained | 0.3.0 | 242f19d7 | Goal | | Roofline |
+|---|---|---|---|---|---|
+| Totals, p50 | 192–194 | 192–193 | no later | level | [125 by distance](placement.md#the-roofline), plus the slowest clock's 20 to 45 |
+| Pairs, p50 | 236–237 | 230–234 | no later | met | |
+| Totals; pairs, p99 | 201–207; 245–257 | 205–**218**; 243–249 | no later | level by the medians | |
+| Receipts, p99 | 107–108 | 108–111 | 115 | met | 76: to the nearest other region and back |
+| Bytes between regions | 79 | 80 | 95 | met | 45: three crossings |
+| CPU, which in so short a run includes compiling | 35.8–37.6 | 38.6–40.6 | no more | **missed**: 1.07 | [mostly wake-ups and syncs](idle-work.md) |
+| Messages for each node and second | 506–507 | **543–544** | | | |
+
+#### With lost packets
+
+```sh
+sudo bench/lossy/run.py workloads/everyday.json --nodes 48 --per-process 4 --rate 240000 --seconds 45 --lose-one-in 8000   # and 0
+```
+
+| At fe388a81, run by run | No loss | One packet in 8,000 | Goal | |
+|---|---|---|---|---|
+| Totals, p99 | 231, 204, 208 | 237, 225, 213 | 30 more | met: 17 between the medians |
+| Pairs, p99 | 279, 261, 254 | 256, 281, 255 | 30 more | met |
+| Bytes between regions | 102–103 | 103 | 155 | met |
+
+#### With faults
+
+`./tidemark bench workloads/NAME.json $wan`, at 18ee6e9d.
+
+| NAME | Fault | The slowest window | Goal | |
+|---|---|---|---|---|
+| `two-of-one-lane` | Two holders killed; paused; slow | 519; 271; 897 | 1,000 | met |
+| `failures` | A node killed or paused; wiped; slow; rolled back | 435; 382; 348; 389 | 650 | met |
+| | A clock jumps; freezes; drifts | 229; 389; 429 | 650 | met |
+| | A hub cut off. The same window is charged to the widened clock before it | 661 | 1,000 | met |
+| `region-plus-one` | A hub and a node killed | 661 | 1,000 | met |
+| `two-regions` | Two hubs killed | 734 | 1,000 | met |
+| `maintenance` | Restarts, and changes of members (a5a9d4de) | 231 for a node, 571 for a hub. Once 3,362 on a busy host | 650; 1,000 for a region | met |
+
+### The peer, before 0.3.0
+
+[The peer](../peer/README.md) is three Kafka 4.4 brokers and one Flink 2.2 process on the same machine. It computes each result once, and Tidemark three times.
+
+#### Totals and pairs
+
+```sh
+sed s/505/7701/ workloads/everyday.json >seeded.json   # to 7703
+peer/run --workload seeded.json --rate 2000000 --dedupe --fsync --warmup 30 --seconds 20
+```
+
+These took turns with [earlier runs of six nodes](#six-nodes-before-030), on a busy host.
+
+| | The peer | 9171076a | Goal | |
+|---|---|---|---|---|
+| CPU | 4.18–4.54 | 3.78–4.16 | a third | **missed**: 0.91 |
+| Totals, p50; p99 | 541–654; 1,536–5,399 | 95–157; 137–422 | | |
+| Receipts, p99 | 987–4,547 | 44–216 | | |
+| Runs sustained | 0 | 3 | | |
+
+The host kept the peer waiting more in two runs of three, so the times flatter us: its best p99 on a quieter host was 729. The CPU flatters the peer, which had 20 s longer to warm up.
+
+#### Two views, against Flink SQL
+
+```sh
+peer/run --job views --workload two-rules.json --rate 500000 --warmup 30 --seconds 25 --fsync \
+  --parallelism 6 --buffer-ms 100 --checkpoint-ms 100000000 --heap 48g
+./tidemark bench workloads/two-rules.json --nodes 6 --rate 500000 --seconds 55
+```
+
+| | The peer | f38fe4bc | Goal | |
+|---|---|---|---|---|
+| CPU | 17.4–22.3 | 9.3–9.7 | half | level: 0.50 by the medians, and **0.51 and 0.53** in two of three pairs |
+| Alerts, p99 | 1,091–1,314 | 228–233 | | |
+
+Both get the same events, and each of the peer's 115,473 rows equals ours. Tidemark also computes totals and pairs. The peer [does less](../peer/README.md#views), in [the cheapest SQL that we found](views-against-flink.md).
+
+### Five views, with full ten-minute windows
+
+```sh
+./tidemark bench workloads/everyday.json --nodes 12 --rate 500000 --seed 707
+mkdir /dev/shm/cold
+./tidemark bench workloads/rules.json --nodes 12 --rate 500000 --seconds 700 --set cold=file:///dev/shm/cold --set keep_local=1m
+```
+
+The cold store keeps the run within 55 GB of disk. Without it, the workload's 780 s need about 135 GB.
+
+| At f38fe4bc | No views, 60 s | Five views, 700 s | Goal | |
+|---|---|---|---|---|
+| Totals, p50; p99 | 100; 110 | 102; 279 | 30 more at p99 | **missed** |
+| Pairs, p50; p99 | 162; 173 | 183; 422 | | |
+| Alerts, p50; p99 | | 383; 700 | 150 after the pairs at p99 | **missed**: 278 |
+| The largest node, GB | 1.2 | 2.1 | 4 | met |
+| CPU | 9.8 | 18.4 | | [the views' roofline](live-views.md#measured) is 0.5 more |
+| Bytes for each event in the cold store | | 61 | | |
+
+During the second run, and not the first, the host kept five cores waiting on average. So its times are worse than a quiet machine's, by an unknown amount.
+
+### Subscribers and scorers
+
+```sh
+NODE_CPUS=0-9 PROBE_CPUS=10-18 WITNESS_CPUS=19 PHASE_SECONDS=7 bench/probes/subscribers keys:1000:1000 keys:6:6 keys:1000:1000
+NODE_CPUS=20-27 PROBE_CPUS=28-31 PROBE=-Dseconds=5 bench/probes/scorers java:100000:1:2 http:20000 http:200000:100:2 \
+  none java:200000:1000 http:200000:1000 http:20000 java:200000
+```
+
+The two ran at the same time. Subscribers follow twelve nodes in six regions. Scorers read three nodes, with one key at 140,000 events a second; only a sample of the finals that they read is checked.
+
+| | 74925a52 | 5a00b08a | Goal | | Roofline |
+|---|---|---|---|---|---|
+| What 1,000 separate clients add to the median window of a subscriber in another process | 30–34 | 10–20 | 10 | **missed** | [4](pushed-subscriptions.md#a-thousand-separate-clients) |
+| To the last of themselves, all in one JVM on nine cores | 38–41 | 26–31 | | | |
+| Reads of one key in Java, 200,000 a second: p99 | 5.1–25 | 4.6–22 | 5 | met in one run | |
+| Keys a second for each of the nodes' cores | 610,000–870,000 | 560,000–1,250,000 | 200,000 | met | [10 million](totals-for-scorers.md) |
+| Reads of 1,000 keys, 200 a second: p99 in Java; over HTTP | 6.5–13; 14–35 | 6.5–7.6; 9.1–18 | 5 | **missed** | |
+| Keys a second for each core, over HTTP | 290,000–360,000 | 320,000–450,000 | 200,000 | met | |
+| Reads of one key over HTTP, 20,000 a second on 64 connections: p99 | 105–235 | 30–75 | 5 | **missed** | |
+| Keys a second for each core | 22,000–24,000 | 20,000–22,000 | 200,000 | **missed** | 70,000: the system calls |
+| The median final under any of those reads; under none | 36–40; 37–38 | 35–42; 37–38 | 10 more | met | |
+
+### Replay, before 0.3.0
+
+```sh
+bench/probes/payments.py 5000000 > payments.csv   # 85 bytes a row, a million cards, 31 days
+./tidemark replay --sql bench/probes/card-velocity.sql --file payments.csv --time time --alerts alerts.ndjson
+```
+
+| Rows | Seconds on 4 cores | On 32 | Goal: a million rows a second |
+|---|---|---|---|
+| 100 | 0.4–0.6 | 0.6–0.7 | |
+| 1 million | 1.7–1.8 | 1.3–1.4 | **missed** |
+| 5 million | 4.3–5.0 | 3.0–3.1 | met |
+
+These are whole commands in a checkout, on JDK 25. A release has no cache of classes, and starts more slowly.
+The roofline is the CSV parser, at 2 million rows a second for each core ([where the time goes](replay-speed.md)).
+
+### JSON and TLS
+
+| One run each | | Goal | Roofline |
+|---|---|---|---|
+| Posted JSON events a second for each core, [by profile](json-ingest.md), from `bench/probes/HttpLoad` | 2.04 million at 500,000 a second, and 1.75 million at 200,000 | 2 million: just met | 6 million before any parsing |
+| CPU of `bench workloads/steady.json --nodes 12 --rate 200000 --seconds 25` at 2bb9dbc; with `--secure` | 21.2; 24.1 | | |
+
 ## Six nodes, before 0.3.0
 
 926ea8bf is the release before 0.3.0.

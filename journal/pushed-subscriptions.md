@@ -43,7 +43,7 @@ We took those 16 to 42 ms for the probe's own, since its clients share one JVM. 
 **The roofline.** On twelve nodes, each has 167 clients, and 1,000 pushes for them from the sooner owners. One write for each connection, at 12 µs, and 2 µs to cut and encode each push, come to 4 ms.
 A profile gave 9 µs for a push: 4 in flushes, 2.3 to encode and queue it, 1.3 to join the group again, and 1.2 to cut it out. The code showed that a far region paid twice, since a hub served its own crowd before its finals left for the mirrors.
 
-`bench/probes/subscribers`, [as in the benchmarks](../BENCHMARKS.md#subscribers-and-scorers). Cells are the ms added to the median window, which took 216 without the crowd. Each pair of rows took turns.
+`bench/probes/subscribers`, [as in the benchmarks](earlier-benchmarks.md#subscribers-and-scorers). Cells are the ms added to the median window, which took 216 without the crowd. Each pair of rows took turns.
 
 | | Witnesses, run by run | The last of the crowd |
 |---|---|---|

@@ -64,7 +64,7 @@ The CPU is what the nodes use beyond that load. `bench/probes/scorers none java:
 
 ## On a machine of their own
 
-[The benchmarks](../BENCHMARKS.md#subscribers-and-scorers) have the figures. Finals are at most 5 ms later, but 5 ms at p99 was met in only one run, by single keys in Java. Their median is 0.8 to 1.2 ms.
+[The benchmarks](earlier-benchmarks.md#subscribers-and-scorers) have the figures. Finals are at most 5 ms later, but 5 ms at p99 was met in only one run, by single keys in Java. Their median is 0.8 to 1.2 ms.
 
 **Where the slow reads come from.** We held each read of over 5 ms against the nodes' logs of pauses, and against the time at which the probe had really sent it. In Java they were 1 to 8% of all.
 
