@@ -428,6 +428,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [full-disk-with-a-slow-link-fills-up](bugs/full-disk-with-a-slow-link-fills-up.md): A full disk behind a slow link took all entries again
 - [full-xfs-disk-blocks-a-restart](bugs/full-xfs-disk-blocks-a-restart.md): On XFS, a disk that another program had filled still kept a restarted node out
 - [gap-split-between-files](bugs/gap-split-between-files.md): A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files
+- [gateway-stamps-early-after-two-clock-faults](bugs/gateway-stamps-early-after-two-clock-faults.md): A gateway's stamps missed the true time after both of its clocks had lost time
 - [get-calls-open-window-final](bugs/get-calls-open-window-final.md): `get` called an open window final if it had no event yet
 - [given-up-disk-stops-lane](bugs/given-up-disk-stops-lane.md): A disk that was given up and then put back stopped its lanes again
 - [given-up-export-drops-added-fields](bugs/given-up-export-drops-added-fields.md): `audit --given-up` left out the fields that a lost statement had added

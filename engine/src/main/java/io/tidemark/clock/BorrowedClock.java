@@ -52,7 +52,14 @@ public final class BorrowedClock {
   public void take(Stamp reading, Moment asked, Moment answered) {
     ClockInstant now = answered.at();
     var sample = new TimeBounds(reading.earliest(), now, reading.latest(), asked.at());
-    samples.removeIf(old -> old.ageMicros(now) > LIFE_MICROS || old.contradicts(sample, now));
+    if (!isCarriedTo(sample, now)) {
+      return;
+    }
+    samples.removeIf(
+        old ->
+            old.ageMicros(now) > LIFE_MICROS
+                || !isCarriedTo(old, now)
+                || old.contradicts(sample, now));
     long earliest = sample.earliest(now);
     long latest = sample.latest(now);
     for (TimeBounds old : samples) {
@@ -62,6 +69,11 @@ public final class BorrowedClock {
     samples.add(sample);
     best = new TimeBounds(earliest, now, latest, now);
     sampledAtMicros = now.beforeMicros();
+  }
+
+  /** Once one stopwatch has failed since a sample, nothing would show that the other fails too. */
+  private static boolean isCarriedTo(TimeBounds sample, ClockInstant now) {
+    return now.disagreementMicrosSince(sample.latestAt()) <= MOST_GROWTH_MICROS;
   }
 
   /** The node no longer trusts its clock. */

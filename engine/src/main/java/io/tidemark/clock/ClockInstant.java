@@ -22,4 +22,14 @@ public record ClockInstant(long beforeMicros, long wallMicros, long afterMicros)
     long elapsed = Math.max(afterMicros - earlier.beforeMicros, wallMicros - earlier.wallMicros);
     return elapsed + OffsetBounds.driftOver(afterMicros - earlier.beforeMicros) + ROUNDING_MICROS;
   }
+
+  /** By how much, at least, the two clocks differ about the time that has passed. */
+  long disagreementMicrosSince(ClockInstant earlier) {
+    long byWall = wallMicros - earlier.wallMicros;
+    long byMonotonic =
+        Math.max(
+            beforeMicros - earlier.afterMicros,
+            Math.min(byWall, afterMicros - earlier.beforeMicros));
+    return Math.abs(byWall - byMonotonic);
+  }
 }

@@ -1,0 +1,10 @@
+# A gateway's stamps missed the true time after both of its clocks had lost time
+
+**How it showed.** Seed 77300716 with `--gateways 5`, at b66c62042: a stamp ended 5 ms before its batch had reached the gateway.
+
+**Cause.** A gateway carries each of its node's readings forward for a second, by whichever of its two clocks gives the safer bound. That holds while one of them is right.
+Its wall clock was set back by 12 ms. Then it was suspended for 325 ms, in which its monotonic clock stood still. It noticed each, and made no stamp until the next reading.
+But it kept the readings from before both faults, and narrowed the new one by them. Their upper edge was 12 ms too low by the one clock, and 325 ms by the other.
+
+**Fix.** A reading is dropped once the two clocks differ by more than 3 ms about the time since it was asked for. That also covers a reading whose own round trip had both faults.
+`BorrowedClockTest` has both cases. Two clocks that lose the same time together still can't be noticed before the next reading.
