@@ -47,15 +47,15 @@ class BorrowedClockTest {
 
     assertThat(clock.at(now()))
         .matches(this::holdsTheTrueTime)
-        .matches(stamp -> stamp.latest() - stamp.earliest() < 5 * MILLI);
+        .matches(stamp -> stamp.latest() - stamp.earliest() < 25 * MILLI);
   }
 
-  /** After a tenth of a second, it asks a node whose clock is good to a millisecond. */
+  /** After a tenth of a second, it asks a node whose clock is good to 9 ms. */
   private void read(Runnable onTheWayBack) {
     trueMicros += 100 * MILLI;
     Moment asked = now();
     trueMicros += MILLI;
-    Stamp reading = new Stamp(trueMicros - MILLI, trueMicros + MILLI);
+    Stamp reading = new Stamp(trueMicros - 9 * MILLI, trueMicros + 9 * MILLI);
     onTheWayBack.run();
     trueMicros += MILLI;
     clock.take(reading, asked, now());
