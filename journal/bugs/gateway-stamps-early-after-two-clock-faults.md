@@ -8,3 +8,9 @@ But it kept the readings from before both faults, and narrowed the new one by th
 
 **Fix.** A reading is dropped once the two clocks differ by more than 3 ms about the time since it was asked for. That also covers a reading whose own round trip had both faults.
 `BorrowedClockTest` has both cases. Two clocks that lose the same time together still can't be noticed before the next reading.
+
+## A second reading
+
+**Found.** A reading that was not taken left the earlier ones in place. If the other clock then lost as much, the two agreed again, and those readings gave a stamp 10 ms too early, though the first fault had been seen. Now they go with it (`earlierReadingsGoWithOneThatIsNotTaken`).
+
+**Only read:** a gateway that stalls between reading its two clocks. The comparison allows for that gap, so the stall drops no reading. **Not tried:** real clocks and real suspensions.

@@ -53,6 +53,7 @@ public final class BorrowedClock {
     ClockInstant now = answered.at();
     var sample = new TimeBounds(reading.earliest(), now, reading.latest(), asked.at());
     if (!isCarriedTo(sample, now)) {
+      forget();
       return;
     }
     samples.removeIf(
@@ -76,7 +77,7 @@ public final class BorrowedClock {
     return now.disagreementMicrosSince(sample.latestAt()) <= MOST_GROWTH_MICROS;
   }
 
-  /** The node no longer trusts its clock. */
+  /** Drops all readings, as when the node no longer trusts its clock. */
   public void forget() {
     samples.clear();
     best = null;

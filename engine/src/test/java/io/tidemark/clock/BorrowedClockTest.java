@@ -41,6 +41,18 @@ class BorrowedClockTest {
   }
 
   @Test
+  void earlierReadingsGoWithOneThatIsNotTaken() {
+    read(() -> {});
+    read(() -> wallBehindMicros += 12 * MILLI);
+    suspend(12 * MILLI);
+    assertThat(clock.at(now())).isNull();
+
+    read(() -> trueMicros += 50 * MILLI);
+
+    assertThat(clock.at(now())).matches(this::holdsTheTrueTime);
+  }
+
+  @Test
   void anEarlierReadingNarrowsOneThatCameBackSlowly() {
     read(() -> {});
     read(() -> trueMicros += 50 * MILLI);
