@@ -281,7 +281,15 @@ public final class CatalogRemoval {
   }
 
   /** If there is room, the coverage is saved first, so that no start or audit misses the files. */
-  private void delete(List<ClosedFile> files) throws IOException {
+  void delete(List<ClosedFile> files) throws IOException {
+    Ranges local = catalog.coverage().local();
+    for (ClosedFile file : files) {
+      if (!local.within(file.range()).isEmpty()) {
+        throw new IllegalStateException(
+            "%s would be deleted, though this disk is counted on to have %s."
+                .formatted(file.path(), local.within(file.range())));
+      }
+    }
     try {
       catalog.saveCoverage();
     } catch (DiskUnavailableException full) {

@@ -141,9 +141,19 @@ final class Retention {
     if (removed.micros() > Micros.BEGINNING) {
       target.markRemovedBefore(removed.micros());
       if (expiredMicros > Micros.BEGINNING) {
-        target.deleteBefore(Math.min(expiredMicros, removed.micros()));
+        deleteBefore(Math.min(expiredMicros, removed.micros()), settings);
       }
     }
+  }
+
+  private void deleteBefore(long timeMicros, Settings settings) {
+    long neededFromMicros = progress.storedBeforeMicros() - settings.recomputeMicros();
+    if (timeMicros > neededFromMicros) {
+      throw new IllegalStateException(
+          "History before %d would be deleted, though windows that are not stored need it from %d."
+              .formatted(timeMicros, neededFromMicros));
+    }
+    target.deleteBefore(timeMicros);
   }
 
   /**

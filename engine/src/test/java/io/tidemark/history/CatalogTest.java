@@ -13,6 +13,7 @@ import static io.tidemark.history.SampleSeries.paths;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.host.DiskUnavailableException;
@@ -85,6 +86,19 @@ class CatalogTest {
     assertEntriesAreRight(restarted);
     restarted.tidy();
     assertThat(paths(disk, ".draft")).isEmpty();
+  }
+
+  @Test
+  void noFileIsDeletedWhileTheCoverageHasAnyOfIt() throws IOException {
+    appendEntries(lane, 20);
+    List<FileTree.ClosedFile> files = new FileTree(disk, LANE).filesFrom(0);
+    lane.removeBefore(boundary(19));
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> lane.removal().delete(files))
+        .withMessageEndingWith(
+            ".history would be deleted, though this disk is counted on to have [from 19 up to 20].");
+    assertThat(paths(disk, ".history")).hasSameSizeAs(files);
   }
 
   /** Each step leaves all that the catalog has durable. */

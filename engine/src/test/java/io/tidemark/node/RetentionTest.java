@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.clock.Clock;
 import io.tidemark.cluster.Cluster;
@@ -31,6 +32,7 @@ class RetentionTest implements Clock {
   private final long[] marked = new long[3];
   private long knownBeforeMicros = Micros.NEVER;
   private Set<Integer> unheard = Set.of();
+  private long viewsErrorMicros;
   private long found = Micros.BEGINNING;
 
   RetentionTest() {
@@ -126,6 +128,18 @@ class RetentionTest implements Clock {
   }
 
   @Test
+  void aNodeStopsRatherThanDeleteWhatWindowsThatAreNotStoredNeed() {
+    stalled = true;
+    world.runFor(2 * KEEP);
+    viewsErrorMicros = 1;
+
+    assertThatThrownBy(() -> world.runFor(MINUTE))
+        .hasMessageMatching(".*before \\d+ would be deleted, though .* need it from \\d+\\.");
+    long neededFrom = World.EPOCH_MICROS - world.layout().settings().recomputeMicros();
+    assertThat(Arrays.stream(removedBefore)).allMatch(time -> time <= neededFrom);
+  }
+
+  @Test
   void aNewDiskLearnsTheAgesFromItsPeers() {
     world.runFor(2 * KEEP);
     world.machine(1).crash();
@@ -163,7 +177,7 @@ class RetentionTest implements Clock {
 
     @Override
     public long neededFromMicros(long keptFromMicros) {
-      return keptFromMicros;
+      return keptFromMicros + viewsErrorMicros;
     }
 
     @Override

@@ -114,8 +114,8 @@ public final class ColdUpload {
       }
 
       return Optional.empty();
-    } catch (ColdStoreException e) {
-      return Optional.of(e.getMessage());
+    } catch (ColdStoreException | MalformedException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
     }
   }
 
@@ -131,6 +131,7 @@ public final class ColdUpload {
 
   private void deleteUnused(boolean hasTheRest) {
     Manifest stored = base.stored();
+    stored.checkGarbage();
     for (String prefix : stored.garbage()) {
       store.list(stored.folder() + prefix, Integer.MAX_VALUE).forEach(store::delete);
       deletedGarbage++;
@@ -215,6 +216,7 @@ public final class ColdUpload {
                 store, new ManifestTree(store, grown).removeBefore(removed, keptFromMicros))
             .packed(
                 tuning.get(SizeLimit.COLD_PAGE_REFS), page -> put(SpanRef.PAGE, page, page.length));
+    next.checkHasAllOf(begun, lostPages);
     if (next.equals(base.stored().next(id, 0)) && base.source() == Source.READ) {
       return base;
     }

@@ -4,6 +4,7 @@ import io.tidemark.history.Boundary;
 import io.tidemark.history.ClusterTimes;
 import io.tidemark.history.Coverage;
 import io.tidemark.history.Epoch;
+import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesId;
 import io.tidemark.history.Span;
@@ -156,6 +157,37 @@ public record Manifest(
     List<String> left = garbage.subList(deletedGarbage, garbage.size());
     return new Manifest(
         series, sequence + 1, latest, epoch, removed, refs, superseded, left, times);
+  }
+
+  /**
+   * Nodes have deleted their files on the earlier manifest's word.
+   *
+   * @param lost what the store is known to have lost, and so may become a hole
+   */
+  void checkHasAllOf(Manifest earlier, List<Range> lost) {
+    Ranges dropped = earlier.ranges().without(ranges()).without(new Ranges(lost));
+    if (dropped.end() > removed.position()) {
+      throw new IllegalStateException(
+          "Manifest %d of %s would drop %s, though keep has only removed all before %d."
+              .formatted(sequence, series, dropped, removed.position()));
+    }
+  }
+
+  /**
+   * Comes before its garbage is deleted.
+   *
+   * @throws MalformedException if it still leads to some of that. Another node may have written it,
+   *     so this one need not stop
+   */
+  void checkGarbage() {
+    for (SpanRef ref : refs) {
+      if (ref.range().until() > removed.position()
+          && ref.objects().filter(garbage::contains).isPresent()) {
+        throw new MalformedException(
+            "Manifest %d of %s gives up %s, but still needs it %s. So nothing is deleted."
+                .formatted(sequence, series, ref.name(), ref.range()));
+      }
+    }
   }
 
   /** With a piece that lies in a hole, or beyond the end. Idle spans that touch become one. */

@@ -133,6 +133,7 @@ final class SeriesAncestry {
     Manifest stored = head.stored();
     int deleted = 0;
     if (head.source() == ColdSeries.Source.READ) {
+      stored.checkGarbage();
       for (String prefix : stored.garbage()) {
         theirs.list(stored.folder() + prefix, Integer.MAX_VALUE).forEach(theirs::delete);
         deleted++;
@@ -141,6 +142,7 @@ final class SeriesAncestry {
     }
     var index = new ManifestTree(theirs, stored.next(upload, deleted));
     Manifest next = index.removeBefore(index.lastEdgeBefore(beforeMicros), beforeMicros);
+    next.checkHasAllOf(stored, List.of());
     if (next.equals(stored.next(upload, 0))) {
       return false;
     }

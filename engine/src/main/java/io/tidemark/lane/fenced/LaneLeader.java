@@ -204,7 +204,7 @@ final class LaneLeader extends LaneRole {
     // Only what is saved is passed on, and whoever learns of a commit must learn of the doubt too.
     if (number > inherited
         && (!holders.configuration().doubt().exists() || installedOn(holders.self) > 0)) {
-      replica.commit(number);
+      replica.commitOwn(number);
     }
     announceSync();
     if (holders.configuration().isJoint() && isSettled()) {

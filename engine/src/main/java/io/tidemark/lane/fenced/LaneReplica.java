@@ -175,6 +175,11 @@ final class LaneReplica {
 
   /** From now on, nothing is taken from a leader of an earlier term. */
   void fence(long term) {
+    if (term < log.term()) {
+      throw new IllegalStateException(
+          "Lane %d would go back from term %s to %s."
+              .formatted(lane, Terms.text(log.term()), Terms.text(term)));
+    }
     log.vote(term, log.votedFor());
     matched = log.committed();
 
@@ -190,10 +195,37 @@ final class LaneReplica {
 
   /** As the leader. The write may be put off for that long. */
   void append(LaneEntry entry, long syncWithinMicros) {
+    checkNext(entry);
     log.append(log.term(), entry);
     declining = false;
     matched = log.last();
     saveWithin(syncWithinMicros);
+  }
+
+  /**
+   * Only a leader's own entries are checked. Once disks have gone back, a follower may get one that
+   * does not fit its log, and {@link RollbackCheck} needs it alive to find that out.
+   */
+  private void checkNext(LaneEntry entry) {
+    long before = frontier();
+    long reachMicros = log.reachAt(log.last());
+    if (entry.frontier() < before || entry.reachMicros() < reachMicros) {
+      throw new IllegalStateException(
+          "Entry %d would take lane %d back from the frontier %d and the reach %d, to %d and %d."
+              .formatted(
+                  log.last() + 1,
+                  lane,
+                  before,
+                  reachMicros,
+                  entry.frontier(),
+                  entry.reachMicros()));
+    }
+    long soundMicros = membership.configuration().doubt().frontierMicros();
+    if (entry.frontier() > Math.max(before, soundMicros)) {
+      throw new IllegalStateException(
+          "Entry %d would move lane %d's frontier from %d to %d, though it is only sound up to %d."
+              .formatted(log.last() + 1, lane, before, entry.frontier(), soundMicros));
+    }
   }
 
   /** Drops a message of the leader's, and asks for nothing again. */
@@ -247,8 +279,19 @@ final class LaneReplica {
     }
   }
 
+  /** As the leader, which has counted the copies of an entry of its own term. */
+  void commitOwn(long number) {
+    long upTo = Math.min(number, Math.min(matched, log.last()));
+    if (upTo > log.committed() && log.termAt(upTo) != log.term()) {
+      throw new IllegalStateException(
+          "Lane %d's leader in term %s would commit entry %d, of term %s, by counting its copies."
+              .formatted(lane, Terms.text(log.term()), upTo, Terms.text(log.termAt(upTo))));
+    }
+    commit(number);
+  }
+
   /** Takes the leader's committed number. */
-  void commit(long number) {
+  private void commit(long number) {
     commitUpTo(Math.min(number, matched));
     if (!caughtUp && number <= matched && log.termAt(log.committed()) == log.term()) {
       caughtUp = true;

@@ -358,7 +358,12 @@ public final class JournalAppender {
   }
 
   /** What can't be deleted now goes with the next checkpoint, or at the next start. */
-  private void deleteBefore(long first) {
+  void deleteBefore(long first) {
+    if (first > syncedUpTo.segment()) {
+      throw new IllegalStateException(
+          "The journal's segments before %d would be deleted, though a start would read segment %d."
+              .formatted(first, syncedUpTo.segment()));
+    }
     housekeeping.attempt(
         () -> {
           clusterFile.requireFolder();

@@ -2,6 +2,7 @@ package io.tidemark.lane.fenced;
 
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
@@ -12,7 +13,9 @@ import io.tidemark.lane.store.LogCut;
 import io.tidemark.lane.store.SkipPoint;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,6 +35,77 @@ class LaneReplicaTest {
               new LaneReplica(opened.journal(), 0, new AwakeClock(host.loop()), () -> {});
           return opened::receive;
         });
+  }
+
+  @Test
+  void aTermNeverFalls() {
+    replicas[0].fence(2);
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> replicas[0].fence(1))
+        .withMessage("Lane 0 would go back from term 0.2 to 0.1.");
+  }
+
+  @Test
+  void aLeaderTakesBackNeitherItsFrontierNorItsReach() {
+    append(10, 20);
+    append(10, 20);
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> append(9, 20))
+        .withMessage(
+            "Entry 3 would take lane 0 back from the frontier 10 and the reach 20, to 9 and 20.");
+    assertThatIllegalStateException()
+        .isThrownBy(() -> append(11, 19))
+        .withMessageEndingWith("to 11 and 19.");
+    assertThat(replicas[0].log.last()).isEqualTo(2);
+  }
+
+  @Test
+  void aLaneInDoubtTakesEntriesButNoneThatMovesItsFrontier() {
+    append(5, 0);
+    append(10, 0);
+    var doubt = new LaneDoubt(1, 5);
+    replicas[0].save(
+        LaneMembership.NONE.with(
+            new LaneConfiguration(0, 0, 1, List.of(0, 1, 2), List.of(), Micros.BEGINNING, doubt)));
+    append(10, 30);
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> append(11, 30))
+        .withMessage(
+            "Entry 4 would move lane 0's frontier from 10 to 11, though it is only sound up to 5.");
+  }
+
+  @Test
+  void aLeaderCommitsInheritedEntriesOnlyWithOneOfItsOwn() {
+    LaneReplica leader = replicas[0];
+    append(1, 0);
+    leader.fence(3);
+    append(2, 0);
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> leader.commitOwn(1))
+        .withMessage(
+            "Lane 0's leader in term 0.3 would commit entry 1, of term 0.0, by counting its copies.");
+    assertThat(leader.log.committed()).isZero();
+    leader.commitOwn(2);
+    assertThat(leader.log.committed()).isEqualTo(2);
+  }
+
+  @Test
+  void noCommittedEntryIsDropped() {
+    append(1, 0);
+    append(2, 0);
+    replicas[0].commitOwn(2);
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> replicas[0].log.truncateAfter(1))
+        .withMessage("Lane 0 would drop its committed entries after 1, up to 2.");
+  }
+
+  private void append(long frontier, long reachMicros) {
+    replicas[0].append(new LaneEntry(LaneEntry.header(frontier, reachMicros, 0).toBytes()), 0);
   }
 
   /** After a rollback, the lane may have other entries with the same numbers and terms. */
