@@ -157,10 +157,8 @@ public final class FolderCheck {
     if (hasRecords && EndedIdentities.include(disk)) {
       return FolderFinding.SUPERSEDED;
     }
-    boolean hasGoneBack = seal.isPresent() && hasRunSinceNote(disk, settings, seal.get(), replay);
     boolean isBehindNote =
         hasRecords
-            && !hasGoneBack
             && seal.isPresent()
             && seal.get().serial() < SealNote.read(OuterFolders.of(disk));
     // Release 926ea8bf notes nothing, so its folder may be the later one all the same. So may one
@@ -178,7 +176,6 @@ public final class FolderCheck {
     }
     boolean lacksOuter =
         markFolder.isPresent()
-            && !hasGoneBack
             && (outer.isEmpty()
                 ? facts.hasOuterMark() || OuterMark.hasOtherThan(markFolder.get(), facts.markId())
                 : facts.hasOuterMark() && OuterMark.hasLostASlot(markFolder.get(), facts.markId()));
@@ -206,17 +203,6 @@ public final class FolderCheck {
             - settings.graceMicros()
             - settings.maxUncertaintyMicros();
     return replay.lastFrontierMicros().orElse(Micros.NEVER) < firstFrontierMicros;
-  }
-
-  /**
-   * Whether an operator has gone back to release 926ea8bf, which notes nothing. A folder that was
-   * only left behind at an upgrade has no entry from after it, since that takes a running cluster.
-   */
-  private static boolean hasRunSinceNote(
-      Disk disk, Settings settings, Seal seal, JournalReplay replay) throws IOException {
-    return seal.serial() == 0
-        && replay.lastFrontierMicros().orElse(Micros.BEGINNING) - settings.maxUncertaintyMicros()
-            > SealNote.writtenMicros(OuterFolders.of(disk));
   }
 
   /** This needs no seal, so it also shows most copies of a folder that has never had one. */

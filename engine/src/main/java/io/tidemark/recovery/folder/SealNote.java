@@ -6,7 +6,6 @@ import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The serial of the last {@link Seal} under which the node was a current holder on this machine. It
@@ -45,20 +44,6 @@ final class SealNote {
           .orElse(0);
     } catch (IOException | DiskUnavailableException e) {
       return 0;
-    }
-  }
-
-  /** By this machine's clock. {@code NEVER} if there is none, or it can't be read. */
-  static long writtenMicros(OuterFolders outer) {
-    try {
-      Optional<Disk> folder = outer.notes();
-      Optional<Disk.FileTimes> times =
-          folder.isPresent() ? folder.get().times(PREFIX + readFrom(folder)) : Optional.empty();
-      return times
-          .map(one -> TimeUnit.NANOSECONDS.toMicros(one.changedNanos()))
-          .orElse(Micros.NEVER);
-    } catch (IOException | DiskUnavailableException e) {
-      return Micros.NEVER;
     }
   }
 

@@ -633,17 +633,18 @@ class FolderGuardTest {
 
   /** The note is from a first upgrade, after which an operator may have gone back. */
   @ParameterizedTest
-  @CsvSource({"60, NONE", "0, COPY"})
-  void aFolderOfFormat8IsCurrentIfItHasEntriesFromAfterTheNote(
-      long laterSeconds, FolderFinding finding) throws IOException {
+  @ValueSource(longs = {0, 60})
+  void aFolderOfFormat8IsACopyOnAMachineWithANoteHoweverLateItsEntries(long laterSeconds)
+      throws IOException {
     disk.addNoteDevice();
     disk.addMarkDevice();
     begin();
-    saveAnEntry(SealNote.writtenMicros(OuterFolders.of(disk)) + laterSeconds * SECOND);
+    long sealedMicros = disk.times("lanes/seal").orElseThrow().changedNanos() / 1000;
+    saveAnEntry(sealedMicros + laterSeconds * SECOND);
     machine.crash();
     disk.lose("lanes/seal");
 
-    assertStartFinds(finding);
+    assertStartFinds(FolderFinding.COPY);
   }
 
   @Test
