@@ -6,9 +6,8 @@
 
 **Cause.** The first upgrade left its note outside the folder, and any folder of format 8 counted as behind a note. That rule catches an original that was left behind at an upgrade, or a disk that is reverted to before it.
 
-**Fix.** Such a folder is current if it has an entry whose frontier is later than the note's file, by more than `max_uncertainty`. Frontiers move only while a cluster runs, so a folder that was left behind has none. The first upgrade's marks in `mark_dir` are passed over likewise.
-A step in the manual that deletes the notes would have done as well, for those who read it.
+**Fix.** The way back in the manual deletes the notes, and the marks in `mark_dir`. Without that step the folders count as copies, and `recover moved` takes them.
 
-**Test.** `FolderGuardTest.aFolderOfFormat8IsCurrentIfItHasEntriesFromAfterTheNote`.
+Up to 0.3.0, such a folder was current if it had an entry whose frontier was later than the note's file. That guess was deleted: it served one old program, and missed a revert to before the upgrade if the machine's clock was behind.
 
-**Cost.** If a machine's clock was behind by more than the new release had run, its note misses a revert to before the upgrade.
+**Tests.** `FolderGuardTest.aFolderOfFormat8IsACopyOnAMachineWithANoteHoweverLateItsEntries`, and the way back in `check/upgrade.py`.
