@@ -310,6 +310,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [check-outlives-preview-window](bugs/check-outlives-preview-window.md): A check that ended after a preview had given up its window halted the node
 - [check-overlooks-a-join-dated-ahead](bugs/check-overlooks-a-join-dated-ahead.md): The simulation's check asked a node that had not been started
 - [checker-forbids-losing-the-end-of-a-move](bugs/checker-forbids-losing-the-end-of-a-move.md): The simulator demanded a change that every disk had lost
+- [checker-misses-an-entry-in-the-cold-store](bugs/checker-misses-an-entry-in-the-cold-store.md): The simulator looked only on disks for the entry of a late receipt
 - [checker-owes-a-view-that-a-lost-statement-ended](bugs/checker-owes-a-view-that-a-lost-statement-ended.md): The simulator expected a view from a node that knew of its end
 - [checker-refuses-final-beside-incomplete](bugs/checker-refuses-final-beside-incomplete.md): The simulator refused a right final alert beside another partition's incomplete ones
 - [checkpoint-omits-field-names](bugs/checkpoint-omits-field-names.md): A forger could swap `payer` and `payee`, and the checkpoint still held

@@ -205,6 +205,9 @@ public final class ReplicationChecker {
                     lane,
                     copy.savedStamp().earliest(),
                     entry -> LaneHistory.eventsOf(entry).contains(copy)));
+    // A paused leader may give a receipt after the other holders have left the entry to the store.
+    int number = histories.get(lane).entryNumber(copy);
+    searches.add(disk -> number > 0 && inColdStore(lane).contains(number - 1));
     requireSynced(
         lane,
         everHolders(lane),
