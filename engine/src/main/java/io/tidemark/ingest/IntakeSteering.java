@@ -30,9 +30,6 @@ final class IntakeSteering {
   /** What it counts as when the lane's own disks or links are behind. */
   private static final long BACKED_UP_MICROS = 2 * Timing.QUEUE_MICROS;
 
-  /** A lane that refuses stays limited for this long after nearly all partitions have lagged. */
-  private static final long GENERAL_MICROS = Timing.GIVE_UP_MICROS;
-
   /** While no partition is limited, only about one event in so many bytes is looked at. */
   private static final int SAMPLE_BYTES = 1024;
 
@@ -62,7 +59,6 @@ final class IntakeSteering {
   private @Nullable PartitionGate hot;
   private boolean isBackedUp;
   private long steeredAtMicros;
-  private long generalAtMicros = Micros.BEGINNING;
   private long loggedAtMicros = Micros.BEGINNING;
   private int stride = 1;
   private int untilSample;
@@ -170,10 +166,7 @@ final class IntakeSteering {
     long blamedMicros =
         hot == null ? 0 : 2 * Math.max(Timing.QUEUE_MICROS, lagOf.applyAsLong(hot.partition()));
     long longestMicros = Math.max(leastMicros, lags.longestMicros());
-    generalAtMicros = doNearlyAllLag(lagOf, longestMicros, elapsed) ? now : generalAtMicros;
-    // In a flood the fullest partitions lag first. To open the lane then would flood them again.
-    boolean isGeneral =
-        generalAtMicros == now || (lane.isRefusing() && now - generalAtMicros < GENERAL_MICROS);
+    boolean isGeneral = isGeneral(lagOf, longestMicros, elapsed);
     lane.steer(isGeneral ? Math.max(0, longestMicros - blamedMicros) : 0, Onset.IN_A_SURGE);
     limiting.clear();
     for (PartitionGate gate : used) {
@@ -188,8 +181,7 @@ final class IntakeSteering {
         gate.throttle().lift();
         gate.steer(0, Onset.IF_IT_LASTS, now, elapsed);
       } else {
-        Onset onset = lane.isRefusing() ? Onset.AT_ONCE : Onset.IF_IT_LASTS;
-        gate.steer(Math.max(0, lagMicros - blamedMicros), onset, now, elapsed);
+        gate.steer(Math.max(0, lagMicros - blamedMicros), Onset.IF_IT_LASTS, now, elapsed);
       }
       if (gate.throttle().isLimiting()) {
         limiting.add(gate);
@@ -204,7 +196,7 @@ final class IntakeSteering {
    * Whether nearly all partitions have lately had a good part of the longest lag. Their lags come
    * and go in turn, and to sort events by them would only cost nodes and clients more work.
    */
-  private boolean doNearlyAllLag(IntToLongFunction lagOf, long longestMicros, long elapsedMicros) {
+  private boolean isGeneral(IntToLongFunction lagOf, long longestMicros, long elapsedMicros) {
     int lagging = 0;
     for (int partition = 0; partition < gates.length; partition++) {
       long lagMicros = lagOf.applyAsLong(partition);

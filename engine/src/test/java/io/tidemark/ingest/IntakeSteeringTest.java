@@ -90,20 +90,6 @@ class IntakeSteeringTest {
     assertThat(steering.overload()).isEmpty();
   }
 
-  @Test
-  void aLimitedLaneStaysSoWhileOnlyItsFullestPartitionLagsAndThenLeavesItToThat() {
-    offer(0, 2 * SECOND, partition -> 450 * MILLI);
-    IntToLongFunction onlyOne = partition -> partition == OTHER_PARTITION ? 450 * MILLI : 0;
-    offer(0, 7 * SECOND, onlyOne);
-    assertThat(named).isEmpty();
-
-    offer(0, 20 * SECOND, onlyOne);
-    batchesRefused = 0;
-    offer(0, SECOND, onlyOne);
-    assertThat(batchesRefused).isZero();
-    assertThat(named).containsExactly(new BusyKeys(OTHER_PARTITION, null));
-  }
-
   private void offer(int hotEvents, long micros, IntToLongFunction lagOf) {
     lags.clear();
     IntStream.range(0, PARTITIONS)
