@@ -86,4 +86,24 @@ On five crowded cores, with the last build, `recovery.py narrow` and `flood` had
 A second reading ran the story of the slow owner on later code. The window refused 147 thousand a second against 112, and 380 to 500 thousand in the first four seconds.
 So that owner never fell far behind, and `OverloadTest` no longer reached the case that it guards. The last run through gateways shows the other fault: after a deep cut, the limit grows by only a sixth each second.
 
-**Next.** Remember the best drain of the last minute, and return quickly to that, but not beyond it. Bound the first cut, as the old controller does. Keeping a flooded lane limited does not need the window, and could go in alone.
+**Next.** Remember the best drain of the last minute, and return quickly to that, but not beyond it. Bound the first cut, as the old controller does.
+
+## Keeping a flooded lane limited, alone
+
+That part needs no window, so it was tried on the old controller: "Keep a flooded lane limited while some partitions lag". `OverloadTest` passed unchanged. **It showed no gain, and was reverted.**
+
+These are runs of `bench/overload.py flood --capacity 3000000 --rise 22 --length 16 --after 3 --generator-cores 8` on 32 cores, in their order, three on each of two machines. No answer was wrong.
+
+| Build | Saved, of the nominal capacity | Slowest totals; pairs, ms | Pairs over 1 s, of 22 | Receipts at p99, s | Refused; shed, millions | Pairs missed | Taken by other tenants, CPU s |
+|---|---|---|---|---|---|---|---|
+| Without | 101% | 906; 1,099 | 2 | 23 | 28; 36 | 55% | 33 |
+| With | 114% | 1,212; 1,224 | 3 | 22 | 33; 29 | 55% | 3 |
+| Without | 121% | 1,195; 1,577 | 6 | 26 | 28; 31 | 51% | 1 |
+| With | 93% | 1,359; 1,471 | 5 | 23 | 29; 37 | 57% | 30 |
+| Without | 83% | 1,040; 1,380 | 6 | 26 | 25; 49 | 61% | 189 |
+| With | 114% | 992; 1,107 | 2 | 23 | 32; 36 | 58% | 3 |
+
+What is saved follows what other tenants took, and not the build. Quiet nodes saved over 4 million a second at first, so the true capacity is above the nominal one, and these shares flatter.
+
+**What stands in the way.** In all six runs, intake fell to about 2 million a second some 10 to 15 s into the flood, and stayed there for 10 to 20 s, while the nodes used 10 to 15 of their 24 cores.
+In that time up to two thirds of the refusals were not the steering's, but came from lanes whose disks or links were behind. The one disk that all 18 nodes share is our guess, and we did not measure it.

@@ -6,9 +6,9 @@
 
 **The cause of that was `bench`,** which kept an object for each event of a split batch, and sized its check by what was offered. Both are fixed, and such a run is now checked in 13 to 21 s.
 
-**What is left.** [The figures](../steering-by-a-window.md#real-processes) are single runs, and most are of a controller that was taken out again.
+**What is left.** [The figures](../steering-by-a-window.md#real-processes) for a busy merchant are single runs, and most are of a controller that was taken out again.
 
-- Some seconds into a flood only the fullest partitions lag, so the lane's limit rises before theirs begin. Waits then pass 1 s.
+- In three floods, nodes saved 83 to 121% of a nominal capacity, and the slowest pairs took 1.1 to 1.6 s. [Keeping the lane limited](../steering-by-a-window.md#keeping-a-flooded-lane-limited-alone) while only the fullest partitions lag did not help.
 - Beside one merchant at twice what its owners take, the others' receipts took 244 to 676 ms at p99, against 111. Behind gateways they took longer. The generator's cores were nearly full at the onset, so a part of that is its own.
 - The clients' backlog lasts until their deadline, so "normal 5 s after it" was never seen within a run.
 
