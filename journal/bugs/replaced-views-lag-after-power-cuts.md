@@ -20,6 +20,7 @@ The queue had much that nobody needed:
 | Before | Not logged | Over 60 s behind, 70 s after the last start |
 | Before | 67 s | Over 100 s behind, 75 s after it |
 | After | 39 s | Current about 60 s after it |
+| After | Not logged | Current about 35 s after it |
 
 The versions differ between runs, and other work shared the cores. We did not time the two changes apart on real processes.
 
