@@ -362,6 +362,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [disk-filled-by-another-program-blocks-a-restart](bugs/disk-filled-by-another-program-blocks-a-restart.md): A disk that another program had filled kept a restarted node out
 - [duplicate-notices-lack-founding-number](bugs/duplicate-notices-lack-founding-number.md): A replacement that met its old process took a made-up founding number
 - [duration-not-read-back](bugs/duration-not-read-back.md): Some durations were accepted, and could not be read back
+- [early-pairs-restart-a-partition](bugs/early-pairs-restart-a-partition.md): A partition began the pairs of a window that it had given up, and started again
 - [emptied-cluster-gives-final-zeros](bugs/emptied-cluster-gives-final-zeros.md): Nodes that all started on empty folders gave final zeros
 - [emptied-home-stays-unready](bugs/emptied-home-stays-unready.md): A home behind a broken link never got its lane back
 - [emptied-lane-is-founded-again](bugs/emptied-lane-is-founded-again.md): A lane whose emptied holders started first began again

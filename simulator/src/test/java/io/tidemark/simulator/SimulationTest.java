@@ -63,6 +63,13 @@ class SimulationTest {
     assertThat(simulate("--seeds", "77100317", "--disasters").get("violations").asInt()).isZero();
   }
 
+  /** When it failed, an owner began the pairs of an open window that it had given up. */
+  @Test
+  @Tag("slow")
+  void aPartitionThatMissesEventsDoesNotTakeItsArchiveForDamaged() throws IOException {
+    assertThat(simulate("--seeds", "91200040", "--cold").get("violations").asInt()).isZero();
+  }
+
   @Test
   @Tag("slow")
   void oneSeedGivesOneTraceOnAnyThread() throws IOException {

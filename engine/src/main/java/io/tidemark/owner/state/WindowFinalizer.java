@@ -145,7 +145,10 @@ public final class WindowFinalizer {
     Range uncached = state.windows.uncached();
     marks.finishBefore(Math.min(closedBefore, Math.min(next, uncached.from())));
     if (marks.finalBeforeMicros() == closedBefore) {
-      countEarly(state.windows.all.get(closedBefore));
+      // A window keeps its totals if it turns out to miss events, but is never counted.
+      if (closedBefore >= marks.exactFromMicros()) {
+        countEarly(state.windows.all.get(closedBefore));
+      }
       return;
     } else if (unstoredBytes > context.memory.unhinderedBytes()) {
       return;
