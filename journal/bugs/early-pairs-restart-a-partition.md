@@ -7,3 +7,5 @@
 **Fix.** Pairs are begun early only in a window that the partition will count.
 
 **Test.** `SimulationTest.aPartitionThatMissesEventsDoesNotTakeItsArchiveForDamaged`.
+
+**A second reading** found nothing. The first window that a partition computes only moves forward, so a window that is skipped here is never counted later. The seed failed without the fix and passed with it. Real processes were not tried.
