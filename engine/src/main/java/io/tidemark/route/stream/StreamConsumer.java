@@ -43,6 +43,14 @@ public final class StreamConsumer {
 
   private static final int MAX_DOUBLINGS = 5;
 
+  /**
+   * A server that still sends is left once it has fallen this far behind, and so many times as far
+   * as others are. Leaving sooner made overloads worse: see journal/a-late-relay.md.
+   */
+  private static final long FALLEN_BEHIND_MICROS = Timing.REFRESH_MICROS;
+
+  private static final int TIMES_OTHERS_WAIT = 3;
+
   /** How stand-ins are asked when every stream is late. */
   public enum Hedging {
     /** For a lane's live events: any holder may take over, and its stream costs little. */
@@ -251,7 +259,7 @@ public final class StreamConsumer {
     }
     long overdueAt = Micros.BEGINNING;
     for (StreamReceiver receiver : receivers) {
-      if (streams.isOverloaded() && receiver.isBusy(nowMicros)) {
+      if (sharesAnOverload(receiver, nowMicros)) {
         overdueAt = Math.max(overdueAt, nowMicros + TIMEOUT_MICROS);
       } else if (!isServerLate(receiver, nowMicros)
           && (receiver.isHeard() || !receiver.isRetry())) {
@@ -374,12 +382,34 @@ public final class StreamConsumer {
 
   /**
    * Leaves out the time that messages queue at this node's own end. A stand-in's messages would
-   * wait there just as long, and make the queue longer. Nor is a busy stream late while most owners
-   * lag: a stand-in would send all its events once more, through a network that is full.
+   * wait there just as long, and make the queue longer.
    */
   private boolean isServerLate(StreamReceiver receiver, long nowMicros) {
-    return !(streams.isOverloaded() && receiver.isBusy(nowMicros))
-        && isLate(receiver, nowMicros - streams.ownDelayMicros());
+    return fallsBehindAlone(receiver, nowMicros)
+        || (!sharesAnOverload(receiver, nowMicros)
+            && isLate(receiver, nowMicros - streams.ownDelayMicros()));
+  }
+
+  /**
+   * A busy stream is not late while most owners lag: a stand-in would send all its events once
+   * more, through a network that is full.
+   */
+  private boolean sharesAnOverload(StreamReceiver receiver, long nowMicros) {
+    return streams.isOverloaded()
+        && receiver.isBusy(nowMicros)
+        && !fallsBehindAlone(receiver, nowMicros);
+  }
+
+  /**
+   * Whether the server is too slow for its events while others are not. Its messages may be
+   * punctual all the same, since it then has a backlog.
+   */
+  private boolean fallsBehindAlone(StreamReceiver receiver, long nowMicros) {
+    long lostMicros = receiver.lostMicros();
+    return lostMicros > host.layout().settings().paced(FALLEN_BEHIND_MICROS)
+        && receiver.isBusy(nowMicros)
+        && lostMicros / TIMES_OTHERS_WAIT
+            > streams.usualUpstreamMicros(kind, receiver.server(), nowMicros);
   }
 
   private boolean isLate(StreamReceiver receiver, long nowMicros) {

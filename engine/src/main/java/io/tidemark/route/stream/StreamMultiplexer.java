@@ -5,6 +5,7 @@ import io.tidemark.gossip.RegionFailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Timing;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -154,6 +155,18 @@ public final class StreamMultiplexer {
   /** Whether intake is being steered, or was a moment ago. */
   boolean isOverloaded() {
     return overloadMicros > 2 * Timing.QUEUE_MICROS;
+  }
+
+  /** How late other servers' busy streams of a kind are, at the median. {@code NEVER} if none is. */
+  long usualUpstreamMicros(StreamRequest.Source kind, int exceptServer, long nowMicros) {
+    long[] waits =
+        receivers.values().stream()
+            .filter(one -> one.server() != exceptServer && one.kind() == kind)
+            .filter(one -> one.isBusy(nowMicros))
+            .mapToLong(StreamReceiver::upstreamMicros)
+            .sorted()
+            .toArray();
+    return waits.length == 0 ? Micros.NEVER : waits[(waits.length - 1) / 2];
   }
 
   void noteArrival(long waitMicros) {

@@ -65,6 +65,11 @@ final class StreamReceiver {
   /** From a relay: how long its latest lane had waited before that. */
   private long sourcesMicros;
 
+  /** How late the newest events were through the server's fault, and the least that any were. */
+  private long upstreamMicros;
+
+  private long leastUpstreamMicros = Micros.NEVER;
+
   private long eventsAtMicros = Micros.BEGINNING;
   private int opening;
   private long expected;
@@ -185,6 +190,11 @@ final class StreamReceiver {
     waitMicros = waited + transitMicros + Math.min(transitMicros, SURCHARGE_MICROS);
     sourcesMicros = sourcesWaited;
     eventsAtMicros = in.remaining() > 0 ? heardAtMicros : eventsAtMicros;
+    if (in.remaining() > 0) {
+      // A relay's batches wait for this reader's credit, which is no fault of the relay.
+      upstreamMicros = transitMicros + (kind() == StreamRequest.Source.ROW ? sourcesWaited : waited);
+      leastUpstreamMicros = Math.min(leastUpstreamMicros, upstreamMicros);
+    }
     mark = newer;
     try {
       consumer.listener.take(
@@ -277,6 +287,19 @@ final class StreamReceiver {
     return silenceMicros(nowMicros) > Timing.SILENCE_MICROS
         ? 0
         : waitMicros + (withSources ? sourcesMicros : 0);
+  }
+
+  long upstreamMicros() {
+    return upstreamMicros;
+  }
+
+  /** How much later its events come than at its best. One that is catching up has lost nothing. */
+  long lostMicros() {
+    return Math.max(0, upstreamMicros - leastUpstreamMicros);
+  }
+
+  StreamRequest.Source kind() {
+    return consumer.kind;
   }
 
   /** Whether events keep coming, however late. */
