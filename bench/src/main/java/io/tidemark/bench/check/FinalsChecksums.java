@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -47,12 +48,24 @@ public final class FinalsChecksums implements ReceivedFinals {
   private final long[] busiestHashes;
   private final Map<Place, Sums> sums = new ConcurrentHashMap<>();
 
+  /** Done once all blocks so far are in the sums. */
+  private CompletableFuture<Void> summed = CompletableFuture.completedFuture(null);
+
   public FinalsChecksums(List<String> busiest) {
     busiestHashes = busiest.stream().mapToLong(KeyHash::hash).sorted().toArray();
   }
 
+  /** The block is read on another thread, or its check would be timed as the next block's delay. */
   @Override
-  public void keep(int subscriber, Stage stage, ResultBlock block) {
+  public synchronized void keep(int subscriber, Stage stage, ResultBlock block) {
+    summed = summed.thenRunAsync(() -> sum(subscriber, stage, block));
+  }
+
+  private synchronized void awaitSums() {
+    summed.join();
+  }
+
+  private void sum(int subscriber, Stage stage, ResultBlock block) {
     Sums all = Sums.NONE;
     for (ResultCursor result = block.cursor(); result.next(); ) {
       long key = KeyHash.hash(block.bytes(), result.keyOffset(), result.keyLength());
@@ -78,6 +91,7 @@ public final class FinalsChecksums implements ReceivedFinals {
   }
 
   public List<Row> rows() {
+    awaitSums();
     return sums.entrySet().stream()
         .map(entry -> new Row(entry.getKey(), entry.getValue()))
         .toList();
@@ -86,6 +100,7 @@ public final class FinalsChecksums implements ReceivedFinals {
   @Override
   public void compare(
       long window, Int2ObjectMap<ResultFigures> expected, KeyStyle style, FailureLog failures) {
+    awaitSums();
     Map<Place, Sums> right = new HashMap<>();
     expected.forEach(
         (merchant, figures) -> {

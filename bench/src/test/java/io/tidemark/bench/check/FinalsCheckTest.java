@@ -1,11 +1,15 @@
 package io.tidemark.bench.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.bench.WorkloadFixtures;
 import io.tidemark.bench.record.FailureKind;
 import io.tidemark.event.Event;
+import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Stage;
 import io.tidemark.time.Stamp;
+import io.tidemark.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -112,6 +116,16 @@ class FinalsCheckTest {
     cluster.deliver(finals, 0, 6);
     FinalsCheck.run(cluster.seen, finals, copy -> cluster.trueTime(copy) - 1);
     assertThat(failures()).containsOnlyKeys(FailureKind.BROKEN_BOUNDS);
+  }
+
+  @Test
+  void aSubscriberDoesNotWaitForChecksumsButABlockThatCannotBeReadStillFailsTheRun() {
+    FinalsChecksums finals = new FinalsChecksums(List.of());
+    byte[] cutShort = {9, 'm'};
+
+    finals.keep(0, Stage.FINAL, new ResultBlock(0, 0, Stage.FINAL, true, cutShort));
+
+    assertThatThrownBy(finals::rows).hasCauseInstanceOf(MalformedException.class);
   }
 
   @Test
