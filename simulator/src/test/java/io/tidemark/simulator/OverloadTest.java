@@ -127,6 +127,30 @@ class OverloadTest {
     assertThat(burst.refusers()).isSubsetOf(owner);
   }
 
+  /** Each of the two also relays, and holds lanes, for all owners of its hub. */
+  @Test
+  void aSlowNodeInEachOfTwoHubsIsLeftOnceSteeringHasFailed() {
+    Burst burst = new Burst(21, 18, false);
+    burst.world.machines().forEach(machine -> machine.setCores(8));
+    burst.offer(87_500, 12);
+    burst.offer(700_000, 3);
+    burst.offerHotKey(700_000);
+    burst.offer(700_000, 2);
+    Layout layout = burst.world.layout();
+    IntStream.of(layout.owners(layout.partitionOf(Burst.HOT_KEY)))
+        .limit(2)
+        .forEach(owner -> burst.world.machine(owner).setSlowdown(3));
+
+    Burst.Outcome slowed = burst.offer(700_000, 20);
+
+    assertThat(slowed.lagsMillis().subList(10, 20)).allMatch(lag -> lag < 1_000);
+    burst.offerHotKey(0);
+    burst.world.machines().forEach(machine -> machine.setSlowdown(1));
+    burst.offer(0, 1);
+    assertThat(burst.awaitLag(lag -> lag < Micros.SECOND)).isTrue();
+    burst.checkResults();
+  }
+
   @Test
   void anOwnerThatIsTooSlowForItsLoadKeepsItsStateAndCatchesUpAfterwards() {
     Burst burst = new Burst(1, 12, true, "30s");

@@ -259,6 +259,7 @@ public final class StreamConsumer {
     }
     long overdueAt = Micros.BEGINNING;
     for (StreamReceiver receiver : receivers) {
+      judgePace(receiver, nowMicros);
       if (sharesAnOverload(receiver, nowMicros)) {
         overdueAt = Math.max(overdueAt, nowMicros + TIMEOUT_MICROS);
       } else if (!isServerLate(receiver, nowMicros)
@@ -385,7 +386,7 @@ public final class StreamConsumer {
    * wait there just as long, and make the queue longer.
    */
   private boolean isServerLate(StreamReceiver receiver, long nowMicros) {
-    return fallsBehindAlone(receiver, nowMicros)
+    return receiver.hasFallenBehind()
         || (!sharesAnOverload(receiver, nowMicros)
             && isLate(receiver, nowMicros - streams.ownDelayMicros()));
   }
@@ -395,21 +396,24 @@ public final class StreamConsumer {
    * more, through a network that is full.
    */
   private boolean sharesAnOverload(StreamReceiver receiver, long nowMicros) {
-    return streams.isOverloaded()
-        && receiver.isBusy(nowMicros)
-        && !fallsBehindAlone(receiver, nowMicros);
+    return streams.isOverloaded() && receiver.isBusy(nowMicros) && !receiver.hasFallenBehind();
   }
 
   /**
-   * Whether the server is too slow for its events while others are not. Its messages may be
-   * punctual all the same, since it then has a backlog.
+   * Gives up on a server that is too slow for its events while others are not, until it has made up
+   * for that. Its messages may be punctual all the same, since it then has a backlog. Until
+   * steering has failed, other hubs give the finals, and stand-ins would take capacity from them.
    */
-  private boolean fallsBehindAlone(StreamReceiver receiver, long nowMicros) {
+  private void judgePace(StreamReceiver receiver, long nowMicros) {
     long lostMicros = receiver.lostMicros();
-    return lostMicros > host.layout().settings().paced(FALLEN_BEHIND_MICROS)
+    if (lostMicros <= host.layout().settings().paced(FALLEN_BEHIND_MICROS)) {
+      receiver.setFallenBehind(false);
+    } else if (!receiver.hasFallenBehind()
         && receiver.isBusy(nowMicros)
-        && lostMicros / TIMES_OTHERS_WAIT
-            > streams.usualUpstreamMicros(kind, receiver.server(), nowMicros);
+        && streams.hasSteeringFailed()) {
+      long usualMicros = streams.usualUpstreamMicros(kind, receiver.server(), nowMicros);
+      receiver.setFallenBehind(lostMicros / TIMES_OTHERS_WAIT > usualMicros);
+    }
   }
 
   private boolean isLate(StreamReceiver receiver, long nowMicros) {

@@ -60,6 +60,7 @@ public final class StreamMultiplexer {
   private final InboundWait inbound = new InboundWait();
   private LongSupplier congestion = () -> 0;
   private long overloadMicros;
+  private long copedAtMicros;
   private long reviewedAtMicros;
   private long heardAtMicros;
   private boolean skipped;
@@ -70,7 +71,7 @@ public final class StreamMultiplexer {
     this.host = host;
     this.server = server;
     regions = failureDetector.regions();
-    reviewedAtMicros = host.loop().nowMicros();
+    reviewedAtMicros = copedAtMicros = host.loop().nowMicros();
     host.loop().every(Timing.TICK_MICROS, this::review);
     host.loop().every(KEEP_ALIVE_PERIOD_MICROS, this::keepStandInsConnected);
   }
@@ -157,7 +158,17 @@ public final class StreamMultiplexer {
     return overloadMicros > 2 * Timing.QUEUE_MICROS;
   }
 
-  /** How late other servers' busy streams of a kind are, at the median. {@code NEVER} if none is. */
+  /**
+   * Whether most owners of a partition have for some time been over a second late, although intake
+   * is being steered. A queue at this node's own end does not count.
+   */
+  boolean hasSteeringFailed() {
+    return reviewedAtMicros - copedAtMicros > Timing.FAILOVER_MICROS;
+  }
+
+  /**
+   * How late other servers' busy streams of a kind are, at the median. {@code NEVER} if none is.
+   */
   long usualUpstreamMicros(StreamRequest.Source kind, int exceptServer, long nowMicros) {
     long[] waits =
         receivers.values().stream()
@@ -224,6 +235,8 @@ public final class StreamMultiplexer {
             waitMicros > Timing.QUEUE_MICROS / 2
                 ? 2 * Math.min(Timing.REFRESH_MICROS, waitMicros)
                 : 0);
+    boolean copes = waitMicros <= Math.max(Timing.REFRESH_MICROS, inbound.micros());
+    copedAtMicros = copes ? now : copedAtMicros;
     reviewedAtMicros = now;
     for (StreamConsumer consumer : consumers) {
       if (!skipped) {

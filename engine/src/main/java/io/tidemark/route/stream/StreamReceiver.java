@@ -70,6 +70,7 @@ final class StreamReceiver {
 
   private long leastUpstreamMicros = Micros.NEVER;
 
+  private boolean fallenBehind;
   private long eventsAtMicros = Micros.BEGINNING;
   private int opening;
   private long expected;
@@ -191,8 +192,8 @@ final class StreamReceiver {
     sourcesMicros = sourcesWaited;
     eventsAtMicros = in.remaining() > 0 ? heardAtMicros : eventsAtMicros;
     if (in.remaining() > 0) {
-      // A relay's batches wait for this reader's credit, which is no fault of the relay.
-      upstreamMicros = transitMicros + (kind() == StreamRequest.Source.ROW ? sourcesWaited : waited);
+      // The rest waited for this reader's credit, or on links that would delay a stand-in too.
+      upstreamMicros = transitMicros + (newer.current() ? 0 : sourcesWaited);
       leastUpstreamMicros = Math.min(leastUpstreamMicros, upstreamMicros);
     }
     mark = newer;
@@ -296,6 +297,15 @@ final class StreamReceiver {
   /** How much later its events come than at its best. One that is catching up has lost nothing. */
   long lostMicros() {
     return Math.max(0, upstreamMicros - leastUpstreamMicros);
+  }
+
+  /** As its consumer has judged. It then counts as late. */
+  boolean hasFallenBehind() {
+    return fallenBehind;
+  }
+
+  void setFallenBehind(boolean fallenBehind) {
+    this.fallenBehind = fallenBehind;
   }
 
   StreamRequest.Source kind() {
