@@ -126,6 +126,8 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [sluggish-nodes.md](sluggish-nodes.md) | Why was every window late on 400 machines, and how do finals stop waiting for the slowest few? |
 | [calm-without-churn.md](calm-without-churn.md) | Why did a calm cluster of 400 machines move work about and refuse events, and when is a node worth replacing? |
 | [noisy-hosts.md](noisy-hosts.md) | What should a slow node give up, when moving work makes its neighbours slow too? |
+| [a-late-relay.md](a-late-relay.md) | When should a hub leave a slow relay under overload? |
+| [from-owner-to-subscriber.md](from-owner-to-subscriber.md) | What takes the time between an owner and a subscriber beside it? |
 | [slow-nodes-in-small-regions.md](slow-nodes-in-small-regions.md) | Can a region of three do without a slow node, and how does a node know that its link is slow? |
 
 ## Overload and memory

@@ -135,8 +135,8 @@ But 1.3 to 2 threads of a hub's node were waiting for a core on average, where i
 
 | Gap | The measurement | What might close it |
 |---|---|---|
-| One late relay holds back its whole hub | At the peak, london-0 and singapore-0 relayed 4 and 9 s late at the median, and all their hubs' owners were 1.5 to 4 s late. Only us-west kept up | Move a relay off a node that is behind as an owner, as both of those were |
+| One late relay holds back its whole hub | At the peak, london-0 and singapore-0 relayed 4 and 9 s late at the median, and all their hubs' owners were 1.5 to 4 s late. Only us-west kept up | Owners [now leave such a relay](a-late-relay.md) when two hubs are late. That is only simulated |
 | A window waits for every lane, and shared hosts stall some machine often | The slowest lane's sync takes 360 to 400 ms in the worst window, against 20 for half of the lanes | Fewer lanes with events, or machines with cores of their own. We had none of those |
-| The way from owners to subscribers | 19 to 38 ms after the last owner of its own region, for a limit of 1 | Not traced yet |
+| The way from owners to subscribers | 19 to 38 ms after the last owner of its own region, for a limit of 1 | [Traced](from-owner-to-subscriber.md): 10 ms on idle cores, half of it the owner's encoding |
 | A gateway's wake-ups | 8.4 CPU s per million, of which 38% is the kernel and the C library | Larger batches from producers, at the cost of their stamps |
 | The Java client has one thread | Those of Virginia's generators were at 0.8 of a core at the peak, with 5 to 8 million events waiting in each | More clients in a producer |
