@@ -45,7 +45,7 @@ The slowest windows still take 2.7 to 4 s, since leaving takes 7 to 12 s.
 | Option | Verdict |
 |---|---|
 | Always leave a server that has lost 1 s, and is three times as late as the others (the commit "Try leaving any server that falls behind alone, also while steering copes") | The slow node's hub is back within seconds. But while the two other hubs give the finals, that gains subscribers nothing, and far holders that stand in take capacity from those hubs. Up to a fifth less was saved |
-| The same at 250 or 500 ms, or against the best stream and not the median | On two cores, failovers bred more failovers. At worst half as much was saved |
+| The same at 250 or 500 ms, or against the best stream and not the median | On two cores, failovers bred more failovers. At worst 40% less was saved |
 | That for relays only, and not for holders | The hub stayed late in most runs |
 | Rank the slow server last for 10 s, and so ask only one other | No better |
 | Only remove the third reason | No window changed in four runs. The simulated node is seldom judged impaired in time |

@@ -26,7 +26,7 @@ The first run had the busiest host. Every answer was right.
 - **About 2 ms were the benchmark's own.** A part parsed and hashed each block on its client's thread, before it took the next. It now does that on another thread, as a run on one machine always did.
   This changes the measurement, and not the product: figures from separate machines before it are about that much too long, and probably more on noisy ones. A program that reads its results on the client's thread pays the same.
 - **The largest part is the owner's.** It encodes all keys once, and then cuts out a share for each reader in turn. A real node's profile gives about 2 ms a partition for the first, and 2.5 for all of the second.
-- **No subscriber waits for a slow owner nearby.** It follows two hubs. In a quarter of one real run's windows, Singapore's had its totals over 1 s before the last owner there.
+- **No subscriber waits for a slow owner nearby.** It follows two hubs. In a quarter of one real run's windows, Singapore's had its totals over 0.8 s before the last owner there.
 - The rest of the 19 to 38 ms is not explained. In the best tenth of real windows the way took 14 to 18 ms where no far hub won. We take the remainder for three wake-ups on stolen cores.
 
 ## What stands in the way
