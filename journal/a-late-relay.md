@@ -27,15 +27,15 @@ Cells are the median window's totals in ms, and after the semicolon the thousand
 
 | Nodes; thousands offered, and for the hot key | Slow nodes | Before | Always leave | Not while owners are within 1 s | After 2 s beyond that | **Chosen** |
 |---|---|---|---|---|---|---|
-| 18; 700 and 700 | 1 | 445; 1,175 | 907; 928 | 569; 1,143 | 445; 1,175 | |
-| 18; 1,000 | 1 | 284; 910 | 241; 911 | 262; 915 | 284; 910 | |
-| 36; 1,500 and 1,100 | 1 | 617; 2,296 | 933; 1,944 | 814; 2,113 | 617; 2,281 | |
-| 18; 3,000 | 0 | 492; 1,186 | 651; 1,162 | 651; 1,156 | 492; 1,185 | |
+| 18; 700 and 700 | 1 | 445; 1,175 | 907; 928 | 569; 1,143 | 445; 1,175 | 445; 1,175 |
+| 18; 1,000 | 1 | 284; 910 | 241; 911 | 262; 915 | 284; 910 | 284; 910 |
+| 36; 1,500 and 1,100 | 1 | 617; 2,296 | 933; 1,944 | 814; 2,113 | 617; 2,281 | 617; 2,290 |
+| 18; 3,000 | 0 | 492; 1,186 | 651; 1,162 | 651; 1,156 | 492; 1,185 | 492; 1,186 |
 | 18; 700 and 4,000 | 0 | 575; 1,187 | 876; 1,120 | 824; 1,143 | 857; 1,143 | 571; 1,178 |
 | 18; 1,000 | 2 | 1,930; 475 | 458; 732 | 460; 713 | 691; 468 | 691; 468 |
 | 18; 700 and 700 | 2 | 2,568; 756 | 413; 797 | 428; 821 | 428; 719 | 558; 709 |
-| 36; 1,500 and 1,100 | 2 | 2,566; 1,645 | 532; 1,649 | 529; 1,588 | 537; 1,632 | |
-| 36; 2,000 | 2 | 906; 1,418 | 420; 1,471 | 417; 1,469 | 906; 1,465 | |
+| 36; 1,500 and 1,100 | 2 | 2,566; 1,645 | 532; 1,649 | 529; 1,588 | 537; 1,632 | 909; 1,553 |
+| 36; 2,000 | 2 | 906; 1,418 | 420; 1,471 | 417; 1,469 | 906; 1,465 | 813; 1,455 |
 
 Four further seeds, with two slow nodes of 18, went from 2,557, 1,025, 1,909 and 2,490 ms to 670, 733, 645 and 302. What they saved changed by -9%, 0, +2% and +22%.
 The slowest windows still take 2.7 to 4 s, since leaving takes 7 to 12 s.
