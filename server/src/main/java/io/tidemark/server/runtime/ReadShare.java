@@ -15,6 +15,12 @@ public final class ReadShare {
   /** However crowded the machine, a long read must end in time. */
   private static final double LEAST_CORES = 0.25;
 
+  /** A loop is one thread, and gains little once a share has given up so many cores for it. */
+  private static final double YIELDED_CORES = 2;
+
+  /** So a large share keeps up to this many, with which views can catch up. */
+  private static final double KEPT_CORES = 2;
+
   /** After a quiet time, so much work is done without any wait. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -32,6 +38,7 @@ public final class ReadShare {
   /** After so many calls of {@link #adapt} without trouble, any share is whole again. */
   private static final int STEPS_TO_RECOVER = 100;
 
+  private final double leastCores;
   private final double mostCores;
   private final LongSupplier nowNanos;
   private final LongSupplier threadCpuNanos;
@@ -45,6 +52,7 @@ public final class ReadShare {
   ReadShare(double cores, LongSupplier nowNanos, LongSupplier threadCpuNanos, LongConsumer sleep) {
     this.cores = cores;
     this.mostCores = cores;
+    leastCores = Math.max(LEAST_CORES, Math.min(KEPT_CORES, cores - YIELDED_CORES));
     this.nowNanos = nowNanos;
     this.threadCpuNanos = threadCpuNanos;
     this.sleep = sleep;
@@ -84,7 +92,7 @@ public final class ReadShare {
   /** Takes that part of the share away, up to 1. At 0 it gives a little back. */
   synchronized void adapt(double part) {
     double wanted = part > 0 ? cores * (1 - part) : cores + mostCores / STEPS_TO_RECOVER;
-    cores = Math.min(mostCores, Math.max(LEAST_CORES, wanted));
+    cores = Math.min(mostCores, Math.max(leastCores, wanted));
   }
 
   /** Returns how long to wait. */

@@ -35,6 +35,22 @@ class ReadShareTest {
     assertThat(millisToWork(1_000)).isEqualTo(1_000);
   }
 
+  @Test
+  void aLargeShareKeepsTwoCoresHoweverLongTheTroubleLasts() {
+    share = new ReadShare(4, () -> nowNanos, () -> cpuNanos, nanos -> nowNanos += nanos);
+    for (int look = 0; look < 100; look++) {
+      share.adapt(1);
+    }
+    // Four threads work at once, so a second of their work takes a quarter of one unless it waits.
+    Runnable pace = share.begin();
+    for (int step = 0; step < 100_000; step++) {
+      nowNanos += MILLI / 4;
+      cpuNanos += MILLI;
+      pace.run();
+    }
+    assertThat(nowNanos / MILLI).isBetween(49_900L, 50_000L);
+  }
+
   private long millisToWork(int millis) {
     long began = nowNanos;
     Runnable pace = share.begin();

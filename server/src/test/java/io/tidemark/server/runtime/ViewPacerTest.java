@@ -82,7 +82,7 @@ class ViewPacerTest {
   }
 
   private static double nearItsLeast(ReadShare share) throws ReflectiveOperationException {
-    return 0.1 + 0.25 / field(share, "mostCores");
+    return 0.1 + field(share, "leastCores") / field(share, "mostCores");
   }
 
   /** The share shows otherwise only in how long a thread sleeps, in real time. */
