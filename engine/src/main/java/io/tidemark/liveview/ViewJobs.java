@@ -85,12 +85,7 @@ final class ViewJobs {
     Worker.Job<Runnable> guarded =
         () -> {
           try {
-            Runnable pace =
-                host.beginViewWork(
-                    line != Line.BEHIND
-                        && line != Line.MERGE
-                        && line != Line.COPY
-                        && line != Line.LIST);
+            Runnable pace = beginWork(line);
             T value = scratch.during(job.apply(pace));
             pace.run();
             return () -> done.accept(value);
@@ -110,6 +105,14 @@ final class ViewJobs {
                       outcome.run();
                     }));
     beginNext(line, pool);
+  }
+
+  private Runnable beginWork(Line line) {
+    return switch (line) {
+      case READ_FRESH -> host.beginFreshRead();
+      case BEHIND, MERGE, COPY, LIST -> host.beginViewWork(false);
+      case CURRENT, MEASURE, READ_ALERTS, READ_KEYS -> host.beginViewWork(true);
+    };
   }
 
   private void beginNext(Line line, Pool pool) {

@@ -94,6 +94,11 @@ public interface ForwardingHost extends Host {
   }
 
   @Override
+  default Runnable beginFreshRead() {
+    return real().beginFreshRead();
+  }
+
+  @Override
   default ClockSource clock() {
     return real().clock();
   }
