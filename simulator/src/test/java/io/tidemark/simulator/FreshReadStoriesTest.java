@@ -205,6 +205,28 @@ class FreshReadStoriesTest {
   }
 
   @Test
+  void anOwnerWhoseReadsHaveQueuedForLongRefusesFurtherOnesUntilThoseAreDone() {
+    ViewOutline view = create("queued", 1, 60, KEY);
+    int owner = story.owners("m").get(0);
+    Query query =
+        new Query.FreshKeys(
+            world.layout().partitionOf("m"),
+            List.of(new FreshKey(view.id(), ViewKey.of(List.of("m")), null)));
+    Runnable goOn = world.machine(owner).disk().stall("views-read_fresh-0");
+    FreshRead first = begin(owner, null, "m", view);
+    world.runFor(ON_THE_WAY_MICROS);
+
+    assertThat(story.ask(owner, query))
+        .isInstanceOfSatisfying(
+            Answer.Missing.class, answer -> assertThat(answer.detail()).contains("in time"));
+    goOn.run();
+    world.runFor(SECOND);
+    assertThat(first.results()).hasSize(1);
+    assertThat(story.ask(owner, query)).isInstanceOf(Answer.FreshResults.class);
+    end(1);
+  }
+
+  @Test
   void oneCallersMistakeFailsNoOtherCallThatSharesItsQuery() {
     ViewOutline kept = create("kept", 1, 60, KEY);
     ViewOutline dropped = create("dropped", 1, 60, KEY);
