@@ -213,6 +213,7 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [pairs-in-sql.md](pairs-in-sql.md) | How does a view use the signals near a payment, with bounds, and without forming a pair? |
 | [a-result-for-each-event.md](a-result-for-each-event.md) | How does each payment get exact bounds over the time before it, even at a busy merchant? |
 | [fresh-reads.md](fresh-reads.md) | How does a scorer see the payments of the last second, and its own exactly once? |
+| [views-under-reads.md](views-under-reads.md) | Why did views fall behind under many fresh reads, with cores idle? |
 | [replacing-a-view.md](replacing-a-view.md) | Who grades the events around a replacement? |
 | [view-versions.md](view-versions.md) | How do a view's versions meet, who clears its keys, and how does one subscription follow them? |
 | [raised-keys.md](raised-keys.md) | How are the keys listed that are alerting now, without slowing the alerts? |
@@ -267,7 +268,7 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [a-lost-region.md](a-lost-region.md) | What does a lost region cost on 400 machines now, and what is still too slow? |
 | [soak.md](soak.md) | Does a cluster with views and a cold store last through half an hour of faults on real machines? |
 | [recovery-on-separate-machines.md](recovery-on-separate-machines.md) | Do finals stay quick on 18 real machines while nodes and a whole hub recover? |
-| [the-proof.md](the-proof.md) | What must the runs of 0.4.0 on separate machines answer? |
+| [the-proof.md](the-proof.md) | Which aims does 0.4.0 meet behind 400 gateways, on separate machines? |
 
 ## How it is tested
 
