@@ -270,6 +270,7 @@ final class FreshAnswers {
   private boolean isLate(String token) {
     Deque<Long> queued = queuedAtMicros.get(token);
     return queued != null
+        && queued.size() > context.jobs.mostWorkers(ViewJobs.Line.READ_FRESH)
         && host.loop().nowMicros() - queued.element()
             > host.layout().settings().paced(Timing.QUEUE_MICROS);
   }

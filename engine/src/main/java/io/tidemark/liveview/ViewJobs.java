@@ -132,7 +132,7 @@ final class ViewJobs {
   }
 
   /** A node has about a core for each partition that it owns. */
-  private int mostWorkers(Line line) {
+  int mostWorkers(Line line) {
     return Math.min(line.mostWorkers, 1 + host.layout().partitionsOf(host.self()).length);
   }
 }
