@@ -16,11 +16,9 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,9 +42,6 @@ final class FreshAnswers {
   private static final int MOST_KEYS_IN_BATCH = 512;
 
   private static final Answer CATCHING_UP = declined("This owner is catching up with the view.");
-
-  private static final Answer TOO_MANY =
-      declined("This owner has more of this token's fresh reads than it can answer in time.");
 
   private static final Answer TOO_LARGE =
       declined(
@@ -133,9 +128,6 @@ final class FreshAnswers {
 
   /** By token, what the tails take that have not been counted. */
   private final Map<String, Long> heldBytes = new HashMap<>();
-
-  /** By token, when each of its jobs that has not ended was queued, the oldest first. */
-  private final Map<String, Deque<Long>> queuedAtMicros = new HashMap<>();
 
   FreshAnswers(ViewContext context, ViewShards shards, ViewPlans plans, LongSupplier clockMicros) {
     this.context = context;
@@ -226,9 +218,6 @@ final class FreshAnswers {
       Answer why = whyNot(group, plan, shard, nowMicros);
       parts.forEach(part -> part.fail(why));
       return;
-    } else if (isLate(group.token())) {
-      parts.forEach(part -> part.fail(TOO_MANY));
-      return;
     }
     Batch batch =
         new Batch(shard, new Tails(shard.plan(), stored), keptFor(shard), new ArrayList<>());
@@ -264,15 +253,6 @@ final class FreshAnswers {
 
   private boolean isFull(String token) {
     return heldBytes.getOrDefault(token, 0L) > 2 * context.memory.tailBytes();
-  }
-
-  /** More reads would only make all of them late, and their readers would ask again. */
-  private boolean isLate(String token) {
-    Deque<Long> queued = queuedAtMicros.get(token);
-    return queued != null
-        && queued.size() > context.jobs.mostWorkers(ViewJobs.Line.READ_FRESH)
-        && host.loop().nowMicros() - queued.element()
-            > host.layout().settings().paced(Timing.QUEUE_MICROS);
   }
 
   private Answer whyNot(
@@ -343,40 +323,27 @@ final class FreshAnswers {
 
   private void countFetched() {
     long now = clockMicros.getAsLong();
-    fetched.forEach((token, batches) -> countInJob(token, batches, now));
+    fetched.forEach(
+        (token, batches) ->
+            context.jobs.<List<Runnable>>run(
+                ViewJobs.Line.READ_FRESH,
+                token,
+                () -> {
+                  List<Runnable> outcomes = new ArrayList<>();
+                  for (Batch batch : batches) {
+                    outcomes.add(countOrFail(batch, now));
+                  }
+                  return outcomes;
+                },
+                outcomes -> {
+                  batches.forEach(batch -> hold(token, -batch.tails().sizeBytes()));
+                  outcomes.forEach(Runnable::run);
+                },
+                error -> {
+                  batches.forEach(batch -> hold(token, -batch.tails().sizeBytes()));
+                  batches.forEach(batch -> failToRead(batch, error));
+                }));
     fetched.clear();
-  }
-
-  private void countInJob(String token, List<Batch> batches, long nowMicros) {
-    Long queuedAt = host.loop().nowMicros();
-    Deque<Long> queued = queuedAtMicros.computeIfAbsent(token, unused -> new ArrayDeque<>());
-    queued.add(queuedAt);
-    Runnable end =
-        () -> {
-          batches.forEach(batch -> hold(token, -batch.tails().sizeBytes()));
-          queued.remove(queuedAt);
-          if (queued.isEmpty()) {
-            queuedAtMicros.remove(token);
-          }
-        };
-    context.jobs.<List<Runnable>>run(
-        ViewJobs.Line.READ_FRESH,
-        token,
-        () -> {
-          List<Runnable> outcomes = new ArrayList<>();
-          for (Batch batch : batches) {
-            outcomes.add(countOrFail(batch, nowMicros));
-          }
-          return outcomes;
-        },
-        outcomes -> {
-          end.run();
-          outcomes.forEach(Runnable::run);
-        },
-        error -> {
-          end.run();
-          batches.forEach(batch -> failToRead(batch, error));
-        });
   }
 
   /** Runs in a job. Returns what is to be done on the loop. */

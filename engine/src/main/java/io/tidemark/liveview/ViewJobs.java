@@ -85,7 +85,12 @@ final class ViewJobs {
     Worker.Job<Runnable> guarded =
         () -> {
           try {
-            Runnable pace = beginWork(line);
+            Runnable pace =
+                host.beginViewWork(
+                    line != Line.BEHIND
+                        && line != Line.MERGE
+                        && line != Line.COPY
+                        && line != Line.LIST);
             T value = scratch.during(job.apply(pace));
             pace.run();
             return () -> done.accept(value);
@@ -107,14 +112,6 @@ final class ViewJobs {
     beginNext(line, pool);
   }
 
-  private Runnable beginWork(Line line) {
-    return switch (line) {
-      case READ_FRESH -> host.beginFreshRead();
-      case BEHIND, MERGE, COPY, LIST -> host.beginViewWork(false);
-      case CURRENT, MEASURE, READ_ALERTS, READ_KEYS -> host.beginViewWork(true);
-    };
-  }
-
   private void beginNext(Line line, Pool pool) {
     if (pool.queues.isEmpty() || (pool.idle.isEmpty() && pool.workers >= mostWorkers(line))) {
       return;
@@ -132,7 +129,7 @@ final class ViewJobs {
   }
 
   /** A node has about a core for each partition that it owns. */
-  int mostWorkers(Line line) {
+  private int mostWorkers(Line line) {
     return Math.min(line.mostWorkers, 1 + host.layout().partitionsOf(host.self()).length);
   }
 }

@@ -94,11 +94,6 @@ public interface ForwardingHost extends Host {
   }
 
   @Override
-  default Runnable beginFreshRead() {
-    return real().beginFreshRead();
-  }
-
-  @Override
   default ClockSource clock() {
     return real().clock();
   }

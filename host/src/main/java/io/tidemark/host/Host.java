@@ -63,11 +63,6 @@ public interface Host {
     return () -> {};
   }
 
-  /** The same for a job of fresh reads, whose own share keeps them from putting views behind. */
-  default Runnable beginFreshRead() {
-    return () -> {};
-  }
-
   ClockSource clock();
 
   RunResources resources();

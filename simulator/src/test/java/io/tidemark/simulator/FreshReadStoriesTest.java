@@ -205,35 +205,6 @@ class FreshReadStoriesTest {
   }
 
   @Test
-  void anOwnerWhoseReadsHaveQueuedForLongRefusesFurtherOnesUntilThoseAreDone() {
-    ViewOutline view = create("queued", 1, 60, KEY);
-    int owner = story.owners("m").get(0);
-    Query query =
-        new Query.FreshKeys(
-            world.layout().partitionOf("m"),
-            List.of(new FreshKey(view.id(), ViewKey.of(List.of("m")), null)));
-    List<Runnable> stalls = new ArrayList<>(List.of(stallReads(owner, 0)));
-    FreshRead first = begin(owner, null, "m", view);
-    world.runFor(ON_THE_WAY_MICROS);
-    // One long job leaves other workers free.
-    assertThat(story.ask(owner, query)).isInstanceOf(Answer.FreshResults.class);
-
-    IntStream.range(1, 4).forEach(worker -> stalls.add(stallReads(owner, worker)));
-    for (int read = 0; read < 4; read++) {
-      begin(owner, null, "m", view);
-      world.runFor(10 * MILLI);
-    }
-    assertThat(story.ask(owner, query))
-        .isInstanceOfSatisfying(
-            Answer.Missing.class, answer -> assertThat(answer.detail()).contains("in time"));
-    stalls.forEach(Runnable::run);
-    world.runFor(SECOND);
-    assertThat(first.results()).hasSize(1);
-    assertThat(story.ask(owner, query)).isInstanceOf(Answer.FreshResults.class);
-    end(1);
-  }
-
-  @Test
   void oneCallersMistakeFailsNoOtherCallThatSharesItsQuery() {
     ViewOutline kept = create("kept", 1, 60, KEY);
     ViewOutline dropped = create("dropped", 1, 60, KEY);
@@ -333,10 +304,6 @@ class FreshReadStoriesTest {
     return IntStream.range(0, count)
         .mapToObj(n -> payment("m" + n % 13, "d" + n % devices))
         .toList();
-  }
-
-  private Runnable stallReads(int node, int worker) {
-    return world.machine(node).disk().stall("views-read_fresh-" + worker);
   }
 
   private FreshRead begin(int node, @Nullable Event inHand, String key, ViewOutline... views) {

@@ -195,11 +195,6 @@ final class ServerHost implements Host {
   }
 
   @Override
-  public Runnable beginFreshRead() {
-    return ReadShare.OF_FRESH_READS.beginUrgent();
-  }
-
-  @Override
   public ClockSource clock() {
     return clock;
   }

@@ -32,10 +32,7 @@ public final class ReadShare {
   /** Views read events too. With a share of their own, a costly one holds up no other read. */
   public static final ReadShare OF_VIEWS = ofCores(SharedThreads.cores() / 2);
 
-  /** A view that is behind refuses all fresh reads, so these must not take from its share. */
-  public static final ReadShare OF_FRESH_READS = ofCores(SharedThreads.cores() / 3);
-
-  /** What views that are behind get of theirs. It {@linkplain #adapt adapts} to the node's loop. */
+  /** What views that are behind get of that. It {@linkplain #adapt adapts} to the node's loop. */
   static final ReadShare OF_LATE_VIEWS = ofCores(SharedThreads.cores() / 2);
 
   /** After so many calls of {@link #adapt} without trouble, any share is whole again. */
