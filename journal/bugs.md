@@ -402,6 +402,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [first-heap-is-touched-but-for-survivors](bugs/first-heap-is-touched-but-for-survivors.md): The first heap was touched, except where the collector copies to
 - [flood-costs-lane](bugs/flood-costs-lane.md): One token's flood of costly queries gets another's events refused for a moment
 - [frequent-files-fill-the-table](bugs/frequent-files-fill-the-table.md): A job that sends a file every few seconds fills the table of keys
+- [fresh-reads-collapse](bugs/fresh-reads-collapse.md): Too many fresh reads make nearly all of them fail, and alerts late
 - [hold-refused-in-a-restart](bugs/hold-refused-in-a-restart.md): A node refuses to move a hold around a restart
 - [replaced-views-lag-after-power-cuts](bugs/replaced-views-lag-after-power-cuts.md): Alerts of views that are replaced all the time lag after power cuts
 - [flood-saves-less-than-capacity](bugs/flood-saves-less-than-capacity.md): A flood misses its bars

@@ -31,3 +31,24 @@ A view that is behind refuses fresh reads, and their readers ask again, which ke
 
 The old build collapsed in two runs of three, and the new one in none. The old one's good run was its quietest, and the new one never met 20% of stolen time, so some of that difference may be the hosts'.
 The worst window's totals were later in two of the three pairs. What the floor costs under a hundred costly views on a large machine was not measured.
+
+## A share of their own for fresh reads, which lost
+
+Six nodes on one machine collapsed in the same way under `scored.json`, and there the reads themselves take most of the views' share. So "Give fresh reads a share of the cores apart from the views'" gave them a third of the cores.
+"Refuse a token's fresh reads while its earlier ones have queued for 200 ms" was meant to keep some reads succeeding in an overload. They ran together, on top of the floor, for 17 timed seconds after 28, at 500,000 events and 20,000 reads a second.
+
+| In the order of the runs | Floor | Both | Floor | Both | Floor | Both |
+|---|---|---|---|---|---|---|
+| Seconds that the machine's cores waited for the host | 44 | 391 | 363 | 296 | 7 | 6 |
+| Alerts | 4,333/8,095 | 1,031/1,714 | 11,512/16,084 | 504/868 | 228/277 | 240/326 |
+| Reads that failed, of 340,000 | 209,982 | all | 283,933 | nearly all | 0 | **23,316** |
+| A read of five views | 1,099/4,522 | | 1,978/4,825 | | 26/240 | 88/1,839 |
+| Totals | 137/439 | **9,396/16,592** | 319/812 | **1,155/1,838** | 56/115 | 64/220 |
+| Receipts | 48/412 | **13,632/18,661** | 51/556 | **6,668/13,247** | 21/61 | 25/138 |
+| Refused as `overloaded` | 6,761 | 118,183 | 8,275 | 1.3 million | 0 | 0 |
+| Pairs missed | 2.5% | 9.8% | 2.7% | 11.9% | 0.9% | 1.5% |
+
+Nothing was shed, and no answer was wrong. Views were less late, but **receipts and totals paid for it, so both changes were taken back.** Our guess is that the collapse had been protecting them: a view that is behind refuses a read cheaply,
+while one that is current fetches tails, hedges them to other owners when they are late, and does all that on the loop that events need. The generator shared that machine, and may have starved too.
+
+**What stands in the way.** A read costs [a hundred times its roofline](fresh-reads.md#what-a-read-costs), so 20,000 a second are at the edge of 32 cores: they held in the one quiet run. Beyond the edge, [hedging multiplies the work](bugs/fresh-reads-collapse.md). A limit on hedges, and reads that cost less, would come before any other share.

@@ -26,7 +26,7 @@ The versions differ between runs, and other work shared the cores. We did not ti
 
 **Not done.** Turns by view would not help, since most scans are of different views. One scan for all views that want the same pages would, but it is a redesign.
 
-**What is left.** Views that are behind get between a quarter of a core and half of a node's cores. While cuts come faster than they can catch up with that, alerts stand still.
+**What is left.** On a small node, views that are behind get between a quarter of a core and half of its cores. While cuts come faster than they can catch up with that, alerts stand still.
 
 **Test.** `ViewStoriesTest`: `theAlertsOfAViewThatHasEndedNeedNoEventsFromAfterItsEnd` read 88,219 events for a view that had 600, and `anOwnerDoesNotReadWhatOthersHaveGivenWhileItWasBusy`.
 

@@ -23,6 +23,7 @@ import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.simulator.check.ModelView;
 import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Stamp;
@@ -288,6 +289,43 @@ class FreshReadStoriesTest {
 
     assertThat(messages[0]).isPositive().isEqualTo(afterRead);
     end(1);
+  }
+
+  @Test
+  void readsCostNoMoreWhenAllOwnersAreLate() {
+    ViewOutline view = create("late", 1, 60, DEVICE);
+    long inCalm = asksForTailsOfTwentyReads(view);
+    for (int node = 0; node < 6; node++) {
+      for (int partition = 0; partition < world.layout().partitions(); partition++) {
+        var unused = world.machine(node).disk().stall("owner-fresh-" + partition);
+      }
+    }
+    long whenLate = asksForTailsOfTwentyReads(view);
+
+    assertThat(inCalm).isPositive();
+    KnownBug.expectFailure(
+        "fresh-reads-collapse", () -> assertThat(whenLate).isLessThan(inCalm * 3 / 2));
+  }
+
+  private long asksForTailsOfTwentyReads(ViewOutline view) {
+    long[] asks = {0};
+    int askForTails = 4;
+    Cancellable tap =
+        world
+            .network()
+            .drop(
+                (from, to, message) -> {
+                  asks[0] +=
+                      message[0] == MessageTopic.VIEWS.code() && message[1] == askForTails ? 1 : 0;
+                  return false;
+                });
+    for (int read = 0; read < 20; read++) {
+      begin(0, null, "d" + read, view);
+      world.runFor(50 * MILLI);
+    }
+    world.runFor(SECOND);
+    tap.cancel();
+    return asks[0];
   }
 
   private static long count(FreshResult result) {
