@@ -122,17 +122,6 @@ final class LaneFixture {
     return world.runUntil(() -> confirmed(lane) > before, micros);
   }
 
-  /** After an accepted loss, entry numbers are used again. */
-  void forgetHistories() {
-    history.forEach(Map::clear);
-  }
-
-  /** After an accepted loss, only what is confirmed from now on must be kept. */
-  void forgetEntries() {
-    forgetHistories();
-    confirmed.forEach(Set::clear);
-  }
-
   /** As {@code keep} would, on every node. */
   void removeAllSoFar() {
     long time = serial;

@@ -237,11 +237,6 @@ abstract class TaskFixture {
     }
   }
 
-  ConsumerRecord<byte[], byte[]> stampedOffBy(long micros) {
-    long time = now() + micros;
-    return record(0, now(), Map.of("kind", "signal", "earliest", time, "latest", time));
-  }
-
   ConsumerRecord<byte[], byte[]> withTill() {
     return record(0, now(), Map.of("kind", "signal", "till", 7));
   }

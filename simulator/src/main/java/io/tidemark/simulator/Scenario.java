@@ -254,10 +254,6 @@ record Scenario(
     return faults.stream().anyMatch(WRONG_CLOCKS::contains);
   }
 
-  boolean mayLoseEntries() {
-    return sequence == FaultSequence.DISASTERS || sequence == FaultSequence.MOST_DISKS_GONE;
-  }
-
   /** Whether the faults come at random, so that nothing is promised about time until they end. */
   boolean isChaos() {
     return !tolerable && sequence == FaultSequence.NONE;
