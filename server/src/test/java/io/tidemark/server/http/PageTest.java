@@ -269,10 +269,7 @@ class PageTest extends BrowserFixture {
     awaitText("#trouble", "does not know that token");
     awaitText("#token-form", "Enter a token");
 
-    browser.executeScript(
-        "document.getElementById('token').value = arguments[0];"
-            + " document.getElementById('token-form').requestSubmit()",
-        SharedClusters.secure().token());
+    type("token", SharedClusters.secure().token() + "\n");
 
     awaitText("#frontier", "UTC");
   }

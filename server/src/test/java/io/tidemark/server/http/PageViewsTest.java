@@ -1,5 +1,6 @@
 package io.tidemark.server.http;
 
+import io.tidemark.server.local.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -101,22 +102,20 @@ class PageViewsTest extends BrowserFixture {
   @Tag("slow")
   void listsTheAlertsOfTwelveKeysAndCountsThoseThatDoNotFit(@TempDir Path dir) {
     try (var cluster = start(dir, Map.of())) {
-      var node = new HttpTestClient(cluster.address(0), null);
-      SavedEventsFixture.runSql(
-          node,
-          """
-          CREATE VIEW seen AS SELECT key, COUNT(*) AS n
-          FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
-          GROUP BY key, window_start, window_end HAVING n >= 1
-          """);
-      browser.get(node.url);
-      awaitText("#alerts-note", "No grade has changed");
+      HttpTestClient node = watchTwelveKeysBeRaised(cluster);
 
-      payOnceEach(node, "few", 12);
-      awaitText("#alerts-note", "12 alerts since");
-      assertThat(count("#alerts tr")).isEqualTo(12);
+      payOnceEach(node, "many", 100);
+      awaitText("#alerts-note", "The newest 100 of 112 alerts since");
+      assertThat(count("#alerts tr")).isEqualTo(100);
+    }
+  }
 
-      // A page that is opened later lists the keys without the help of their alerts.
+  @Test
+  @Tag("slow")
+  void aPageThatIsOpenedLaterListsTheRaisedKeysWithoutTheirAlerts(@TempDir Path dir) {
+    try (var cluster = start(dir, Map.of())) {
+      HttpTestClient node = watchTwelveKeysBeRaised(cluster);
+
       browser.get(node.url);
       awaitText("#show-raised", "List all keys");
       browser.executeScript("document.getElementById('show-raised').click()");
@@ -126,9 +125,25 @@ class PageViewsTest extends BrowserFixture {
       payOnceEach(node, "many", 101);
       awaitText("#raised-note", "The first 100 keys");
       assertThat(count("#raised tr")).isEqualTo(100);
-      awaitText("#alerts-note", "The newest 100 of 1");
-      assertThat(count("#alerts tr")).isEqualTo(100);
     }
+  }
+
+  private static HttpTestClient watchTwelveKeysBeRaised(LocalCluster cluster) {
+    var node = new HttpTestClient(cluster.address(0), null);
+    SavedEventsFixture.runSql(
+        node,
+        """
+        CREATE VIEW seen AS SELECT key, COUNT(*) AS n
+        FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
+        GROUP BY key, window_start, window_end HAVING n >= 1
+        """);
+    browser.get(node.url);
+    awaitText("#alerts-note", "No grade has changed");
+
+    payOnceEach(node, "few", 12);
+    awaitText("#alerts-note", "12 alerts since");
+    assertThat(count("#alerts tr")).isEqualTo(12);
+    return node;
   }
 
   private static void payOnceEach(HttpTestClient node, String prefix, int keys) {
