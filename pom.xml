@@ -247,7 +247,7 @@
   </build>
 
   <profiles>
-    <!-- Error Prone, NullAway and warnings as errors, unless -Dquick. That builds sooner, by how much was not measured. It is off so that
+    <!-- NullAway, and warnings as errors, unless -Dquick. That builds sooner, by how much was not measured. It is off so that
          nobody learns of a warning only from CI. Turn it on to run one test. See journal/static-analysis.md. -->
     <profile>
       <id>analysis</id>
@@ -259,6 +259,8 @@
         </property>
       </activation>
       <properties>
+        <errorprone.checks>-XepDisableAllChecks -Xep:NullAway:ERROR</errorprone.checks>
+        <errorprone.tests>-proc:none</errorprone.tests>
         <errorprone.options>
           <!-- Ordinals are this project's wire codes and array indexes. -->
           -Xep:EnumOrdinal:OFF
@@ -303,16 +305,15 @@
                 <id>default-compile</id>
                 <configuration>
                   <compilerArgs combine.children="append">
-                    <arg>-Xplugin:ErrorProne ${errorprone.options}</arg>
+                    <arg>-Xplugin:ErrorProne ${errorprone.checks} ${errorprone.options}</arg>
                   </compilerArgs>
                 </configuration>
               </execution>
               <execution>
                 <id>default-testCompile</id>
                 <configuration>
-                  <!-- Tests get only the checks that Error Prone calls errors. A null fails a test anyway. -->
                   <compilerArgs combine.children="append">
-                    <arg>-Xplugin:ErrorProne -XepDisableAllWarnings -Xep:NullAway:OFF</arg>
+                    <arg>${errorprone.tests}</arg>
                   </compilerArgs>
                 </configuration>
               </execution>
@@ -320,6 +321,21 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+    <!-- -Dthorough adds the rest of Error Prone's checks. It is off because it takes minutes on two cores. Turn it on before a push,
+         as .ci/run does. See journal/quick-and-slow-tests.md. -->
+    <profile>
+      <id>thorough</id>
+      <activation>
+        <property>
+          <name>thorough</name>
+        </property>
+      </activation>
+      <properties>
+        <errorprone.checks>-Xep:NullAway:ERROR</errorprone.checks>
+        <!-- Tests get only the checks that Error Prone calls errors. A null fails a test anyway. -->
+        <errorprone.tests>-Xplugin:ErrorProne -XepDisableAllWarnings -Xep:NullAway:OFF</errorprone.tests>
+      </properties>
     </profile>
     <!-- One report on all modules, in coverage/target/site/jacoco-aggregate. It shows what the tests miss. It is off because it
          slows them. Turn it on when looking for untested code. See journal/static-analysis.md for the figures. -->

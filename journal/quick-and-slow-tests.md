@@ -28,3 +28,19 @@ Sixteen classes followed whole, and unchanged, when it took nearly 15 minutes th
 
 At 10 minutes 24 s, eight more classes and five cases followed, and the quick group kept four seeds. That saved about 1 minute 50 s. Maven's own JVM then lost its optimising compiler, with which three modules had taken 27 s to compile,
 against 15 without. `mvn -B verify` then took 7 minutes 10 s on two cores of a busy machine, with all dependencies fetched.
+
+## Compiling had become the cost
+
+By b66c6204 the build took 11 minutes 51 s on two cores of a crowded machine, from a fresh clone, with only a JDK and Maven on the path and all dependencies fetched.
+Tests took 405 s of that, and compiling 266 s, on one core. In a profile of the engine's compilation, javac itself had 16% of the samples, NullAway 14%, and the rest of Error Prone two thirds. None of its checks had more than 2%.
+
+Each figure is from one run. The machine's load changed between them: the same compiling took 194 s in the first whole run, and 235 s in the second.
+
+| option | outcome |
+|---|---|
+| The parallel collector for Maven, with or without the optimising compiler | No. Compiling up to `server` took 185 s and 175 s, against 195 s. That is within the noise |
+| `-T 2` | Not tried. The longest chain of modules has 569 of the 710 s, and tests of two modules would share their ports |
+| Eight classes and eight cases to the slow group, and Error Prone on tests only in CI | Not enough: 11 minutes 5 s, with 716 CPU seconds against 881 |
+| Also three more classes and four cases, and only NullAway of Error Prone's checks | Chosen: 6 minutes 24 s, with 485 CPU seconds |
+
+The price is that a warning of Error Prone may first show in `.ci/run`. NullAway stays in every build, since it gave [most of the warnings](static-analysis.md).

@@ -26,7 +26,7 @@ still missed one that a later seed found. The changes to the engine gave the sam
 
 | option | outcome |
 |---|---|
-| The checks in every Maven build | Chosen, so that nobody learns of a warning only from CI. `-Dquick` leaves them out, and `./tidemark` uses that |
+| The checks in every Maven build | Chosen, so that nobody learns of a warning only from CI. [Now only NullAway is](quick-and-slow-tests.md#compiling-had-become-the-cost). `-Dquick` leaves them out, and `./tidemark` uses that |
 | The checks on every JDK | No. Error Prone uses the compiler's internals, so a JDK after 25 builds without it rather than risk failing |
 | All checks on tests too | No. The 78 warnings there were about style. Tests get the checks that Error Prone calls errors, which found two |
 | NullAway's JSpecify mode, which checks type arguments | Not tried: it needs a newer compiler than JDK 17's. So a null inside a list or a future is not checked |

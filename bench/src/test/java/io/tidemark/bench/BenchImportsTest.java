@@ -16,7 +16,7 @@ class BenchImportsTest {
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
-          .importPackages("io.tidemark");
+          .importPackages("io.tidemark.bench");
 
   @Test
   void itDoesNotUseTheOwnersArithmetic() {

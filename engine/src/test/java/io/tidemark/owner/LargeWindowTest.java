@@ -23,10 +23,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The second of three windows has the results of many pages. */
+@Tag("slow")
 class LargeWindowTest {
   private static final int PAGE_BYTES = 1_000;
 

@@ -39,6 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** More windows are open than the memory holds, and no answer shows it. */
+@Tag("slow")
 class ManyOpenWindowsTest {
   private static final Settings SETTINGS =
       Settings.of(
@@ -281,7 +282,6 @@ class ManyOpenWindowsTest {
   }
 
   @Test
-  @Tag("slow")
   void finalsAreStillReadWhileEventsWaitForAFullDisk() {
     OwnerFixture fixture = withRoomFor(16, 1, SETTINGS, steady(6, 100));
     fixture.settle(ms(1_000));

@@ -11,9 +11,11 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A fuzzer that is turned away at the door finds nothing, and looks the same as a sound system. */
+@Tag("slow")
 class FuzzCoverageTest {
   @Test
   void httpInputsReachSavedEventsAndFinalWindows() {

@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 
 /** Replays each target's seeds, and the inputs in {@code findings/TARGET} that once broke it. */
+@Tag("slow")
 class RegressionTest {
   @TestFactory
   List<DynamicTest> noInputBreaksItsTarget() throws Exception {

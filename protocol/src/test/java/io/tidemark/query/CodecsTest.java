@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class CodecsTest {
@@ -169,6 +170,7 @@ class CodecsTest {
   }
 
   @Test
+  @Tag("slow")
   void directories() {
     check(List.of(DIRECTORY), (out, directory) -> directory.write(out), ClusterDirectory::read);
   }

@@ -33,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node says what it knows, and says so when it can't know. */
+@Tag("slow")
 class HonestAnswersTest {
   private static final long SECOND = Micros.SECOND;
   private static final String KEY = "shop";
@@ -133,7 +134,6 @@ class HonestAnswersTest {
 
   @ParameterizedTest
   @ValueSource(ints = {6, 9, 13})
-  @Tag("slow")
   void afterARestartOfAllNodesButOneAcknowledgedEventsHaveProvisionalResults(int size) {
     boot(size, Map.of());
     save(0, "before");
@@ -196,7 +196,6 @@ class HonestAnswersTest {
   }
 
   @Test
-  @Tag("slow")
   void aNodeIsNotBehindWhileAWindowWaitsForItsPairs() {
     boot(3, Map.of("within", "20s"));
     long window = world.layout().settings().windowOf(world.nowMicros());

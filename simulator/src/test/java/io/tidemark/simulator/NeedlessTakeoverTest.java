@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Six lanes whose frontiers follow true time, and nothing above them. All times are simulated. */
+@Tag("slow")
 class NeedlessTakeoverTest {
   private static final int NODES = 6;
 
@@ -44,7 +45,6 @@ class NeedlessTakeoverTest {
     assertThat(changesOfLeader() - before).as("one takeover, and one return").isEqualTo(2);
   }
 
-  @Tag("slow")
   @ParameterizedTest
   @ValueSource(ints = {10, 20, 100})
   void lostPacketsCostAtMostOneTakeoverForEachNodeAndHour(int appendPeriodMillis) {

@@ -13,7 +13,7 @@ class AuditImportsTest {
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
-          .importPackages("io.tidemark");
+          .importPackages("io.tidemark.cli.audit");
 
   @Test
   void itDoesNotUseTheOwnersArithmetic() {

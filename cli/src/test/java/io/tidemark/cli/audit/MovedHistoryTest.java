@@ -25,6 +25,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Audits a simulated cluster that gained a node, lost a founder for good, and then had every disk
  * emptied in turn. So all of its early history lies in files that were copied.
  */
+@Tag("slow")
 class MovedHistoryTest {
   private static final int REMOVED = 1;
   private static final int ADDED = 4;

@@ -218,6 +218,7 @@ class CommandsTest {
   }
 
   @Test
+  @Tag("slow")
   void aFileThatWasSentIsKnownByItsBytesAndItsOptionsAreCompared(@TempDir Path folder)
       throws IOException {
     String csv = "id,key,kind,amount\np1,known,authorization,12\n";
@@ -239,6 +240,7 @@ class CommandsTest {
   }
 
   @Test
+  @Tag("slow")
   void severalFilesAreAllCheckedBeforeAnyIsSent(@TempDir Path folder) throws IOException {
     String a =
         Files.writeString(folder.resolve("a.csv"), "id,key,kind\n1,many,signal\n").toString();
@@ -268,6 +270,7 @@ class CommandsTest {
         "a,10.00;b,12.50;Summe:,22.49|4",
         "a,1.00;b,2.00;c,4.00;Razem,7.00|5"
       })
+  @Tag("slow")
   void aRowOfTotalsIsSavedOnlyOnTheUsersWord(String rows, int line, @TempDir Path folder)
       throws IOException {
     String csv = "key,amount\n" + rows.replace(';', '\n') + "\n";
@@ -387,6 +390,7 @@ class CommandsTest {
   }
 
   @Test
+  @Tag("slow")
   void sendTakesAnExportAsItsOptionsDescribeIt(@TempDir Path folder) throws IOException {
     Path file = Files.writeString(folder.resolve("may.csv"), "Shop;Total\nexport;30\nexport;7,5");
 
@@ -415,6 +419,7 @@ class CommandsTest {
   }
 
   @Test
+  @Tag("slow")
   void sendSaysHowToRepeatItsInputAndALateRepeatIsRefused(@TempDir Path folder) throws IOException {
     String csv = "id,key,kind\ns1,repeated,signal\n";
     String file = Files.writeString(folder.resolve("rows.csv"), csv).toString();
@@ -533,6 +538,7 @@ class CommandsTest {
   }
 
   @Test
+  @Tag("slow")
   void aListOfPairsHasTheSha256OfTheEventsThatDecideIt() {
     HttpTestClient node = SharedClusters.node(0);
     long start = SavedEventsFixture.holdFreshWindow(node, "hashed");
@@ -595,6 +601,7 @@ class CommandsTest {
   }
 
   @Test
+  @Tag("slow")
   void statusNamesTheHoldThatFinalsWaitFor() {
     HttpTestClient node = SharedClusters.node(1);
     try {
@@ -611,6 +618,7 @@ class CommandsTest {
   }
 
   @Test
+  @Tag("slow")
   void aSecureClusterWantsItsAuthorityAndAToken() {
     var secure = SharedClusters.secure();
     String url = "--url=" + secure.address(0);
@@ -623,6 +631,7 @@ class CommandsTest {
   }
 
   @Test
+  @Tag("slow")
   void anAuthorityMeansTls() {
     var secure = SharedClusters.secure();
     String bare = secure.address(0).replace("https://", "");

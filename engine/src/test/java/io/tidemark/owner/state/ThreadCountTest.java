@@ -31,11 +31,13 @@ import java.util.concurrent.Executors;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Totals, pairs, digests and the events that views read do not depend on the number of threads. */
+@Tag("slow")
 class ThreadCountTest {
   private static final int EVENTS = 40_000;
   private static final List<Long> WINDOWS = List.of(0L, Micros.SECOND);

@@ -1,9 +1,9 @@
 package io.tidemark.server.http;
 
-import io.tidemark.server.local.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.tidemark.server.local.LocalCluster;
 import io.tidemark.time.Micros;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 @OnCluster
@@ -128,6 +129,7 @@ class ResultStreamTest {
   }
 
   @Test
+  @Tag("slow")
   void aStuckSubscriberHoldsUpNobodyAndMissesNothing() {
     HttpTestClient node = SharedClusters.node(1);
     String everything = "/v1/results?from=" + (SharedClusters.now() - Micros.SECOND);

@@ -38,6 +38,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Each caller knows the whole cluster file, says a perfect hello as us-west-0, and then gossips.
  */
+@Tag("slow")
 class UnauthenticatedPeerTest {
   @TempDir private Path folder;
   private PeerFixture fixture;

@@ -11,9 +11,11 @@ import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What a receipt is held to when it is given long after its entry was committed. */
+@Tag("slow")
 class LateReceiptTest {
   private final World world =
       new World(1, Cluster.standard(3, Settings.of(Map.of("horizon", "1s", "keep", "1s"))));

@@ -13,9 +13,11 @@ import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The faults must go as far as the guarantees do, and no further. */
+@Tag("slow")
 class FaultLimitsTest {
   private final RandomDraws draws = new RandomDraws(new SplittableRandom(1));
   private World world;

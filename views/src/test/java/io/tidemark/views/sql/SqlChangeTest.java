@@ -21,6 +21,7 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SqlChangeTest {
@@ -177,6 +178,7 @@ class SqlChangeTest {
   }
 
   @Test
+  @Tag("slow")
   void onlyPresentViewsCountAgainstTheirLimit() {
     String list = "/*" + " ".repeat(240 << 10) + "*/ amount > ";
     run(CARD, 0);
