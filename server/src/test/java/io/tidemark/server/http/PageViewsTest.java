@@ -63,6 +63,7 @@ class PageViewsTest extends BrowserFixture {
       var node = new HttpTestClient(cluster.address(0), null);
       long daySeconds = Duration.ofDays(1).toSeconds();
       long midnightSeconds = 0;
+      String dropLast = "";
       // A busy machine gets more time, until the payment is saved before midnight.
       for (long ahead = 4;
           SharedClusters.now() / Micros.SECOND + 1 >= midnightSeconds;
@@ -71,12 +72,14 @@ class PageViewsTest extends BrowserFixture {
         SavedEventsFixture.runSql(
             node,
             """
-            CREATE OR REPLACE VIEW daily AS
+            %s CREATE VIEW daily%d AS
             SELECT key, AVG(amount / 2) AS half, SUM(amount) FILTER (WHERE amount < 0) AS refunded
             FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' DAY, INTERVAL '%d' SECOND))
             GROUP BY key, window_start, window_end HAVING half > 1
             """
-                .formatted(midnightSeconds % daySeconds));
+                .formatted(dropLast, ahead, midnightSeconds % daySeconds));
+        // A new version would take over a key that this one has raised, and give no alert for it.
+        dropLast = "DROP VIEW daily%d;".formatted(ahead);
         SharedClusters.await(
             () -> {
               ArrayNode events = HttpTestClient.JSON.createArrayNode();
