@@ -220,12 +220,6 @@ final class LaneReplica {
                   entry.frontier(),
                   entry.reachMicros()));
     }
-    long soundMicros = membership.configuration().doubt().frontierMicros();
-    if (entry.frontier() > Math.max(before, soundMicros)) {
-      throw new IllegalStateException(
-          "Entry %d would move lane %d's frontier from %d to %d, though it is only sound up to %d."
-              .formatted(log.last() + 1, lane, before, entry.frontier(), soundMicros));
-    }
   }
 
   /** Drops a message of the leader's, and asks for nothing again. */

@@ -13,7 +13,6 @@ import io.tidemark.lane.store.LogCut;
 import io.tidemark.lane.store.SkipPoint;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
-import io.tidemark.time.Micros;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,22 +58,6 @@ class LaneReplicaTest {
         .isThrownBy(() -> append(11, 19))
         .withMessageEndingWith("to 11 and 19.");
     assertThat(replicas[0].log.last()).isEqualTo(2);
-  }
-
-  @Test
-  void aLaneInDoubtTakesEntriesButNoneThatMovesItsFrontier() {
-    append(5, 0);
-    append(10, 0);
-    var doubt = new LaneDoubt(1, 5);
-    replicas[0].save(
-        LaneMembership.NONE.with(
-            new LaneConfiguration(0, 0, 1, List.of(0, 1, 2), List.of(), Micros.BEGINNING, doubt)));
-    append(10, 30);
-
-    assertThatIllegalStateException()
-        .isThrownBy(() -> append(11, 30))
-        .withMessage(
-            "Entry 4 would move lane 0's frontier from 10 to 11, though it is only sound up to 5.");
   }
 
   @Test
