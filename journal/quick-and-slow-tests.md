@@ -41,6 +41,6 @@ Each figure is from one run. The machine's load changed between them: the same c
 | The parallel collector for Maven, with or without the optimising compiler | No. Compiling up to `server` took 185 s and 175 s, against 195 s. That is within the noise |
 | `-T 2` | Not tried. The longest chain of modules has 569 of the 710 s, and tests of two modules would share their ports |
 | Eight classes and eight cases to the slow group, and Error Prone on tests only in CI | Not enough: 11 minutes 5 s, with 716 CPU seconds against 881 |
-| Also three more classes and four cases, and only NullAway of Error Prone's checks | Chosen: 6 minutes 24 s, with 485 CPU seconds |
+| Also three more classes and four cases, and only NullAway of Error Prone's checks | Chosen: 6 minutes 24 s, with 485 CPU seconds. A second run took 7 minutes 39 s, with 479 |
 
 The price is that a warning of Error Prone may first show in `.ci/run`. NullAway stays in every build, since it gave [most of the warnings](static-analysis.md).
