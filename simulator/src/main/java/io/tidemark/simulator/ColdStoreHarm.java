@@ -9,6 +9,8 @@ import io.tidemark.history.SeriesId;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.Counters;
+import io.tidemark.host.Disk;
+import io.tidemark.host.SavedIdentity;
 import io.tidemark.recovery.identity.ClusterDescription;
 import io.tidemark.simulator.check.Promise;
 import io.tidemark.simulator.fault.RandomDraws;
@@ -37,7 +39,11 @@ final class ColdStoreHarm {
   private static final Pattern MANIFEST = Pattern.compile("(\\w+/([^/]+)/)manifests/(\\w+)");
 
   /** The store has lost those objects, which had positions from that one on. */
-  private record Loss(SeriesId series, long from, Map<String, byte[]> objects) {}
+  private record Loss(SeriesId series, long from, Map<String, byte[]> objects) {
+    boolean explains(MissingHistoryException failure) {
+      return objects.keySet().stream().anyMatch(String.valueOf(failure.getMessage())::contains);
+    }
+  }
 
   private final World world;
   private final SimulatedStore store;
@@ -104,28 +110,54 @@ final class ColdStoreHarm {
   /** A node that has learnt of a loss no longer calls those positions cold, so none may. */
   private void check(Loss loss, Catalog stored) {
     for (SimulatedMachine machine : world.machines()) {
-      try (HistoryReader reader = stored.reader()) {
+      try {
+        Disk disk = machine.disk().snapshot();
         Ranges left =
-            Catalog.open(machine.disk().snapshot(), loss.series)
+            Catalog.open(disk, loss.series)
                 .coverage()
                 .cold()
                 .within(stored.coverage().present())
                 .within(loss.from, Micros.NEVER);
-        while (!left.isEmpty()) {
-          long position = left.firstFrom(Micros.BEGINNING);
-          reader.verify(position);
-          left = left.without(reader.block(position).span().range());
+        try {
+          readAll(stored, left);
+        } catch (MissingHistoryException e) {
+          Promise.LEFT_ONLY_IF_STORED.require(
+              !loss.explains(e) || isStoredAgain(loss, SavedIdentity.readLater(disk), left),
+              "node %d has left %s %s to the cold store: %s",
+              machine.node(),
+              loss.series,
+              e.range(),
+              e.getMessage());
         }
-      } catch (MissingHistoryException e) {
-        Promise.LEFT_ONLY_IF_STORED.require(
-            loss.objects.keySet().stream().noneMatch(String.valueOf(e.getMessage())::contains),
-            "node %d has left %s %s to the cold store: %s",
-            machine.node(),
-            loss.series,
-            e.range(),
-            e.getMessage());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  /** Under a new identity, nodes mend their parent's pieces in manifests of their own. */
+  private boolean isStoredAgain(Loss loss, int identity, Ranges positions) throws IOException {
+    SimulatedStore copy = store.asWritten();
+    Optional<ClusterDescription> cluster =
+        identity == SavedIdentity.NONE ? Optional.empty() : ClusterDescription.in(copy, identity);
+    if (cluster.isEmpty()) {
+      return false;
+    }
+    try {
+      ColdStore own = ClusterDescription.storeOf(copy, identity);
+      readAll(Catalogs.in(own, cluster.get()).open(loss.series), positions);
+      return true;
+    } catch (MissingHistoryException e) {
+      return false;
+    }
+  }
+
+  private static void readAll(Catalog stored, Ranges positions) throws IOException {
+    try (HistoryReader reader = stored.reader()) {
+      for (Ranges left = positions; !left.isEmpty(); ) {
+        long position = left.firstFrom(Micros.BEGINNING);
+        reader.verify(position);
+        left = left.without(reader.block(position).span().range());
       }
     }
   }
