@@ -458,6 +458,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [healthy-node-halts-after-a-loss](bugs/healthy-node-halts-after-a-loss.md): After an accepted loss, a healthy node halted as if it had been replaced
 - [high-copy-rate-overflows](bugs/high-copy-rate-overflows.md): A very high `copy_mb_per_s` stopped a node that copied
 - [history-copied-by-a-long-detour](bugs/history-copied-by-a-long-detour.md): A node copied its history by a long detour, though a nearer node had it
+- [hold-confirmed-after-a-long-pause](bugs/hold-confirmed-after-a-long-pause.md): After a long pause, a node confirms a move of a hold that its lane has passed
 - [hold-delays-stand-ins-for-half-the-cluster](bugs/hold-delays-stand-ins-for-half-the-cluster.md): Under a hold, stand-ins came late if half of the regions died
 - [hold-left-on-a-paused-node-stops-finals](bugs/hold-left-on-a-paused-node-stops-finals.md): A hold that the Kafka sink left on a paused node stopped all finals
 - [hold-look-ups-give-503](bugs/hold-look-ups-give-503.md): Under a long hold with little memory, every look-up of an absent event gave 503

@@ -25,3 +25,9 @@ In the simulator, a hold was renewed every 10 ms through 112 faults: pauses, cut
 Now the term must be another holder's (`norByANodeThatIsCutOff`). After that no confirmation was behind the frontier, and pauses of up to 3 s still gave no refusal.
 
 **Not tried:** real processes.
+
+## A third reading
+
+On five real processes at 9c09d5abb, a hold was moved every 50 ms. A node that was cut off confirmed moves for 0.6 s, and none behind another node's frontier. After pauses of 1.5 and 3 s it refused none.
+
+**Found.** After a pause of 6 s it [may confirm a move that its lane has passed](hold-confirmed-after-a-long-pause.md).

@@ -10,6 +10,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
@@ -320,6 +321,25 @@ class HoldsThroughRestartsTest {
       assertThat(holdAtHome("backlog", from + i)).isNotNull();
       world.runFor(SECOND / 100);
     }
+  }
+
+  /** The cut only keeps later news away, as a socket does that is read from its start. */
+  @Test
+  void norByANodeThatHasReadOnlyTheOldNewsOfALongPause() {
+    boot(3);
+    long from = hold(0);
+    world.machine(0).pause();
+    world.runFor(2 * SECOND);
+    world.network().isolate(0);
+    world.runFor(5 * SECOND);
+    assertThat(nodes.status(1).frontier()).isGreaterThan(from + SECOND);
+    world.machine(0).resume();
+    world.runFor(SECOND / 10);
+
+    Refusal refusal = holdAtHome("backlog", from + 1);
+
+    KnownBug.expectFailure(
+        "hold-confirmed-after-a-long-pause", () -> assertThat(refusal).isNotNull());
   }
 
   @Test
