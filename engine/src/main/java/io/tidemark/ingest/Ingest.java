@@ -310,13 +310,15 @@ public final class Ingest {
   private boolean isHeldByOtherLeader(String name, long fromMicros) {
     Holds.Hold old = holds.find(name);
     long passedMicros = clock.passedMicros();
+    // Just after a pause, peers have vouched only for a time within it.
+    Stamp own = host.clock().read();
+    long nowMicros = own == null ? passedMicros : Math.max(passedMicros, own.earliest());
     return LaneWriter.NOT_LEADING.equals(laneBlocker())
         && old != null
         && fromMicros >= Math.max(old.fromMicros(), home.promisedMicros())
         && home.follows()
         && passedMicros != Micros.BEGINNING
-        && home.quorumAtMicros()
-            > passedMicros - host.layout().settings().paced(Timing.EXPIRY_MICROS);
+        && home.quorumAtMicros() > nowMicros - host.layout().settings().paced(Timing.EXPIRY_MICROS);
   }
 
   public long promisedMicros() {

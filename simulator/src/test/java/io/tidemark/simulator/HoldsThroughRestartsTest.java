@@ -10,7 +10,6 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.simulator.check.SimulatedCluster;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
@@ -336,10 +335,7 @@ class HoldsThroughRestartsTest {
     world.machine(0).resume();
     world.runFor(SECOND / 10);
 
-    Refusal refusal = holdAtHome("backlog", from + 1);
-
-    KnownBug.expectFailure(
-        "hold-confirmed-after-a-long-pause", () -> assertThat(refusal).isNotNull());
+    assertThat(holdAtHome("backlog", from + 1)).isEqualTo(Refusal.UNAVAILABLE);
   }
 
   @Test
