@@ -59,3 +59,11 @@ The chosen rule counts only the wait in transit, and a relay's wait for lanes th
 - One slow node leaves its hub late for as long as intake is steered, and an owner then keeps even an impaired relay. The cluster has two hubs' finals meanwhile.
 - The slow server's stream stays open until it is impaired, so its events come twice.
 - On two cores near capacity, the hub fell behind again once the slow node was impaired and its neighbours got all of its work.
+
+## A second reading
+
+**Nothing found.** The verdict only opens further streams, and closes worse ones. Each stream is still taken only in an unbroken sequence, and must join on without a gap.
+To try that, a scratch build called each stream fallen behind at random, for a quarter of the time, in turns of 1.7 s. Twelve simulated seeds kept every promise.
+So did twelve real nodes with TLS, at 2,000 events a second for 75 s, through a pause, slow links, a kill and a cut: nothing was wrong, lost or doubled, and the audit passed.
+
+**Only read:** a verdict is lifted only by a message with events. So a stream that falls idle while it is behind keeps its stand-in until the next event. **Not tried:** the rule itself on real processes, which needs an overload.

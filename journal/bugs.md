@@ -312,6 +312,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [checker-forbids-losing-the-end-of-a-move](bugs/checker-forbids-losing-the-end-of-a-move.md): The simulator demanded a change that every disk had lost
 - [checker-misses-an-entry-in-the-cold-store](bugs/checker-misses-an-entry-in-the-cold-store.md): The simulator looked only on disks for the entry of a late receipt
 - [checker-owes-a-view-that-a-lost-statement-ended](bugs/checker-owes-a-view-that-a-lost-statement-ended.md): The simulator expected a view from a node that knew of its end
+- [checker-reads-only-the-parents-manifest](bugs/checker-reads-only-the-parents-manifest.md): The simulator judged a node with a new identity by its parent's manifest
 - [checker-refuses-final-beside-incomplete](bugs/checker-refuses-final-beside-incomplete.md): The simulator refused a right final alert beside another partition's incomplete ones
 - [checkpoint-omits-field-names](bugs/checkpoint-omits-field-names.md): A forger could swap `payer` and `payee`, and the checkpoint still held
 - [checkpoint-passes-rejected-statement](bugs/checkpoint-passes-rejected-statement.md): A rejected statement could be passed off as accepted, and the checkpoint held

@@ -32,3 +32,10 @@ The first run had the busiest host. Every answer was right.
 ## What stands in the way
 
 Encoding could begin before the window is final, and be repeated only for keys that changed since. That would gain at most 2 to 3 ms of about 200, for a second way to make a result. It was not built.
+
+## A second reading
+
+**Nothing found** in the sums on another thread. They are the same sums, over bytes that the client has copied and never reuses. Both of their readers wait for all blocks, and one that can't be read fails the run.
+A window is still timed when the client says that it is complete, after its last block has been handed over. What is no longer timed is reading the results in those blocks.
+
+**Only read:** the blocks that wait for their sums have no limit, so a part with no core to spare may run out of memory, where it would have shown late windows.

@@ -68,3 +68,8 @@ It found no fault in those two fixes, and mended two more. Each has a test that 
 Six nodes and 24 gateways then ran `bench --secure` on four cores. Two nodes were killed, and each new process was stopped for half of the time, and once for some seconds when it had begun to listen.
 One run before this change and one after it had no such exception and no wrong answer, so they don't tell the two apart.
 **A slow first answer remains.** Those nodes listened 21 to 29 s after their starts, and answered a probe after 27 to 33 s. So most of that time passes before the first connection.
+
+### A second reading of those two fixes
+
+**Nothing found.** The queue's size is a volatile field, and the queue is read once. A goodbye is looked for only at the start of a record, and before the handshake has ended, where a plain alert could already end the connection.
+Twelve nodes with TLS, on crowded cores, logged no `SSLProtocolException` through a pause, slow links, a kill and a cut, and every answer was right. That run is not known to have met either case.

@@ -18,3 +18,5 @@ That holds for all views now. For those that cross partitions, a subscription co
 
 **Another,** at b66c62042. In seed 77100317 with `--disasters`, a view with `EXISTS` was incomplete for the window that ended where the incomplete totals began. Its owners widen those times, since a lost signal may lie just beyond a window.
 The check allowed for that in four places, and not where it judges a key's status or alerts. It now does there too, only for such views, and the contract states the margin.
+
+**A second reading** of that last change: the margin is 0 for a view without `EXISTS`, and only allows the status `incomplete`. No final is checked less strictly.

@@ -14,3 +14,8 @@ But it kept the readings from before both faults, and narrowed the new one by th
 **Found.** A reading that was not taken left the earlier ones in place. If the other clock then lost as much, the two agreed again, and those readings gave a stamp 10 ms too early, though the first fault had been seen. Now they go with it (`earlierReadingsGoWithOneThatIsNotTaken`).
 
 **Only read:** a gateway that stalls between reading its two clocks. The comparison allows for that gap, so the stall drops no reading. **Not tried:** real clocks and real suspensions.
+
+## A third reading
+
+Dropping readings can only take stamps away, so that line can't make a wrong one. **Only read:** a fault is remembered only once a reading comes. If one clock and then the other lose the same time, within 3 ms, between two readings, stamps stop after the first fault and go on after the second, too early.
+That is the limit above, though the two losses need not come together.
