@@ -36,6 +36,6 @@ Encoding could begin before the window is final, and be repeated only for keys t
 ## A second reading
 
 **Nothing found** in the sums on another thread. They are the same sums, over bytes that the client has copied and never reuses. Both of their readers wait for all blocks, and one that can't be read fails the run.
-A window is still timed when the client says that it is complete, after its last block has been handed over. What is no longer timed is reading the results in those blocks.
+A window is still timed when the client says that it is complete, after its last block has been handed over. What is no longer timed is reading the results in those blocks. `RealRunTest.partsMergeIntoTheSameReport` passed on real processes.
 
 **Only read:** the blocks that wait for their sums have no limit, so a part with no core to spare may run out of memory, where it would have shown late windows.

@@ -36,6 +36,8 @@ No event was lost, and no answer changed. On b66c62042's archive, these passed t
 
 `./tidemark demo` in a fresh clone of ce2b3c2e7 printed its address after 67 s, with Maven's downloads already there. Its audit matched after a kill and an attack.
 
+On 9c09d5abb the same command held in all four stories, with 65,053 events and outages of 11 to 33 s, on eight crowded cores. A run before it, on three, failed in its first story: the outage took 59 s, so the held event was past that story's horizon of a minute.
+
 ## What it found
 
 All of it was in the documents.

@@ -9,6 +9,6 @@
 **Cause.** The node reads what waits in its sockets from the start, so it seems to keep up with a leader that still honours the hold. `Ingest.isHeldByOtherLeader` also requires that it has led within 5 s, but measures that by `passedMicros`.
 That is a lower bound, and after a pause it goes no further than the peers' old messages vouch for.
 
-**Fix.** The age is measured by the later of that and the node's own clock. A wrong clock can thus only add refusals.
+**Fix.** The age is measured by the later of that and the node's own clock. A wrong clock can thus only add refusals. On the same five real processes, 8 such pauses then gave no confirmation.
 
 **Test.** `HoldsThroughRestartsTest.norByANodeThatHasReadOnlyTheOldNewsOfALongPause`. A plain pause does not show it in the simulator, whose node reads all that waits at once.
