@@ -291,6 +291,7 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 |---|---|
 | [independent-check.md](independent-check.md) | Who checks the promises without knowing the code? |
 | [final-check.md](final-check.md) | Were the promises kept on the final code? |
+| [running-every-check.md](running-every-check.md) | Did all scenarios, models, fuzzers and old reproductions hold before 0.4.0? |
 | [promise-check.md](promise-check.md) | How did each promise fare after those fixes? |
 | [check-of-040.md](check-of-040.md) | Do gateways, leases, `recover`, the new SQL, Kafka and the cold store keep their promises to clients under faults? |
 | [tests-after-the-loss-record.md](tests-after-the-loss-record.md) | Are the tests that were rewritten for copies, founding and accepted losses as strict as before? |

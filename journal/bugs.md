@@ -405,6 +405,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [frequent-files-fill-the-table](bugs/frequent-files-fill-the-table.md): A job that sends a file every few seconds fills the table of keys
 - [fresh-reads-collapse](bugs/fresh-reads-collapse.md): Too many fresh reads make nearly all of them fail, and alerts late
 - [hold-refused-in-a-restart](bugs/hold-refused-in-a-restart.md): A node refuses to move a hold around a restart
+- [raised-page-of-no-keys-halts-owner](bugs/raised-page-of-no-keys-halts-owner.md): A query for a page of no raised keys halted its owner
 - [replaced-views-lag-after-power-cuts](bugs/replaced-views-lag-after-power-cuts.md): Alerts of views that are replaced all the time lag after power cuts
 - [flood-saves-less-than-capacity](bugs/flood-saves-less-than-capacity.md): A flood misses its bars
 - [flood-seed-8663100](bugs/flood-seed-8663100.md): After a flood, a node took 31.6 s to recover
@@ -590,6 +591,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [newest-view-result-is-stale-final](bugs/newest-view-result-is-stale-final.md): A cut-off node gave an old window as a view's newest final
 - [node-on-old-store-deletes-its-files](bugs/node-on-old-store-deletes-its-files.md): A node on a moved store's old URL deleted its files
 - [nodes-accept-different-statements](bugs/nodes-accept-different-statements.md): The simulator demanded a new member that a restore had rightly lost
+- [nodes-stay-out-after-faults](bugs/nodes-stay-out-after-faults.md): Nodes whose messages had queued stayed out long after the last fault
 - [nodes-trust-commented-out-authority](bugs/nodes-trust-commented-out-authority.md): Nodes trusted an authority that was commented out
 - [note-condemns-a-newer-folder](bugs/note-condemns-a-newer-folder.md): A machine's note took a newer folder for an old copy
 - [old-alerts-stop-the-live-view](bugs/old-alerts-stop-the-live-view.md): A reader of old alerts stopped the view for everyone

@@ -6,3 +6,11 @@
 In a copy of the simulation that allows 120 s, the seed passes.
 
 **Cause.** Not traced. The seed has 6 KB of memory, archive files of 320 bytes and a cold cache of 2 KB, and the run made 52,000 requests to the store.
+
+**Seen again** in 4 of 600 seeds with `--cold`, at b66c62042. Each passes with 120 s allowed.
+
+| Seed | What took over 30 s |
+|---|---|
+| 77200064, 77200184 | Giving all finals, with 2 and 6 KB of memory. One partition's first page took 62 s, and 22 s. Later pages took 2 s at most |
+| 77200406 | Storing all. The store had lost an object, and the nodes noticed that only 14 to 24 s later |
+| 77200564 | Storing all, in objects of 1 KB. Two lanes got a new manifest only every 15 to 18 s |

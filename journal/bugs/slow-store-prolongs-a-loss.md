@@ -20,3 +20,5 @@ That shortens the wait, but it still grows with the store's delay and with the n
 **Not chosen.** Reading the store only before the nodes stop. Until then they upload files and delete their own copies, so the record could give up entries that only the store has. A timeout could do the same.
 
 **Test.** `SlowStoreInLossTest` is expected to fail. It also requires that the record comes in the end, and that the stored event still counts.
+
+**Seen again** in seed 77200464 with `--cold`, at b66c62042. The record took 24 s, and the store, which alone had the entries, was then down for ten more. With 120 s allowed, the seed passes.
