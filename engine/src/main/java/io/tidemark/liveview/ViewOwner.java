@@ -195,6 +195,9 @@ public final class ViewOwner {
     } else if (Arrays.binarySearch(view.partitions(partitions), query.partition()) < 0) {
       return new Answer.Invalid("The view has no keys in partition " + query.partition() + ".");
     } else if (query instanceof Query.Raised raised) {
+      if (raised.limit() < 1 || raised.limit() > Query.Raised.MAX_KEYS) {
+        return new Answer.Invalid("A page has from 1 to " + Query.Raised.MAX_KEYS + " keys.");
+      }
       end = raised.from().endMicros();
     } else {
       end =

@@ -227,6 +227,29 @@ class ViewStoriesTest {
     assertThat(world.machines()).allMatch(machine -> scratchOf(machine).isEmpty());
   }
 
+  @Test
+  void aPageOfNoRaisedKeysOrTooManyIsInvalidAndStopsNoOwner() {
+    ViewOutline view = create("listed", 10, DEVICE, KEY, 3);
+    send(7, 100, 200);
+    send(7, 100, 200);
+    AlertPosition from = AlertPosition.before(view.endFrom(world.nowMicros() - 3 * SECOND));
+
+    for (int limit : new int[] {0, Query.Raised.MAX_KEYS + 1}) {
+      for (int partition : view.partitions(world.layout().partitions())) {
+        assertThat(askDirectly(new Query.Raised(partition, view.id(), from, limit)))
+            .isInstanceOf(Answer.Invalid.class);
+      }
+    }
+  }
+
+  /** The simulation's checks would take a refusal for a wrong answer. */
+  private Answer askDirectly(Query query) {
+    List<Answer> answers = new ArrayList<>();
+    nodes.call(0, node -> node.querySender().ask(0, query, SECOND, answers::add));
+    world.runFor(2 * SECOND);
+    return answers.get(0);
+  }
+
   private static ModelView plain(int limit) {
     var where = new ModelView.Filter("amount >= " + limit, event -> event.amount() >= limit);
     return new ModelView(
