@@ -2,7 +2,7 @@
 
 **The question.** Most of `check/`, and the reproductions of fixed bugs, had not run since gateways, threads in a partition, socket threads, the ring of ids and views of single events were added. Do they still hold?
 
-**The answer.** No saved event was lost, and no final was wrong. Two bugs were found in the engine: [a gateway's stamps](bugs/gateway-stamps-early-after-two-clock-faults.md), and [a query that halts an owner](bugs/raised-page-of-no-keys-halts-owner.md).
+**The answer.** No saved event was lost, and no final was wrong, but for one stated limit. Two bugs were found and fixed in the engine: [a gateway's stamps](bugs/gateway-stamps-early-after-two-clock-faults.md), and [a query that halts an owner](bugs/raised-page-of-no-keys-halts-owner.md).
 Seven seeds recovered too slowly, and those stay open. **Seven of the 30 parts of `check/run` failed,** and the goal of 10,000 seeds was missed.
 
 Up to six clusters, the fuzzers and builds shared 9 to 13 cores, which were never idle. That was too many: the seven parts failed where nodes, or the check itself, were short of processor time. So this shows little about times.
@@ -66,4 +66,4 @@ Of the ten for this release's bugs, nine hold. `rehearsal` needed `--identity`. 
 
 ## What did not run
 
-`--timed`, `model/run --long`, `check/extremes.py`, the reproduction that needs npm's `eventsource`, and the ends of `machines` 1 and `hubs`. `files` 2 was stopped, since a flood of 10,000 gave it no chunk that was large enough. No seed with `--cold` or `--disasters` ran on the frozen engine.
+`--timed`, `model/run --long`, `check/extremes.py`, the reproduction that needs npm's `eventsource`, and the ends of `machines` 1 and `hubs`. `files` 2 is not judged. It was stopped in its first fault, which needs a large chunk: after eight minutes with a flood of 10,000, and after four with the usual one. No seed with `--cold` or `--disasters` ran on the frozen engine.
