@@ -133,6 +133,8 @@ But 1.3 to 2 threads of a hub's node were waiting for a core on average, where i
 
 ## What stands in the way
 
+This is as of those runs. [The proof](the-proof.md#the-full-run) has later ones, in which the peak held.
+
 | Gap | The measurement | What might close it |
 |---|---|---|
 | One late relay holds back its whole hub | At the peak, london-0 and singapore-0 relayed 4 and 9 s late at the median, and all their hubs' owners were 1.5 to 4 s late. Only us-west kept up | Owners [now leave such a relay](a-late-relay.md) when two hubs are late. That is only simulated |
