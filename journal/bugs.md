@@ -405,6 +405,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [frequent-files-fill-the-table](bugs/frequent-files-fill-the-table.md): A job that sends a file every few seconds fills the table of keys
 - [fresh-reads-collapse](bugs/fresh-reads-collapse.md): Too many fresh reads make nearly all of them fail, and alerts late
 - [hold-refused-in-a-restart](bugs/hold-refused-in-a-restart.md): A node refuses to move a hold around a restart
+- [lane-without-a-leader-in-status](bugs/lane-without-a-leader-in-status.md): While node after node failed, no node's status said that it led one lane
 - [long-stall-sheds-events](bugs/long-stall-sheds-events.md): After a long stall under heavy load, finals are slow to return, and producers give up
 - [raised-page-of-no-keys-halts-owner](bugs/raised-page-of-no-keys-halts-owner.md): A query for a page of no raised keys halted its owner
 - [replaced-views-lag-after-power-cuts](bugs/replaced-views-lag-after-power-cuts.md): Alerts of views that are replaced all the time lag after power cuts

@@ -67,3 +67,12 @@ Of the ten for this release's bugs, nine hold. `rehearsal` needed `--identity`. 
 ## What did not run
 
 `--timed`, `model/run --long`, `check/extremes.py`, the reproduction that needs npm's `eventsource`, and the ends of `machines` 1 and `hubs`. `files` 2 is not judged. It was stopped in its first fault, which needs a large chunk: after eight minutes with a flood of 10,000, and after four with the usual one. No seed with `--cold` or `--disasters` ran on the frozen engine.
+
+## The starved trials again, with cores of their own
+
+The four trials that had failed for want of cores ran once more, with the engine of 4b91a6bc9. Each had seven cores to itself, the same seed, and the full flood of 100,000 events a second.
+
+`machines` 1, `fleet` and `two-regions` kept every promise that they judge. **`hubs` broke promise 62 once,** which had not failed before: [for a moment no node said that it led one lane](bugs/lane-without-a-leader-in-status.md). It kept all others.
+The four judged 2.2 million saved copies one by one, beside 105 million of their floods.
+
+That engine also passed 70 seeds with `--disasters`, from 77600001, and 30 with `--cold`, from 77700001. That makes 5,550 seeds in all. `files` 2 was started again, and was not waited for.
