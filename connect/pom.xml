@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidemark</groupId>
     <artifactId>tidemark</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tidemark-connect</artifactId>
   <description>Kafka Connect connectors: a topic into Tidemark, and finals into a topic.</description>
