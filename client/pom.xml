@@ -105,6 +105,10 @@
                   <pattern>com.dynatrace</pattern>
                   <shadedPattern>io.tidemark.shaded.com.dynatrace</shadedPattern>
                 </relocation>
+                <relocation>
+                  <pattern>org.pcollections</pattern>
+                  <shadedPattern>io.tidemark.shaded.org.pcollections</shadedPattern>
+                </relocation>
               </relocations>
             </configuration>
           </plugin>

@@ -10,7 +10,7 @@ public final class ChangesForger {
 
   public static SimulatedDisk diskWith(Layout layout) throws IOException {
     SimulatedDisk disk = new SimulatedDisk(0);
-    SavedChanges.FILE.write(disk, new SavedChanges(layout, 0));
+    SavedChanges.FILE.write(disk, SavedChanges.Head.of(layout, 0));
     return disk;
   }
 }

@@ -9,6 +9,6 @@ public final class SampleChanges {
   private SampleChanges() {}
 
   public static void write(Disk disk, Layout layout, long knownBeforeMicros) throws IOException {
-    SavedChanges.FILE.write(disk, new SavedChanges(layout, knownBeforeMicros));
+    SavedChanges.FILE.write(disk, SavedChanges.Head.of(layout, knownBeforeMicros));
   }
 }

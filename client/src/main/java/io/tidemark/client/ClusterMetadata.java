@@ -4,6 +4,8 @@ import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.binary.Confirmation;
 import io.tidemark.binary.Frame;
 import io.tidemark.binary.Welcome;
+import io.tidemark.cluster.ChangeHistory;
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
@@ -291,9 +293,13 @@ final class ClusterMetadata implements SendTargets {
     if (connection.isToGateway()) {
       return confirm(forReading(connection.welcome().join().node() % knownNodes()).connection());
     }
-    long known = recency();
+    ChangeHistory history = layout.history();
+    long known = ClusterDirectory.recency(history);
     return connection
-        .call(Frame.CONFIRM, new WireWriter().varint(known), Confirmation::read)
+        .call(
+            Frame.CONFIRM,
+            history.whole().writeTo(new WireWriter().varint(known)),
+            in -> Confirmation.read(in, ChangeLists.after(history)))
         .thenApply(
             reply -> {
               ClusterDirectory other = reply.newer();
@@ -305,8 +311,12 @@ final class ClusterMetadata implements SendTargets {
   }
 
   private void describe(NodeConnection connection) {
+    ChangeHistory history = layout.history();
     connection
-        .call(Frame.DESCRIBE, new WireWriter(), ClusterDirectory::read)
+        .call(
+            Frame.DESCRIBE,
+            history.whole().writeTo(new WireWriter()),
+            in -> ClusterDirectory.read(in, ChangeLists.after(history)))
         .thenAccept(
             directory -> {
               if (isNoOlder(directory)) {

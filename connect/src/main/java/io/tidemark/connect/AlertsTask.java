@@ -138,13 +138,7 @@ public final class AlertsTask extends SourceTask {
   }
 
   private static long startOf(String name, Schema schema) {
-    return schema
-            .readable()
-            .filter(view -> view.isNamed(name))
-            .findFirst()
-            .orElseThrow()
-            .sinceMicros()
-        + 1;
+    return schema.readable(name).findFirst().orElseThrow().sinceMicros() + 1;
   }
 
   /** The next task must not take itself for new, and skip what {@code keep} removes meanwhile. */

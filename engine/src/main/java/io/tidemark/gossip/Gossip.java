@@ -176,7 +176,9 @@ public final class Gossip {
     if (host.self() >= host.layout().founding().size()
         && now >= nextOfferMicros
         && failureDetector.silenceMicros(peer) > host.layout().settings().returnMicros()) {
-      nextOfferMicros = now + Timing.REFRESH_MICROS;
+      // An offer has all changes, so a long history is offered less often.
+      nextOfferMicros =
+          now + Timing.REFRESH_MICROS * (1 + (host.layout().schema().savedBytes() >> 20));
       changes.sendHistory(peer);
     }
   }

@@ -254,8 +254,10 @@ public final class ViewOwner {
    */
   public long neededFromMicros(long timeMicros) {
     long marginMicros = host.layout().settings().recomputeMicros();
+    // A view reads nothing from more than a round and a stamp's width before it began.
+    long beganByMicros = timeMicros + 2 * marginMicros + Micros.SECOND;
     return plans
-        .neededFrom(timeMicros)
+        .neededFrom(timeMicros, beganByMicros)
         .mapToLong(
             plan -> {
               long newestEnd =

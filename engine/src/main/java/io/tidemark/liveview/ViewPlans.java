@@ -1,7 +1,5 @@
 package io.tidemark.liveview;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.cluster.Schema;
 import io.tidemark.host.Host;
 import io.tidemark.time.Micros;
@@ -68,21 +66,30 @@ final class ViewPlans {
     return computed;
   }
 
-  /** The present and ended ones that alerts with so late an end may need. */
-  Stream<ViewPlan> neededFrom(long endMicros) {
-    List<ViewPlan> needed = new ArrayList<>(computed.values());
-    Set<String> pastNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    for (int i = schema.ended().size() - 1; i >= 0; i--) {
-      Schema.EndedView old = schema.ended().get(i);
-      if (old.hasWindows() && !pastNames.contains(old.view().name())) {
-        ViewPlan plan = requireNonNull(find(old.view().id()));
-        needed.add(plan);
-        if (plan.neededUntilMicros < endMicros) {
-          pastNames.add(old.view().name());
-        }
+  /**
+   * The present and ended ones that alerts with so late an end may need, and that began by {@code
+   * sinceMicros}. No others are decoded, since there may be a great many.
+   */
+  Stream<ViewPlan> neededFrom(long endMicros, long sinceMicros) {
+    List<Schema.SavedView> candidates = new ArrayList<>(schema.views());
+    for (Schema.EndedView old : schema.ended()) {
+      if (old.closingMicros() >= endMicros) {
+        candidates.add(old.view());
       }
     }
-    return needed.stream().filter(plan -> plan.neededUntilMicros >= endMicros);
+    // Of a name's earlier views, only the last with windows can have left keys to one of those.
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    candidates.forEach(view -> names.add(view.name()));
+    for (String name : names) {
+      schema.endedOf(name).stream()
+          .filter(old -> old.hasWindows() && old.closingMicros() < endMicros)
+          .reduce((earlier, later) -> later)
+          .ifPresent(old -> candidates.add(old.view()));
+    }
+    return candidates.stream()
+        .filter(view -> view.sinceMicros() <= sinceMicros)
+        .flatMap(view -> Stream.ofNullable(find(view.id())))
+        .filter(plan -> plan.hasWindows() && plan.neededUntilMicros >= endMicros);
   }
 
   /** Null if the view is unknown, or has been forgotten. */

@@ -1,5 +1,7 @@
 package io.tidemark.membership;
 
+import io.tidemark.cluster.ChangeHistory;
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.cluster.ChangeOutcome;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
@@ -7,7 +9,6 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.Permits;
-import io.tidemark.host.StateSaver;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
@@ -87,7 +88,8 @@ public final class ChangeLog {
   private final Host host;
   private final LostStatements lost;
   private final Supplier<Permits> permits;
-  private final StateSaver<SavedChanges> saver;
+  private final ChangeSaver saver;
+  private final boolean hasLostRecord;
 
   private final TreeSet<Proposal> undecided = new TreeSet<>(Proposal.ORDER);
   private final Map<Proposal, Consumer<ChangeOutcome>> awaited = new TreeMap<>(Proposal.ORDER);
@@ -102,7 +104,6 @@ public final class ChangeLog {
   /** By the loop's clock: when they became wanted, or a peer last showed that it has some. */
   private long keysOfferedAtMicros;
 
-  private SavedChanges saved;
   private boolean isSaving = true;
   private Runnable onAdoption = () -> {};
 
@@ -114,10 +115,14 @@ public final class ChangeLog {
     this.host = host;
     this.lost = lost;
     this.permits = permits;
-    saver = new StateSaver<>(host, SavedChanges.FILE, written -> saved = written);
-    saved =
-        SavedChanges.read(host.disk())
-            .orElse(new SavedChanges(new Layout(host.layout().founding()), Micros.BEGINNING));
+    Optional<SavedChanges> found = SavedChanges.read(host.disk());
+    hasLostRecord = found.isEmpty() && host.disk().exists(SavedChanges.FILE.path());
+    SavedChanges saved =
+        found.orElseGet(
+            () ->
+                new SavedChanges(
+                    new Layout(host.layout().founding()), Micros.BEGINNING, List.of(), List.of()));
+    saver = new ChangeSaver(host, saved);
     saved.keyUses().forEach(keys::add);
     learn(saved.layout().history(), saved.knownBeforeMicros());
 
@@ -138,12 +143,17 @@ public final class ChangeLog {
 
   /** The same for this node's disk. The lanes must keep all later proposals. */
   public long savedBeforeMicros() {
-    return saved.knownBeforeMicros();
+    return saver.savedBeforeMicros();
   }
 
   /** That of the layout on this node's disk. */
   public int savedVersion() {
-    return saved.layout().version();
+    return saver.savedVersion();
+  }
+
+  /** Whether the disk's record was damaged at the start, so that changes may be forgotten. */
+  public boolean hasLostRecord() {
+    return hasLostRecord;
   }
 
   /** No lane that the host's layout does not count can hold anything earlier than this. */
@@ -302,8 +312,7 @@ public final class ChangeLog {
 
   /** Adds to a gossip message how far this node has come. */
   public void writeSummary(WireWriter out) {
-    int version = host.layout().version();
-    out.varint(version).int32(digest(version)).int64(knownBeforeMicros);
+    history().whole().writeTo(out).int64(knownBeforeMicros);
     out.int64(keys.newestBefore(knownBeforeMicros)).int64(keysKnownBeforeMicros());
   }
 
@@ -313,16 +322,15 @@ public final class ChangeLog {
 
   /** Takes a peer's summary, and sends it the changes and keys that it may lack. */
   public void mergeSummary(int peer, WireReader in) {
-    int version = in.natural();
-    int digest = in.int32();
+    var theirs = ChangeHistory.Prefix.read(in);
     long theirKnownBeforeMicros = timeMicros(in);
     long theirNewestKeyMicros = timeMicros(in);
     long theirKeysBeforeMicros = timeMicros(in);
-    if (hasChangesOf(peer, version, digest) && !mayLackKeyOf(theirNewestKeyMicros)) {
+    if (hasChangesOf(peer, theirs) && !mayLackKeyOf(theirNewestKeyMicros)) {
       advance(theirKnownBeforeMicros);
     }
-    if (version < host.layout().version()) {
-      sendHistory(peer);
+    if (theirs.size() < host.layout().version()) {
+      send(peer, history().startsWith(theirs) ? theirs : ChangeHistory.Prefix.NONE, false);
     }
     if (theirKeysBeforeMicros > keysWantedFromMicros) {
       keysOfferedAtMicros = host.loop().nowMicros();
@@ -335,8 +343,8 @@ public final class ChangeLog {
     }
   }
 
-  private boolean hasChangesOf(int peer, int version, int digest) {
-    return version <= host.layout().version() && compare(peer, digest == digest(version));
+  private boolean hasChangesOf(int peer, ChangeHistory.Prefix theirs) {
+    return theirs.size() <= host.layout().version() && compare(peer, history().startsWith(theirs));
   }
 
   /** Sends all uses in that stretch of time, or in a first part of it. */
@@ -350,33 +358,26 @@ public final class ChangeLog {
       uses.add(use);
       untilMicros = uses.size() == MAX_KEYS_SENT ? use.timeMicros() + 1 : untilMicros;
     }
-    int version = host.layout().version();
     WireWriter out = MessageTopic.CHANGES.message().bool(true);
-    out.varint(version).int32(digest(version)).int64(fromMicros).int64(untilMicros);
+    history().whole().writeTo(out).int64(fromMicros).int64(untilMicros);
     host.network().send(peer, out.list(uses, (to, one) -> one.writeTo(to)));
   }
 
   private void receiveKeys(int peer, WireReader in) {
-    int version = in.natural();
-    int digest = in.int32();
+    var theirs = ChangeHistory.Prefix.read(in);
     long fromMicros = timeMicros(in);
     long untilMicros = timeMicros(in);
     in.list(Proposal::read).forEach(keys::add);
     if (fromMicros <= keysWantedFromMicros && keysWantedFromMicros < untilMicros) {
       keysWantedFromMicros = untilMicros < keysWantedUntilMicros ? untilMicros : Micros.NEVER;
     }
-    if (hasChangesOf(peer, version, digest) && fromMicros <= knownBeforeMicros) {
+    if (hasChangesOf(peer, theirs) && fromMicros <= knownBeforeMicros) {
       advance(untilMicros);
     }
   }
 
-  /** Of the first so many accepted changes. Their ids are random. */
-  private int digest(int version) {
-    int digest = 0;
-    for (Proposal accepted : host.layout().history().subList(0, version)) {
-      digest = 31 * digest + Long.hashCode(accepted.id() ^ accepted.timeMicros());
-    }
-    return digest;
+  private ChangeHistory history() {
+    return host.layout().history();
   }
 
   /** Notes whether a peer's list fits this node's, and returns that. */
@@ -389,15 +390,16 @@ public final class ChangeLog {
     return fits;
   }
 
-  /** Sends the accepted changes. */
+  /** Sends all accepted changes. */
   public void sendHistory(int peer) {
-    send(peer, false);
+    send(peer, ChangeHistory.Prefix.NONE, false);
   }
 
-  private void send(int peer, boolean wantsAnswer) {
+  /** Sends the changes after those that the peer is known to have. */
+  private void send(int peer, ChangeHistory.Prefix known, boolean wantsAnswer) {
     WireWriter out = MessageTopic.CHANGES.message().bool(false).int64(knownBeforeMicros);
     out.int64(keys.newestBefore(knownBeforeMicros));
-    out.list(host.layout().history(), (to, one) -> one.writeTo(to));
+    ChangeLists.after(history(), known).write(known.writeTo(out), history());
     host.network().send(peer, out.bool(wantsAnswer));
   }
 
@@ -406,7 +408,7 @@ public final class ChangeLog {
    */
   private void askDifferingPeers() {
     differing.removeIf(peer -> !host.layout().isMember(peer));
-    differing.forEach(peer -> send(peer, true));
+    differing.forEach(peer -> send(peer, ChangeHistory.Prefix.NONE, true));
   }
 
   /** Takes a message of {@link MessageTopic#CHANGES}. */
@@ -422,7 +424,12 @@ public final class ChangeLog {
   private void receiveHistory(int from, WireReader in) {
     long theirKnownBeforeMicros = timeMicros(in);
     long theirNewestKeyMicros = timeMicros(in);
-    List<Proposal> history = in.list(Proposal::read);
+    var known = ChangeHistory.Prefix.read(in);
+    if (!history().startsWith(known)) {
+      // The sender has answered a process that had another disk.
+      return;
+    }
+    List<Proposal> history = ChangeLists.after(history(), known).read(in);
     boolean wantsAnswer = in.bool();
     if (compare(from, host.layout().fits(history))) {
       learn(
@@ -488,11 +495,10 @@ public final class ChangeLog {
     long periodMicros = Math.min(MAX_UNSAVED_MICROS, host.layout().settings().horizonMicros());
     // A restart must ask again for the keys that have not come.
     long beforeMicros = awaitsKeys() ? keysKnownBeforeMicros() : knownBeforeMicros;
-    if (saved.layout().version() != host.layout().version()
-        || beforeMicros - saved.knownBeforeMicros() >= periodMicros) {
+    if (saver.savedVersion() != host.layout().version()
+        || beforeMicros - saver.savedBeforeMicros() >= periodMicros) {
       keys.expire(knownBeforeMicros);
-      saver.save(
-          new SavedChanges(host.layout(), beforeMicros, List.copyOf(keys.since(Micros.BEGINNING))));
+      saver.save(host.layout(), beforeMicros, List.copyOf(keys.since(Micros.BEGINNING)));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.membership;
 
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
@@ -17,13 +18,13 @@ public record KnownChanges(
     List<Proposal> accepted, long knownBeforeMicros, List<Proposal> undecided) {
   public static final KnownChanges NONE = new KnownChanges(List.of(), Micros.BEGINNING, List.of());
 
-  public static KnownChanges read(WireReader in) {
-    return new KnownChanges(
-        in.list(Proposal::read), ChangeLog.timeMicros(in), in.list(Proposal::read));
+  public static KnownChanges read(WireReader in, ChangeLists lists) {
+    return new KnownChanges(lists.read(in), ChangeLog.timeMicros(in), in.list(Proposal::read));
   }
 
-  public WireWriter writeTo(WireWriter out) {
-    return out.list(accepted, (to, one) -> one.writeTo(to))
+  public WireWriter writeTo(WireWriter out, ChangeLists lists) {
+    return lists
+        .write(out, accepted)
         .int64(knownBeforeMicros)
         .list(undecided, (to, one) -> one.writeTo(to));
   }

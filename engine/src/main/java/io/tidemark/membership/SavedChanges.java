@@ -1,45 +1,117 @@
 package io.tidemark.membership;
 
+import io.tidemark.cluster.ChangeHistory;
+import io.tidemark.cluster.Cluster;
+import io.tidemark.cluster.ClusterCodec;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Disk;
 import io.tidemark.host.StateFile;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Format;
+import io.tidemark.wire.MalformedException;
+import io.tidemark.wire.WireReader;
+import io.tidemark.wire.WireWriter;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A node's record of the accepted changes, in the file {@code members/layout}. A record that is old
- * or missing is harmless, since it also says how far it is complete.
+ * A node's record of the accepted changes. The older ones lie in parts, {@code members/changes-N},
+ * which never change. The file {@code members/layout} names those, and has the newest changes. A
+ * record that is old or missing says how far it is complete, and peers or the lanes have the rest.
  *
  * @param knownBeforeMicros {@code layout} has every accepted change that is earlier than this
  * @param keyUses the same for the {@link OperationKeys} that have not expired
+ * @param parts the changes in each part
  */
-public record SavedChanges(Layout layout, long knownBeforeMicros, List<Proposal> keyUses) {
-  static final StateFile<SavedChanges> FILE =
-      new StateFile<>(
-          "members/layout",
-          Format.LAYOUT_FILE,
-          (in, version) ->
-              new SavedChanges(
-                  Layout.read(in, version > 8),
-                  Micros.read(in),
-                  version > 9 ? in.list(Proposal::read) : List.of()),
-          (saved, out) ->
-              saved
-                  .layout
-                  .writeTo(out)
-                  .int64(saved.knownBeforeMicros)
-                  .list(saved.keyUses, (to, one) -> one.writeTo(to)));
+public record SavedChanges(
+    Layout layout, long knownBeforeMicros, List<Proposal> keyUses, List<List<Proposal>> parts) {
+  private static final Logger LOG = LoggerFactory.getLogger(SavedChanges.class);
 
-  public SavedChanges(Layout layout, long knownBeforeMicros) {
-    this(layout, knownBeforeMicros, List.of());
+  static final StateFile<Head> FILE =
+      new StateFile<>("members/layout", Format.LAYOUT_FILE, Head::read, Head::writeTo);
+
+  /**
+   * @param inParts the changes that the parts have between them
+   */
+  record Head(
+      Cluster founding,
+      List<Proposal> newest,
+      long knownBeforeMicros,
+      List<Proposal> keyUses,
+      int parts,
+      ChangeHistory.Prefix inParts) {
+    /** Of a record without parts or keys. */
+    static Head of(Layout layout, long knownBeforeMicros) {
+      return new Head(
+          layout.founding(),
+          layout.history(),
+          knownBeforeMicros,
+          List.of(),
+          0,
+          ChangeHistory.Prefix.NONE);
+    }
+
+    /** That of its layout. */
+    int version() {
+      return inParts.size() + newest.size();
+    }
+
+    private static Head read(WireReader in, int format) {
+      return new Head(
+          ClusterCodec.read(in, format > 8),
+          in.list(Proposal::read),
+          Micros.read(in),
+          format > 9 ? in.list(Proposal::read) : List.of(),
+          format > 10 ? in.natural() : 0,
+          format > 10 ? ChangeHistory.Prefix.read(in) : ChangeHistory.Prefix.NONE);
+    }
+
+    private void writeTo(WireWriter out) {
+      ClusterCodec.write(out, founding, founding.settings().toMap())
+          .list(newest, (to, one) -> one.writeTo(to))
+          .int64(knownBeforeMicros)
+          .list(keyUses, (to, one) -> one.writeTo(to));
+      inParts.writeTo(out.varint(parts));
+    }
   }
 
-  /** Blocks. Empty if the file is missing or damaged. */
+  static StateFile<List<Proposal>> part(int number) {
+    return new StateFile<>(
+        "members/changes-" + number,
+        Format.LAYOUT_FILE,
+        (WireReader in) -> in.list(Proposal::read),
+        (changes, out) -> out.list(changes, (to, one) -> one.writeTo(to)));
+  }
+
+  /** Blocks. Empty if any of its files is missing or damaged. */
   public static Optional<SavedChanges> read(Disk disk) throws IOException {
-    return FILE.read(disk);
+    Head head = FILE.read(disk).orElse(null);
+    if (head == null) {
+      return Optional.empty();
+    }
+    try {
+      List<List<Proposal>> parts = new ArrayList<>();
+      ChangeHistory history = ChangeHistory.EMPTY;
+      while (parts.size() < head.parts) {
+        StateFile<List<Proposal>> file = part(parts.size());
+        parts.add(
+            file.read(disk)
+                .orElseThrow(() -> new MalformedException("It needs " + file.path() + ".")));
+        history = history.followedBy(parts.get(parts.size() - 1));
+      }
+      if (!history.whole().equals(head.inParts)) {
+        throw new MalformedException("Its parts have other changes than it names.");
+      }
+      Layout layout = new Layout(head.founding).upTo(history.followedBy(head.newest));
+      return Optional.of(new SavedChanges(layout, head.knownBeforeMicros, head.keyUses, parts));
+    } catch (MalformedException | IllegalArgumentException e) {
+      LOG.warn("The file {} is of no use, and counts as missing. {}", FILE.path(), e.getMessage());
+      return Optional.empty();
+    }
   }
 }

@@ -37,6 +37,7 @@ final class SchemaLease {
   private final BooleanSupplier leadsOwnLane;
   private List<Consumer<Boolean>> waiting = new ArrayList<>();
   private boolean asking;
+  private final long startedAtMicros;
 
   SchemaLease(
       Host host,
@@ -49,6 +50,7 @@ final class SchemaLease {
     this.clock = clock;
     this.changes = changes;
     this.survey = survey;
+    startedAtMicros = host.loop().nowMicros();
   }
 
   /** See {@link NodeService#confirmNewest}. */
@@ -68,6 +70,14 @@ final class SchemaLease {
     return now != null && changes.knownBeforeMicros() > now.latest() - LEASE_MICROS;
   }
 
+  /** Whether this node may have saved a change before its start, and not have it again yet. */
+  private boolean mayHaveForgotten() {
+    Stamp now = clock.trusted();
+    long upMicros = host.loop().nowMicros() - startedAtMicros;
+    return changes.hasLostRecord()
+        && (now == null || changes.knownBeforeMicros() < now.latest() - upMicros);
+  }
+
   /** A hold or a stall ends every node's lease, and typing errors should still be called that. */
   private void askHolders() {
     if (asking || waiting.isEmpty()) {
@@ -83,6 +93,7 @@ final class SchemaLease {
         seen -> {
           boolean sure =
               leadsOwnLane.getAsBoolean()
+                  && !mayHaveForgotten()
                   && 2 * seen.size() > holders.length
                   && versions(seen).allMatch(theirs -> theirs <= host.layout().version());
           asking = false;

@@ -56,7 +56,7 @@ class PooledProposalsTest {
       logs[node].complete(Micros.BEGINNING, later.timeMicros() + 1);
     }
     assertThat(ALL)
-        .map(node -> world.machine(node).host().layout().history())
+        .map(node -> List.copyOf(world.machine(node).host().layout().history()))
         .containsOnly(List.of(lost, later));
   }
 

@@ -12,6 +12,8 @@ import io.tidemark.bench.workload.WorkloadFile;
 import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.binary.Confirmation;
 import io.tidemark.binary.ReceiptCodec;
+import io.tidemark.cluster.ChangeHistory;
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.event.Event;
@@ -118,8 +120,9 @@ final class Codecs {
         new ClusterDirectory(founded.founding(), changes, List.of("a:1", "b:2", "c:3", "d:4"));
     return wire(
         in ->
-            Optional.ofNullable(Confirmation.read(in).newer()).ifPresent(ClusterDirectory::layout),
-        (out, confirmation) -> confirmation.write(out),
+            Optional.ofNullable(Confirmation.read(in, new ChangeLists()).newer())
+                .ifPresent(ClusterDirectory::layout),
+        (out, confirmation) -> confirmation.writeFor(ChangeHistory.Prefix.NONE, out),
         List.of(new Confirmation(false, null), new Confirmation(true, changed)));
   }
 

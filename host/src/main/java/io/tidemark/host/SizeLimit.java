@@ -104,7 +104,9 @@ public enum SizeLimit {
   /** An answer ends once its alerts take this much of the heap. */
   ALERT_PAGE_BYTES(2 << 20),
   /** So little intake, in the whole cluster, is never the cause of congestion. */
-  MIN_INTAKE_BYTES_PER_SECOND(1 << 20);
+  MIN_INTAKE_BYTES_PER_SECOND(1 << 20),
+  /** A node's record of the accepted changes is cut into files of this size. */
+  CHANGES_PART_BYTES(1 << 20);
 
   private final int usual;
   private final int least;

@@ -33,8 +33,8 @@ public record StateFile<T>(
     String path, Format format, Decoder<T> decoder, BiConsumer<T, WireWriter> encoder) {
   private static final Logger LOG = LoggerFactory.getLogger(StateFile.class);
 
-  /** No more is read of a longer file, so its checksum shows it to be damaged. */
-  private static final int MAX_BYTES = 64 << 20;
+  /** No array has more, so no longer file was written here. Its checksum shows it to be damaged. */
+  private static final int MAX_BYTES = Integer.MAX_VALUE - 8;
 
   /** Reads a value of any version that the file's format allows. */
   public interface Decoder<T> {

@@ -67,6 +67,12 @@ public final class StateSaver<T> {
     }
   }
 
+  /** In place of a first {@link #save}: the file has that value, and is written anew if harmed. */
+  public void guard(T value) {
+    onDisk = file.encode(value);
+    latest = onDisk;
+  }
+
   /** Whether the last value that was given to {@link #save}, if any, is durable. */
   public boolean isSaved() {
     return status == Status.SAVED;

@@ -1,5 +1,7 @@
 package io.tidemark.binary;
 
+import io.tidemark.cluster.ChangeHistory;
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.ClusterCodec;
 import io.tidemark.cluster.CopyRate;
@@ -46,18 +48,37 @@ public record ClusterDirectory(Cluster founding, List<Proposal> history, List<St
   }
 
   public WireWriter write(WireWriter out) {
+    return write(out, new ChangeLists());
+  }
+
+  /** A request for the directory may end with the changes that its client has. */
+  public static ChangeHistory.Prefix knownTo(WireReader restOfRequest) {
+    return restOfRequest.remaining() == 0
+        ? ChangeHistory.Prefix.NONE
+        : ChangeHistory.Prefix.read(restOfRequest);
+  }
+
+  /** For a client that has those changes. If they are this cluster's, they are not written. */
+  public WireWriter writeFor(ChangeHistory.Prefix known, WireWriter out) {
+    return write(out, ChangeLists.after(ChangeHistory.of(history), known));
+  }
+
+  public WireWriter write(WireWriter out, ChangeLists lists) {
     Map<String, String> settings = founding.settings().toMap();
     // Clients of 0.3.0 and before take only a number there. Newer ones read its absence as auto.
     settings.remove("copy_mb_per_s", CopyRate.AUTO.text());
-    return ClusterCodec.write(out, founding, settings)
-        .list(history, (to, change) -> change.writeTo(to))
+    return lists
+        .write(ClusterCodec.write(out, founding, settings), history)
         .list(addresses, WireWriter::string);
   }
 
   public static ClusterDirectory read(WireReader in) {
+    return read(in, new ChangeLists());
+  }
+
+  public static ClusterDirectory read(WireReader in, ChangeLists lists) {
     var directory =
-        new ClusterDirectory(
-            ClusterCodec.read(in), in.list(Proposal::read), in.list(WireReader::string));
+        new ClusterDirectory(ClusterCodec.read(in), lists.read(in), in.list(WireReader::string));
     int joined =
         directory.history.stream()
             .mapToInt(

@@ -1,5 +1,7 @@
 package io.tidemark.binary;
 
+import io.tidemark.cluster.ChangeHistory;
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -12,12 +14,13 @@ import org.jspecify.annotations.Nullable;
  *     only if an accepted loss has taken the rest back
  */
 public record Confirmation(boolean isSure, @Nullable ClusterDirectory newer) {
-  public WireWriter write(WireWriter out) {
+  /** As {@link ClusterDirectory#writeFor}. */
+  public WireWriter writeFor(ChangeHistory.Prefix known, WireWriter out) {
     out.bool(isSure).bool(newer != null);
-    return newer == null ? out : newer.write(out);
+    return newer == null ? out : newer.writeFor(known, out);
   }
 
-  public static Confirmation read(WireReader in) {
-    return new Confirmation(in.bool(), in.bool() ? ClusterDirectory.read(in) : null);
+  public static Confirmation read(WireReader in, ChangeLists lists) {
+    return new Confirmation(in.bool(), in.bool() ? ClusterDirectory.read(in, lists) : null);
   }
 }

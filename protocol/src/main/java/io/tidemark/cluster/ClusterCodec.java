@@ -33,7 +33,8 @@ public final class ClusterCodec {
     return read(in, true);
   }
 
-  static Cluster read(WireReader in, boolean hasZones) {
+  /** Files of format 8 have no zones. */
+  public static Cluster read(WireReader in, boolean hasZones) {
     try {
       Regions regions =
           new Regions(in.list(WireReader::string), in.list(row -> row.list(WireReader::natural)));

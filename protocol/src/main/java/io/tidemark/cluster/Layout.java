@@ -4,9 +4,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,7 +33,7 @@ public final class Layout {
   public static final String CONFIGURED_ALREADY = "The cluster has these values already.";
 
   private final Cluster founding;
-  private final List<Proposal> history;
+  private final ChangeHistory history;
   private final LayoutTables tables;
   private final Schema schema;
   private final @Nullable Layout movingFrom;
@@ -55,12 +53,12 @@ public final class Layout {
 
   /** The layout of a new cluster. */
   public Layout(Cluster founding) {
-    this(founding, List.of(), LayoutTables.found(founding), Schema.EMPTY, null);
+    this(founding, ChangeHistory.EMPTY, LayoutTables.found(founding), Schema.EMPTY, null);
   }
 
   private Layout(
       Cluster founding,
-      List<Proposal> history,
+      ChangeHistory history,
       LayoutTables tables,
       Schema schema,
       @Nullable Layout movingFrom) {
@@ -85,7 +83,7 @@ public final class Layout {
   }
 
   /** Statements move nothing, so even thousands of them are quickly gone through at a start. */
-  private Layout(Layout before, List<Proposal> history, Schema schema) {
+  private Layout(Layout before, ChangeHistory history, Schema schema) {
     this.history = history;
     this.schema = schema;
     founding = before.founding;
@@ -126,26 +124,21 @@ public final class Layout {
 
   /** The same, for a rule that judges a change by what it leads to. */
   Layout with(Proposal proposal) {
-    List<Proposal> longer = new ArrayList<>(history);
-    longer.add(proposal);
+    ChangeHistory longer = history.followedBy(List.of(proposal));
     if (proposal.change() instanceof MemberChange.Settle) {
-      return new Layout(founding, List.copyOf(longer), tables, schema, null);
+      return new Layout(founding, longer, tables, schema, null);
     } else if (proposal.change() instanceof MemberChange.Define define) {
-      return new Layout(
-          this,
-          Collections.unmodifiableList(longer),
-          schema.after(define, proposal.timeMicros(), settings()));
+      return new Layout(this, longer, schema.after(define, proposal.timeMicros(), settings()));
     }
     LayoutTables next = Rebalancer.apply(tables, proposal);
     boolean beginsMove =
         proposal.change() instanceof MemberChange.Configure && !next.hasSameCopiesAs(tables);
-    return new Layout(founding, List.copyOf(longer), next, schema, beginsMove ? this : movingFrom);
+    return new Layout(founding, longer, next, schema, beginsMove ? this : movingFrom);
   }
 
   /** Whether another node's {@link #history} is the start of this one, or goes on from it. */
   public boolean fits(List<Proposal> other) {
-    int shared = Math.min(other.size(), history.size());
-    return other.subList(0, shared).equals(history.subList(0, shared));
+    return ChangeHistory.sharedSize(history, other) == Math.min(other.size(), history.size());
   }
 
   /**
@@ -170,17 +163,19 @@ public final class Layout {
   }
 
   public WireWriter writeTo(WireWriter out) {
-    return ClusterCodec.write(out, founding, founding.settings().toMap())
-        .list(history, (to, proposal) -> proposal.writeTo(to));
+    return writeTo(out, new ChangeLists());
+  }
+
+  public WireWriter writeTo(WireWriter out, ChangeLists lists) {
+    return lists.write(ClusterCodec.write(out, founding, founding.settings().toMap()), history);
   }
 
   public static Layout read(WireReader in) {
-    return read(in, true);
+    return read(in, new ChangeLists());
   }
 
-  /** Files of format 8 have no zones. */
-  public static Layout read(WireReader in, boolean hasZones) {
-    return new Layout(ClusterCodec.read(in, hasZones)).upTo(in.list(Proposal::read));
+  public static Layout read(WireReader in, ChangeLists lists) {
+    return new Layout(ClusterCodec.read(in)).upTo(lists.read(in));
   }
 
   /** The cluster as it was founded. */
@@ -205,7 +200,7 @@ public final class Layout {
   }
 
   /** The accepted changes, in order. */
-  public List<Proposal> history() {
+  public ChangeHistory history() {
     return history;
   }
 

@@ -22,7 +22,11 @@ public record Proposal(long timeMicros, long id, MemberChange change) {
   }
 
   public static Proposal read(WireReader in) {
-    long timeMicros = in.int64();
+    return read(in.int64(), in);
+  }
+
+  /** Reads what follows its time. */
+  static Proposal read(long timeMicros, WireReader in) {
     if (timeMicros <= Micros.BEGINNING || timeMicros >= Micros.NEVER) {
       throw new MalformedException("A proposal's time is out of range.");
     }

@@ -116,6 +116,10 @@ public record Schema(
     }
   }
 
+  public Schema {
+    ended = EndedViews.of(ended);
+  }
+
   /** One in which no view has ended. */
   public Schema(
       int version, List<Field> fields, List<SavedView> views, long lastViewId, long savedBytes) {
@@ -123,7 +127,19 @@ public record Schema(
   }
 
   public Optional<EndedView> ended(long id) {
-    return ended.stream().filter(one -> one.view().id() == id).findFirst();
+    return EndedViews.of(ended).withId(id);
+  }
+
+  /** The ended views of that name, in any case, oldest first. */
+  public List<EndedView> endedOf(String name) {
+    return EndedViews.of(ended).named(name);
+  }
+
+  /** The views of that name, oldest first. The last may be a present one. */
+  public Stream<SavedView> readable(String name) {
+    return Stream.concat(
+        endedOf(name).stream().map(EndedView::view),
+        views.stream().filter(view -> view.isNamed(name)));
   }
 
   /** The ended views and then the present ones, so those of one name are oldest first. */
@@ -134,8 +150,8 @@ public record Schema(
   /** The view whose raised keys that one takes over. One without windows only passes them on. */
   public Optional<EndedView> handingOverTo(SavedView view) {
     EndedView found = null;
-    for (EndedView one : ended) {
-      if (one.view().id() < view.id() && one.view().isNamed(view.name())) {
+    for (EndedView one : endedOf(view.name())) {
+      if (one.view().id() < view.id()) {
         found = one.ending() != Ending.HANDS_OVER ? null : one.hasWindows() ? one : found;
       }
     }
@@ -237,8 +253,8 @@ public record Schema(
         List.copyOf(next.views),
         next.lastId,
         savedBytes + sizeOf(change),
-        List.copyOf(next.ended),
-        List.copyOf(next.forgotten));
+        next.ended,
+        next.forgotten);
   }
 
   private static int sizeOf(MemberChange change) {

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class ViewSuccession {
   final List<Field> fields;
   final List<SavedView> views;
-  final List<EndedView> ended;
-  final List<EndedView> forgotten;
+  EndedViews ended;
+  List<EndedView> forgotten;
   long lastId;
 
   private final Schema before;
@@ -43,8 +43,8 @@ final class ViewSuccession {
     this.proposedMicros = proposedMicros;
     fields = Schema.joined(before.fields(), change.added());
     views = new ArrayList<>(before.views());
-    ended = new ArrayList<>(before.ended());
-    forgotten = new ArrayList<>(before.forgotten());
+    ended = EndedViews.of(before.ended());
+    forgotten = before.forgotten();
     lastId = before.lastViewId();
     // A hold keeps a proposal's time behind the clock, though by no more than a horizon.
     long madeMicros =
@@ -127,7 +127,7 @@ final class ViewSuccession {
   }
 
   private int lastVersionOf(String name) {
-    return Stream.concat(before.readable(), before.forgotten().stream().map(EndedView::view))
+    return Stream.concat(before.readable(name), before.forgotten().stream().map(EndedView::view))
         .filter(view -> view.isNamed(name))
         .mapToInt(view -> view.newest().version())
         .max()
@@ -144,16 +144,14 @@ final class ViewSuccession {
         shape(old).perEvent() != null
             ? Ending.RAISES_NONE
             : hasSameKey ? Ending.HANDS_OVER : Ending.CLEARS;
-    ended.add(new EndedView(old, Micros.NEVER, Micros.NEVER, ending));
-    ended.replaceAll(
-        one -> {
-          if (!one.view().isNamed(old.name()) || one.untilMicros() <= untilMicros) {
-            return one;
-          }
-          ViewShape view = shape(one.view());
-          long lastEnd = view.endFrom(untilMicros + 1) - view.stepMicros();
-          return new EndedView(one.view(), untilMicros, lastEnd, one.ending());
-        });
+    ended = ended.with(new EndedView(old, Micros.NEVER, Micros.NEVER, ending));
+    for (EndedView one : ended.named(old.name())) {
+      if (one.untilMicros() > untilMicros) {
+        ViewShape view = shape(one.view());
+        long lastEnd = view.endFrom(untilMicros + 1) - view.stepMicros();
+        ended = ended.with(new EndedView(one.view(), untilMicros, lastEnd, one.ending()));
+      }
+    }
   }
 
   /**
@@ -162,27 +160,35 @@ final class ViewSuccession {
    */
   private void cutShort(SavedView old, SavedView next) {
     long wholeEnd = shape(old).endFrom(edgeMicros);
-    ended.add(new EndedView(old, wholeEnd, wholeEnd, Ending.LEAVES_RAISED));
+    ended = ended.with(new EndedView(old, wholeEnd, wholeEnd, Ending.LEAVES_RAISED));
     long firstEnd = shape(next).endFrom(next.fromMicros() + 1);
     if (endedOf(old.name()).anyMatch(one -> one.lastEndMicros() > firstEnd)) {
-      ended.replaceAll(
-          one ->
-              one.view().isNamed(old.name()) && one.lastEndMicros() > edgeMicros
-                  ? new EndedView(one.view(), edgeMicros, edgeMicros, one.ending())
-                  : one);
+      for (EndedView one : ended.named(old.name())) {
+        if (one.lastEndMicros() > edgeMicros) {
+          ended = ended.with(new EndedView(one.view(), edgeMicros, edgeMicros, one.ending()));
+        }
+      }
     }
   }
 
   private void forget(SavedView old) {
-    ended.add(new EndedView(old, Micros.NEVER, Micros.NEVER, Ending.LEAVES_RAISED));
-    endedOf(old.name())
-        .map(one -> new EndedView(one.view(), proposedMicros, one.lastEndMicros(), one.ending()))
-        .forEach(forgotten::add);
-    ended.removeIf(one -> one.view().isNamed(old.name()));
+    var last = new EndedView(old, Micros.NEVER, Micros.NEVER, Ending.LEAVES_RAISED);
+    forgotten =
+        Schema.joined(
+            forgotten,
+            Stream.concat(endedOf(old.name()), Stream.of(last))
+                .map(
+                    one ->
+                        new EndedView(
+                            one.view(), proposedMicros, one.lastEndMicros(), one.ending()))
+                .toList());
+    if (!ended.named(old.name()).isEmpty()) {
+      ended = EndedViews.of(ended.stream().filter(one -> !one.view().isNamed(old.name())).toList());
+    }
   }
 
   private Stream<EndedView> endedOf(String name) {
-    return ended.stream().filter(one -> one.view().isNamed(name));
+    return ended.named(name).stream();
   }
 
   private static ViewShape shape(SavedView view) {

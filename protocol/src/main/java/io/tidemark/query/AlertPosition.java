@@ -65,7 +65,7 @@ public record AlertPosition(long endMicros, @Nullable ViewKey after, long view)
 
   /** The first view of that name, ended or not, that has alerts after this place. */
   public Optional<ViewOutline> nextView(Schema schema, String name) {
-    List<Schema.SavedView> all = schema.readable().filter(one -> one.isNamed(name)).toList();
+    List<Schema.SavedView> all = schema.readable(name).toList();
     for (int i = 0; i < all.size(); i++) {
       if (i + 1 == all.size() || !isPast(all.get(i), all.get(i + 1), schema)) {
         ViewOutline one = ViewOutline.of(schema, all.get(i));
@@ -98,8 +98,7 @@ public record AlertPosition(long endMicros, @Nullable ViewKey after, long view)
   public boolean isInForgottenView(Schema schema, String name) {
     long readableAfterMicros =
         schema
-            .readable()
-            .filter(one -> one.isNamed(name))
+            .readable(name)
             .mapToLong(Schema.SavedView::sinceMicros)
             .findFirst()
             .orElse(Micros.NEVER);

@@ -157,15 +157,14 @@ public final class AlertSubscription implements Cancellable {
   /** Returns why it can't, or null. */
   private @Nullable Answer goOnWithNextView() {
     Schema schema = reads.layout().schema();
-    boolean isKnown = schema.readable().anyMatch(one -> one.id() == view.id());
+    boolean isKnown = schema.readable(view.name()).anyMatch(one -> one.id() == view.id());
     boolean isSchemaBehind = isKnown && schema.ended(view.id()).isEmpty();
     // An accepted loss may have taken the view back, and left an earlier one.
     Optional<ViewOutline> next =
         !isKnown
             ? position.in(0).nextView(schema, view.name())
             : schema
-                .readable()
-                .filter(one -> one.isNamed(view.name()))
+                .readable(view.name())
                 .filter(one -> isSchemaBehind ? one.id() == view.id() : one.id() > view.id())
                 .findFirst()
                 .map(one -> ViewOutline.of(schema, one));

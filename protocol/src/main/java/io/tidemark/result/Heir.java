@@ -17,10 +17,7 @@ public record Heir(long view, long endMicros, boolean isClosing) {
       return Optional.empty();
     }
     List<Schema.SavedView> line =
-        schema
-            .readable()
-            .filter(one -> one.id() >= old.view().id() && one.isNamed(old.view().name()))
-            .toList();
+        schema.readable(old.view().name()).filter(one -> one.id() >= old.view().id()).toList();
     for (Schema.SavedView one : line) {
       Schema.EndedView ended = schema.ended(one.id()).orElse(null);
       if (ended == null || (one.id() != old.view().id() && ended.hasWindows())) {

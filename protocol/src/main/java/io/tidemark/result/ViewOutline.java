@@ -89,11 +89,7 @@ public record ViewOutline(
 
   /** Of the last view that has had this name, even if it has been dropped. */
   public static Optional<ViewOutline> newest(Schema schema, String name) {
-    return schema
-        .readable()
-        .filter(view -> view.isNamed(name))
-        .reduce((earlier, later) -> later)
-        .map(view -> of(schema, view));
+    return schema.readable(name).reduce((earlier, later) -> later).map(view -> of(schema, view));
   }
 
   /** Of the view of that name that has the window with that end, or else of the present one. */
@@ -102,8 +98,7 @@ public record ViewOutline(
     if (present.isEmpty() || endMicros > present.get().fromMicros) {
       return present;
     }
-    return schema.ended().stream()
-        .filter(old -> old.view().isNamed(name))
+    return schema.endedOf(name).stream()
         .filter(old -> old.view().fromMicros() < endMicros && endMicros <= old.lastEndMicros())
         .reduce((earlier, later) -> later)
         .map(old -> of(schema, old.view()))

@@ -6,13 +6,13 @@ package io.tidemark.wire;
  */
 public enum Format {
   /** The data folder as a whole. It rises in each release that adds or changes a stored format. */
-  FOLDER(Scope.STORED, 8, 10),
+  FOLDER(Scope.STORED, 8, 11),
   JOURNAL(Scope.STORED, 2, 2),
   /** The body of the journal's record of a lane's membership. */
   MEMBERSHIP_RECORD(Scope.STORED, 1, 2),
 
   // State files. Those that format 8 had began with its number.
-  LAYOUT_FILE(Scope.STORED, 8, 10),
+  LAYOUT_FILE(Scope.STORED, 8, 11),
   LANES_FILE(Scope.STORED, 8, 9),
   GONE_FILE(Scope.STORED, 8, 8),
   LOST_HISTORY_FILE(Scope.RETIRED, 8, 8),
@@ -28,17 +28,20 @@ public enum Format {
   /** It has no version in its bytes. Version 2 only adds to the end. */
   MARK_FILE(Scope.STORED, 1, 2),
   SEAL_FILE(Scope.STORED, 1, 1),
-  /** With the entries that are staged beside it. Version 2 adds changes of identity. */
-  LOSSES_FILE(Scope.STORED, 1, 2),
+  /**
+   * With the entries that are staged beside it. Version 2 adds changes of identity. Since version
+   * 3, here and in descriptions, a list of changes may refer to an earlier one.
+   */
+  LOSSES_FILE(Scope.STORED, 1, 3),
   /** The cold store's manifests, indexes and descriptions of its cluster. */
-  COLD_STORE(Scope.STORED, 1, 2),
+  COLD_STORE(Scope.STORED, 1, 3),
   /**
    * A manifest has this version in place of {@link #COLD_STORE}'s while it has superseded pieces.
    * Since version 2, several references may lead to one of those.
    */
-  SUPERSEDING_MANIFEST(Scope.COLD, 1, 3),
+  SUPERSEDING_MANIFEST(Scope.COLD, 1, 4),
   /** What follows a manifest in its object: the description that it was written under. */
-  DESCRIPTION_COPY(Scope.COLD, 1, 2),
+  DESCRIPTION_COPY(Scope.COLD, 1, 3),
 
   /**
    * The hash chain covers an entry's bytes, so a saved entry is never encoded again. Version 3 only
@@ -61,12 +64,15 @@ public enum Format {
   DIGEST(Scope.EVERYWHERE, 1, 1),
 
   /** Nodes talk only if they share it. Builds that do can replace each other node by node. */
-  PEER_MESSAGES(Scope.PEERS, 11, 11),
-  /** Views, gateways, booleans and receipts' identities need version 4. */
-  CLIENT_PROTOCOL(Scope.CLIENTS, 3, 4),
+  PEER_MESSAGES(Scope.PEERS, 12, 12),
+  /**
+   * Views, gateways, booleans and receipts' identities need version 4. With version 5, a client or
+   * gateway is not sent the changes that it has.
+   */
+  CLIENT_PROTOCOL(Scope.CLIENTS, 3, 5),
 
   /** The answers under {@code /v1/history}. It rises with each stored format that they contain. */
-  SERVED_HISTORY(Scope.CLIENTS, 1, 2),
+  SERVED_HISTORY(Scope.CLIENTS, 1, 3),
 
   CHECKPOINT(Scope.USERS, 1, 1),
   PAIR_CURSOR(Scope.USERS, 1, 1),

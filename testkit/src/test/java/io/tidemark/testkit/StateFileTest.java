@@ -19,6 +19,7 @@ import io.tidemark.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -47,6 +48,16 @@ class StateFileTest {
   void aMissingFileHasNoValueAndIsNotCreated() throws IOException {
     assertThat(FILE.read(disk)).isEmpty();
     assertThat(disk.paths()).isEmpty();
+  }
+
+  /** 0.4.0 wrote histories of statements that were longer than it read. */
+  @Test
+  @Tag("slow")
+  void whateverWasWrittenIsRead() throws IOException {
+    String value = "x".repeat(100 << 20);
+    FILE.write(disk, value);
+
+    assertThat(FILE.read(disk).filter(value::equals).isPresent()).isTrue();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.cli.importing;
 
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
@@ -102,7 +103,8 @@ final class SortedRecords {
   /** A name that follows from the records, the layout and those losses. Call it once. */
   UUID nameWith(LossRecords losses) {
     return UUID.nameUUIDFromBytes(
-        digest.digest(losses.writeTo(layout.writeTo(new WireWriter())).toBytes()));
+        digest.digest(
+            losses.writeTo(layout.writeTo(new WireWriter()), new ChangeLists()).toBytes()));
   }
 
   long count() {

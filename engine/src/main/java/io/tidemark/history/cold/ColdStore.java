@@ -51,8 +51,8 @@ import java.util.stream.IntStream;
 public final class ColdStore {
   private static final String ENDED = "ended";
 
-  /** No manifest or description is larger. */
-  private static final int MAX_DOCUMENT_BYTES = 64 << 20;
+  /** A manifest or a description is written from one array, so none is larger. */
+  private static final int MAX_DOCUMENT_BYTES = Integer.MAX_VALUE - 8;
 
   /** However small the cache is, it has the way down the index to one block. */
   private static final int MIN_CACHED = 8;

@@ -1,5 +1,6 @@
 package io.tidemark.recovery.identity;
 
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.history.Epoch;
@@ -28,7 +29,8 @@ import java.util.Optional;
 public record ClusterDescription(String clusterId, Layout layout, LossRecords losses)
     implements ColdStore.Description {
   public static ClusterDescription read(WireReader in) {
-    return new ClusterDescription(in.string(), Layout.read(in), LossRecords.read(in));
+    var lists = new ChangeLists();
+    return new ClusterDescription(in.string(), Layout.read(in, lists), LossRecords.read(in, lists));
   }
 
   /**
@@ -63,7 +65,8 @@ public record ClusterDescription(String clusterId, Layout layout, LossRecords lo
 
   @Override
   public WireWriter writeTo(WireWriter out) {
-    return losses.writeTo(layout.writeTo(out.string(clusterId)));
+    var lists = new ChangeLists();
+    return losses.writeTo(layout.writeTo(out.string(clusterId), lists), lists);
   }
 
   @Override

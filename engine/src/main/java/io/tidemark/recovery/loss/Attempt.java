@@ -1,5 +1,6 @@
 package io.tidemark.recovery.loss;
 
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Proposal;
@@ -450,7 +451,7 @@ final class Attempt {
     var notice = new RecordsNotice(records.with(record), record.changes().accepted());
     askAll(
         Calls.Kind.SAVE,
-        record::writeTo,
+        out -> record.writeTo(out, new ChangeLists()),
         () -> {
           end();
           inForce.accept(notice);

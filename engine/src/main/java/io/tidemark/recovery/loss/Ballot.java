@@ -1,5 +1,6 @@
 package io.tidemark.recovery.loss;
 
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Comparator;
@@ -16,15 +17,15 @@ record Ballot(int round, long id, int coordinator, Word word) {
 
   /** A record that a node has saved in some attempt. It may or may not be in force. */
   record Vote(Ballot ballot, LossRecord record) {
-    static Optional<Vote> read(WireReader in) {
+    static Optional<Vote> read(WireReader in, ChangeLists lists) {
       return in.bool()
-          ? Optional.of(new Vote(Ballot.read(in), LossRecord.read(in)))
+          ? Optional.of(new Vote(Ballot.read(in), LossRecord.read(in, lists)))
           : Optional.empty();
     }
 
-    static WireWriter write(WireWriter out, Optional<Vote> vote) {
+    static WireWriter write(WireWriter out, Optional<Vote> vote, ChangeLists lists) {
       out.bool(vote.isPresent());
-      vote.ifPresent(one -> one.record.writeTo(one.ballot.writeTo(out)));
+      vote.ifPresent(one -> one.record.writeTo(one.ballot.writeTo(out), lists));
       return out;
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.recovery.loss;
 
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.history.Boundary;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
@@ -260,7 +261,7 @@ public final class LossAgreement {
 
   /** Takes a message of {@link MessageTopic#LOSS_RECORDS}, from any epoch. */
   public void receiveRecords(int from, WireReader in) {
-    RecordsNotice notice = RecordsNotice.read(in);
+    RecordsNotice notice = RecordsNotice.read(in, new ChangeLists());
     Optional<Fork> left = outlivedFork(notice.records());
     outlived = left.or(() -> outlived);
     if ((left.isPresent() || !records().fits(notice.records()))

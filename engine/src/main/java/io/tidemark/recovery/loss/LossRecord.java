@@ -1,5 +1,6 @@
 package io.tidemark.recovery.loss;
 
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.history.Ranges;
 import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.membership.IncompleteWindows;
@@ -72,7 +73,7 @@ public record LossRecord(
         Optional.empty());
   }
 
-  static LossRecord read(WireReader in) {
+  static LossRecord read(WireReader in, ChangeLists lists) {
     long id = in.int64();
     long run = in.int64();
     Optional<Fork> fork = run == HAS_FORK ? Optional.of(Fork.read(in)) : Optional.empty();
@@ -85,7 +86,7 @@ public record LossRecord(
         IncompleteWindows.read(in),
         Micros.read(in),
         Micros.read(in),
-        KnownChanges.read(in),
+        KnownChanges.read(in, lists),
         Ranges.read(in),
         ColdWindows.read(in),
         fork);
@@ -103,7 +104,7 @@ public record LossRecord(
     return Long.valueOf(disk).equals(participants.get(node));
   }
 
-  WireWriter writeTo(WireWriter out) {
+  WireWriter writeTo(WireWriter out, ChangeLists lists) {
     out.int64(id);
     fork.ifPresent(one -> one.writeTo(out.int64(HAS_FORK)));
     out.int64(run)
@@ -111,6 +112,6 @@ public record LossRecord(
         .list(endings, (to, ending) -> ending.writeTo(to))
         .list(lost, (to, entries) -> entries.writeTo(to));
     incomplete.writeTo(out).int64(unknownFromMicros).int64(storedBeforeMicros);
-    return cold.writeTo(lostStatements.writeTo(changes.writeTo(out)));
+    return cold.writeTo(lostStatements.writeTo(changes.writeTo(out, lists)));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.recovery.loss;
 
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.Disk;
@@ -37,12 +38,12 @@ public record LossRecords(LossRecord inherited, List<LossRecord> agreed) {
     return new LossRecords(LossRecord.inherited(Stream.of(), Stream.of(), incomplete), List.of());
   }
 
-  public static LossRecords read(WireReader in) {
-    return new LossRecords(LossRecord.read(in), in.list(LossRecord::read));
+  public static LossRecords read(WireReader in, ChangeLists lists) {
+    return new LossRecords(LossRecord.read(in, lists), in.list(one -> LossRecord.read(one, lists)));
   }
 
-  public WireWriter writeTo(WireWriter out) {
-    return inherited.writeTo(out).list(agreed, (to, record) -> record.writeTo(to));
+  public WireWriter writeTo(WireWriter out, ChangeLists lists) {
+    return inherited.writeTo(out, lists).list(agreed, (to, record) -> record.writeTo(to, lists));
   }
 
   /** In order. A record's number is its place here, counted from 1. */
@@ -57,7 +58,7 @@ public record LossRecords(LossRecord inherited, List<LossRecord> agreed) {
    * backup and has given the same numbers to other losses.
    */
   public int epoch() {
-    byte[] bytes = writeTo(new WireWriter()).toBytes();
+    byte[] bytes = writeTo(new WireWriter(), new ChangeLists()).toBytes();
     return equals(NONE) ? 0 : Checksums.of(bytes, 0, bytes.length);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.recovery.loss;
 
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Disk;
 import io.tidemark.host.StateFile;
@@ -76,11 +77,12 @@ record LossState(LossRecords records, Stage stage, Optional<RecordsNotice> misse
   }
 
   private static LossState read(WireReader in) {
-    LossRecords records = LossRecords.read(in);
+    var lists = new ChangeLists();
+    LossRecords records = LossRecords.read(in, lists);
     Stage stage =
         switch (in.below(3)) {
           case 0 -> new Running();
-          case 1 -> new Frozen(in.int64(), Ballot.read(in), Ballot.Vote.read(in));
+          case 1 -> new Frozen(in.int64(), Ballot.read(in), Ballot.Vote.read(in, lists));
           default -> {
             NavigableMap<Integer, Long> kept = new TreeMap<>();
             for (int left = in.count(); left > 0; left--) {
@@ -90,13 +92,15 @@ record LossState(LossRecords records, Stage stage, Optional<RecordsNotice> misse
           }
         };
     return new LossState(
-        records, stage, in.bool() ? Optional.of(RecordsNotice.read(in)) : Optional.empty());
+        records, stage, in.bool() ? Optional.of(RecordsNotice.read(in, lists)) : Optional.empty());
   }
 
   private void writeTo(WireWriter out) {
-    records.writeTo(out);
+    var lists = new ChangeLists();
+    records.writeTo(out, lists);
     if (stage instanceof Frozen frozen) {
-      Ballot.Vote.write(frozen.ballot.writeTo(out.varint(1).int64(frozen.disk)), frozen.vote);
+      Ballot.Vote.write(
+          frozen.ballot.writeTo(out.varint(1).int64(frozen.disk)), frozen.vote, lists);
     } else if (stage instanceof Installing installing) {
       out.varint(2)
           .list(
@@ -108,6 +112,6 @@ record LossState(LossRecords records, Stage stage, Optional<RecordsNotice> misse
       out.varint(0);
     }
     out.bool(missed.isPresent());
-    missed.ifPresent(notice -> notice.writeTo(out));
+    missed.ifPresent(notice -> notice.writeTo(out, lists));
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.recovery.loss;
 
 import io.tidemark.batch.SavedBatch;
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.history.Boundary;
 import io.tidemark.host.Host;
@@ -122,7 +123,7 @@ final class Participant {
     } else if (kind == Calls.Kind.SEARCH_LOG) {
       searchLog(caller, promise.get(), in);
     } else {
-      save(caller, promise.get(), LossRecord.read(in));
+      save(caller, promise.get(), LossRecord.read(in, new ChangeLists()));
     }
   }
 

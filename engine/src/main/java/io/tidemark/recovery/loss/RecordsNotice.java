@@ -1,5 +1,6 @@
 package io.tidemark.recovery.loss;
 
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.wire.WireReader;
@@ -12,16 +13,16 @@ import java.util.List;
  * @param changes those to the members, as the sender has them under these records
  */
 public record RecordsNotice(LossRecords records, List<Proposal> changes) {
-  static RecordsNotice read(WireReader in) {
-    return new RecordsNotice(LossRecords.read(in), in.list(Proposal::read));
+  static RecordsNotice read(WireReader in, ChangeLists lists) {
+    return new RecordsNotice(LossRecords.read(in, lists), lists.read(in));
   }
 
   public WireWriter toMessage() {
-    return writeTo(MessageTopic.LOSS_RECORDS.message());
+    return writeTo(MessageTopic.LOSS_RECORDS.message(), new ChangeLists());
   }
 
-  WireWriter writeTo(WireWriter out) {
-    return records.writeTo(out).list(changes, (to, one) -> one.writeTo(to));
+  WireWriter writeTo(WireWriter out, ChangeLists lists) {
+    return lists.write(records.writeTo(out, lists), changes);
   }
 
   /** Whether the cluster still has all those changes. A loss may have taken the last ones. */

@@ -1,5 +1,6 @@
 package io.tidemark.recovery.loss;
 
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.history.Boundary;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.membership.KnownChanges;
@@ -39,25 +40,30 @@ record Report(
     long finalBeforeMicros) {
 
   static Report read(WireReader in) {
+    var lists = new ChangeLists();
     return new Report(
         in.int64(),
         in.int64(),
         in.int32(),
-        Ballot.Vote.read(in),
+        Ballot.Vote.read(in, lists),
         Holdings.read(in),
         in.list(ofLane -> ofLane.list(CommitPoint::read)),
         in.list(ofLane -> ofLane.list(Boundary::read)),
         PartitionTimes.read(in),
-        KnownChanges.read(in),
+        KnownChanges.read(in, lists),
         Micros.read(in),
         Micros.read(in));
   }
 
   WireWriter writeTo(WireWriter out) {
-    holdings.writeTo(Ballot.Vote.write(out.int64(token).int64(disk).int32(identity), vote));
+    var lists = new ChangeLists();
+    holdings.writeTo(Ballot.Vote.write(out.int64(token).int64(disk).int32(identity), vote, lists));
     out.list(seen, (to, ofLane) -> to.list(ofLane, (one, entry) -> entry.writeTo(one)));
     out.list(edges, (to, ofLane) -> to.list(ofLane, (one, edge) -> edge.writeTo(one)));
-    return changes.writeTo(owned.writeTo(out)).int64(storedBeforeMicros).int64(finalBeforeMicros);
+    return changes
+        .writeTo(owned.writeTo(out), lists)
+        .int64(storedBeforeMicros)
+        .int64(finalBeforeMicros);
   }
 
   List<Boundary> edgesOf(int lane) {

@@ -1,9 +1,11 @@
 package io.tidemark.server.binary;
 
 import io.netty.channel.ChannelHandler;
+import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.binary.Frame;
 import io.tidemark.binary.ReceiptCodec;
 import io.tidemark.binary.Welcome;
+import io.tidemark.cluster.ChangeHistory;
 import io.tidemark.event.EventBatch;
 import io.tidemark.event.Receipts;
 import io.tidemark.gateway.BatchReply;
@@ -85,7 +87,7 @@ record GatewaySessions(GatewayContext gateway, ClientChannel client) implements 
           submit(call, EventBatch.read(body, body.remaining()), finish);
           return;
         } else if (type == Frame.DESCRIBE) {
-          describe(call);
+          describe(call, ClusterDirectory.knownTo(body));
         } else if (type != Frame.CANCEL) {
           throw new MalformedException(
               "This is a gateway. Name a node in HELLO to make that call.");
@@ -126,12 +128,14 @@ record GatewaySessions(GatewayContext gateway, ClientChannel client) implements 
       }
     }
 
-    private void describe(long call) {
+    private void describe(long call, ChangeHistory.Prefix knownChanges) {
       gateway
           .directory()
           .map(whole -> caller.may(Permission.READ) ? whole : whole.withoutViews())
           .ifPresentOrElse(
-              known -> client.send(Frame.DIRECTORY, call, known.write(new WireWriter())),
+              known ->
+                  client.send(
+                      Frame.DIRECTORY, call, known.writeFor(knownChanges, new WireWriter())),
               () ->
                   client.sendError(
                       call, Frame.ErrorCode.OVERLOADED, "This gateway has reached no node yet."));

@@ -4,8 +4,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.binary.Frame;
+import io.tidemark.cluster.ChangeHistory;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.event.EventBatch;
 import io.tidemark.gateway.GatewayLink;
 import io.tidemark.gateway.ProducerGuard;
@@ -23,6 +25,8 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +59,12 @@ final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGua
   /** Null until the first message, since a gateway may call only for the news. */
   private @Nullable Listener listener;
 
-  private byte[] toldNews = {};
+  private @Nullable ClusterNews toldNews;
+
+  /** News with the whole history may be longer than {@link #MAX_UNSENT_BYTES} by itself. */
+  private int longestNewsBytes;
+
+  private boolean takesNewerChangesOnly;
   private boolean closed;
 
   /** The last that was admitted under {@link #toldNews}, which saves hashing it again. */
@@ -109,6 +118,7 @@ final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGua
       refuse("Another node is at this address.");
     } else {
       name = gateway;
+      takesNewerChangesOnly = version >= 5;
       ClientConnection.of(channel).exempt();
       Sockets.giveUpAfter(channel, GIVE_UP_MILLIS);
       port.add(this);
@@ -145,11 +155,21 @@ final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGua
             });
   }
 
-  void tell(byte[] news) {
-    if (!Arrays.equals(news, toldNews)) {
+  /**
+   * @param encoder encodes that news for a gateway which has the given changes
+   */
+  @SuppressWarnings("ReferenceEquality") // The port keeps one object for as long as its news last.
+  void tell(ClusterNews news, Function<List<Proposal>, byte[]> encoder) {
+    if (news != toldNews) {
+      byte[] body =
+          encoder.apply(
+              toldNews != null && takesNewerChangesOnly
+                  ? toldNews.directory().history()
+                  : ChangeHistory.EMPTY);
       toldNews = news;
       knownCredential = null;
-      write(channel, LinkFrame.NEWS, news);
+      longestNewsBytes = Math.max(longestNewsBytes, body.length);
+      write(channel, LinkFrame.NEWS, body);
     }
   }
 
@@ -174,7 +194,7 @@ final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGua
 
   @Override
   public void send(byte[] message) {
-    if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+    if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES + longestNewsBytes) {
       channel.close();
     } else if (!closed) {
       write(channel, LinkFrame.MESSAGE, message);

@@ -122,7 +122,7 @@ final class DialedLink extends LinkChannel implements GatewayLink {
     switch (type) {
       case MESSAGE -> arrive(() -> listener.receive(body, 0, body.length));
       case NEWS -> {
-        news = ClusterNews.decode(body);
+        news = ClusterNews.decode(body, news == null ? List.of() : news.directory().history());
         loop.execute(links::review);
       }
       case CONFIRMED -> {

@@ -7,12 +7,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Timing;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.security.Tls;
 import io.tidemark.server.security.Tokens;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,7 +28,6 @@ public final class GatewayPort {
   private final Supplier<Tokens> tokens;
   private final Set<AcceptedLink> links = new HashSet<>();
   private @Nullable ClusterNews news;
-  private byte[] encodedNews = {};
 
   /** It lasts for one run of the node's engine. */
   public GatewayPort(NodeContext node, Tls tls, Supplier<Tokens> tokens) {
@@ -77,11 +79,12 @@ public final class GatewayPort {
       return;
     }
     var now = new ClusterNews(node.host().self(), node.directory(), tokens.get());
-    if (!now.equals(news)) {
-      news = now;
-      encodedNews = now.encode();
-    }
-    links.forEach(link -> link.tell(encodedNews));
+    ClusterNews newest = news != null && now.equals(news) ? news : now;
+    news = newest;
+    // Nearly all links were told the same before, so they share one encoding.
+    Map<List<Proposal>, byte[]> encodings = new IdentityHashMap<>();
+    links.forEach(
+        link -> link.tell(newest, told -> encodings.computeIfAbsent(told, newest::encode)));
   }
 
   boolean hasTold(Layout layout) {

@@ -157,8 +157,7 @@ public final class SqlCalls {
   private static ArrayNode ungradedBefore(List<Schema.SavedView> restarted, Schema schema) {
     ArrayNode list = Json.object().arrayNode();
     for (Schema.SavedView view : restarted) {
-      List<Schema.EndedView> earlier =
-          schema.ended().stream().filter(old -> old.view().isNamed(view.name())).toList();
+      List<Schema.EndedView> earlier = schema.endedOf(view.name());
       long fromMicros =
           earlier.stream()
               .filter(Schema.EndedView::hasWindows)

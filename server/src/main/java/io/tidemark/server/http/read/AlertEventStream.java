@@ -192,8 +192,7 @@ final class AlertEventStream implements HttpReply.Chunks {
   private boolean isCutByDrop() {
     Schema schema = engine.layout().schema();
     return nextEndMicros() == Micros.NEVER
-        && schema.ended().stream()
-            .noneMatch(one -> one.view().isNamed(name) && one.closingMicros() >= toMicros - 1);
+        && schema.endedOf(name).stream().noneMatch(one -> one.closingMicros() >= toMicros - 1);
   }
 
   private long nextEndMicros() {

@@ -79,8 +79,8 @@ public final class RaisedCalls {
 
   private static ViewOutline viewOf(AlertPosition from, Schema schema, String name) {
     return schema
-        .readable()
-        .filter(one -> one.id() == from.view() && one.isNamed(name))
+        .readable(name)
+        .filter(one -> one.id() == from.view())
         .findFirst()
         .map(one -> ViewOutline.of(schema, one))
         .orElseThrow(RaisedCalls::badCursor);
@@ -104,7 +104,7 @@ public final class RaisedCalls {
    */
   private static Optional<AlertPosition> newest(Schema schema, String name, long frontier) {
     AlertPosition found = null;
-    for (Schema.SavedView saved : schema.readable().filter(one -> one.isNamed(name)).toList()) {
+    for (Schema.SavedView saved : schema.readable(name).toList()) {
       ViewOutline view = ViewOutline.of(schema, saved);
       Optional<Schema.EndedView> ended = schema.ended(saved.id());
       long end =
