@@ -133,6 +133,17 @@ class Cluster:
                 self.call("/v1/cold/upload", node, "POST")
                 time.sleep(2)
 
+    def in_store(self) -> list[str]:
+        """Names its history in the cold store, which may have that of a parent too."""
+        identity = ["--identity", self.facts["identity"]] if "identity" in self.facts else []
+        return ["--cold", f"file:{self.store}", *identity]
+
+    def make_checkpoint(self) -> None:
+        status = self.call("/v1/status")
+        if status.get("parent"):
+            self.facts["identity"] = status["identity"]
+        self.facts["checkpoint"] = self.run("checkpoint", *self.in_store()).stdout
+
     def destroy(self, name: str) -> None:
         os.kill(self.nodes()[name]["pid"], signal.SIGKILL)
         time.sleep(0.5)
@@ -234,10 +245,11 @@ def lose_two_disks(cluster: Cluster) -> None:
     cluster.run("fault", "cut", "london-0,frankfurt-0")
     time.sleep(0.5)
     cluster.send("london-0")
+    # Its lease ends within a horizon of the cut.
+    cluster.send("virginia-0")
     cluster.destroy("london-0")
     cluster.destroy("frankfurt-0")
     cluster.run("fault", "heal")
-    cluster.send("virginia-0")
     cluster.run("start", "london-0")
     cluster.accept_loss("london-0", "frankfurt-0")
     cluster.facts["lost"].append({"from": start, "until": now()})
@@ -277,7 +289,7 @@ def cold_store(cluster: Cluster) -> str | None:
     lose_two_disks(cluster)
     cluster.upload(now() + 3 * HORIZON_SECONDS * SECOND, but="frankfurt-0")
     time.sleep(30)
-    cluster.facts["checkpoint"] = cluster.run("checkpoint", "--cold", f"file:{cluster.store}").stdout
+    cluster.make_checkpoint()
     return None
 
 
@@ -381,7 +393,7 @@ def restored(cluster: Cluster) -> str | None:
     outlast_loss()
     cluster.send_to_all()
     cluster.upload(now() + 3 * HORIZON_SECONDS * SECOND)
-    cluster.facts["checkpoint"] = cluster.run("checkpoint", "--cold", f"file:{cluster.store}").stdout
+    cluster.make_checkpoint()
     return None
 
 
@@ -411,7 +423,7 @@ def json_lines(text: str) -> list[Any]:
 
 def audit(cluster: Cluster) -> Json:
     records, results = cluster.folder.with_suffix(".records"), cluster.folder.with_suffix(".results")
-    source = ["--cold", f"file:{cluster.store}"] if cluster.store.exists() else []
+    source = cluster.in_store() if cluster.store.exists() else []
     done = cluster.run("audit", *source, "--json", "--records", records, "--results", results, check=False)
     return {
         "audit": json.loads(done.stdout),
@@ -476,8 +488,8 @@ def record(checkout: Path, out: Path, story: Callable[[Cluster], str | None]) ->
                     archive.writestr(path.name, path.read_text().replace(str(again.folder), "."))
                 else:
                     archive.write(path, path.relative_to(again.folder))
-        lines = [first.facts | audit(again)]
         again.facts = first.facts
+        lines = [first.facts | audit(again)]
         try:
             again.recover("moved")
             again.run("up", "--detach")

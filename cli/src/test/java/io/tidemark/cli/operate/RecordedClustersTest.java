@@ -112,12 +112,18 @@ class RecordedClustersTest {
 
   @Tag("slow")
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0/cold-store", "0.3.0/restored"})
+  @ValueSource(strings = {"0.2.0/cold-store", "0.3.0/restored", "0.4.0/restored"})
   void aClusterIsRestoredFromTheColdStoreOfAnEarlierRelease(String name) throws Exception {
     var recorded = new RecordedCluster(name);
     recorded.unpack(exports);
     try {
-      var outcome = recover("cold-store", recorded.source(exports), "--dir", dir.resolve("new"));
+      List<Object> words =
+          new ArrayList<>(
+              List.of("cold-store", recorded.source(exports), "--dir", dir.resolve("new")));
+      if (recorded.facts().has("identity")) {
+        words.add("--identity=" + recorded.facts().get("identity").asText());
+      }
+      var outcome = recover(words.toArray());
       assertThat(outcome.exit()).as(outcome.err()).isZero();
 
       new RecordedAnswers(recorded).assertGivenBy(LocalCluster.open(dir.resolve("new")).address(0));
@@ -179,6 +185,9 @@ class RecordedClustersTest {
     List<String> words = new ArrayList<>(List.of("audit", "--json", source));
     words.add("--records=" + exports.resolve("records"));
     words.add("--results=" + exports.resolve("results"));
+    if (facts.has("identity") && source.startsWith("--cold")) {
+      words.add("--identity=" + facts.get("identity").asText());
+    }
     if (facts.has("checkpoint")) {
       Path file = exports.resolve("checkpoint");
       words.add("--checkpoint=" + Files.writeString(file, facts.get("checkpoint").asText()));
