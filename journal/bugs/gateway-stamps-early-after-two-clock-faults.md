@@ -19,3 +19,7 @@ But it kept the readings from before both faults, and narrowed the new one by th
 
 Dropping readings can only take stamps away, so that line can't make a wrong one. **Only read:** a fault is remembered only once a reading comes. If one clock and then the other lose the same time, within 3 ms, between two readings, stamps stop after the first fault and go on after the second, too early.
 That is the limit above, though the two losses need not come together.
+
+## The rest
+
+A gateway now drops its readings at the first stamp at which its two clocks disagree (`aFaultThatWasSeenBetweenTwoReadingsIsNotUndoneByOneOfTheOtherClock`). What remains is that both lose the same time between two stamps, which leaves nothing to see.

@@ -90,6 +90,10 @@ public final class BorrowedClock {
         || moment.at().afterMicros() - sampledAtMicros > LIFE_MICROS) {
       return null;
     }
+    if (!isCarriedTo(best, moment.at())) {
+      forget();
+      return null;
+    }
     long earliest = best.earliest(moment.at());
     long latest = best.latest(moment.at());
     long growthMicros = latest - earliest - (best.latest() - best.earliest());

@@ -53,6 +53,17 @@ class BorrowedClockTest {
   }
 
   @Test
+  void aFaultThatWasSeenBetweenTwoReadingsIsNotUndoneByOneOfTheOtherClock() {
+    read(() -> {});
+    wallBehindMicros += 12 * MILLI;
+    assertThat(clock.at(now())).isNull();
+
+    suspend(12 * MILLI);
+
+    assertThat(clock.at(now())).isNull();
+  }
+
+  @Test
   void anEarlierReadingNarrowsOneThatCameBackSlowly() {
     read(() -> {});
     read(() -> trueMicros += 50 * MILLI);

@@ -25,7 +25,7 @@ final class Machine {
       return SystemTime.within(file.clockBoundMicros());
     }
     var chrony = new ChronyClock();
-    PeriodicTask.start(threads.background(), 1_000, "Asking chronyd", chrony::poll);
+    PeriodicTask.start(threads.clock(), 1_000, "Asking chronyd", chrony::poll);
     return chrony;
   }
 

@@ -1,7 +1,6 @@
 package io.tidemark.server.runtime;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Finds out how fast a running chronyd may slew the clocks, the monotonic one included. No command
@@ -38,14 +36,14 @@ final class ChronySlewRate {
   }
 
   /** Why the monotonic clock can't be relied on while these daemons run, if it can't. */
-  static Optional<String> objection(List<ProcessHandle> daemons) {
+  static Optional<String> objection(List<ProcessHandle> daemons, CommandShell shell) {
     if (daemons.isEmpty()) {
       return Optional.of(
           "chronyd's process can't be seen from here, so its maxslewrate is unknown");
     }
     for (ProcessHandle daemon : daemons) {
       try {
-        double ppm = ppmOf(daemon);
+        double ppm = ppmOf(daemon, shell);
         if (!(ppm <= MAX_PPM)) {
           return Optional.of("chronyd may slew the clock by " + Math.round(ppm) + " ppm");
         }
@@ -56,7 +54,7 @@ final class ChronySlewRate {
     return Optional.empty();
   }
 
-  private static double ppmOf(ProcessHandle daemon) throws IOException {
+  private static double ppmOf(ProcessHandle daemon, CommandShell shell) throws IOException {
     List<String> words = commandLine(daemon);
     List<String> directives = new ArrayList<>();
     Optional<Path> file = USUAL_FILES.stream().filter(Files::exists).findFirst();
@@ -77,8 +75,9 @@ final class ChronySlewRate {
       return ppmIn(String.join(" ", directives), "(?:^| )");
     }
     Path config = file.orElseThrow(() -> new IOException("it has no configuration file"));
-    requireOlder(config, daemon.info().startInstant().orElse(Instant.MIN));
-    return ppmIn(printConfiguration(config), "(?m)^");
+    String printed = printConfiguration(config, shell);
+    ChronyFiles.requireUnchangedSince(daemon.info().startInstant().orElse(Instant.MIN), config);
+    return ppmIn(printed, "(?m)^");
   }
 
   /** The last directive counts. */
@@ -90,31 +89,15 @@ final class ChronySlewRate {
         .reduce(DEFAULT_PPM, (earlier, later) -> later);
   }
 
-  /** A file that was edited after the daemon read it says nothing about the daemon. */
-  private static void requireOlder(Path config, Instant started) throws IOException {
-    Path parts = config.resolveSibling("conf.d");
-    try (Stream<Path> more = Files.isDirectory(parts) ? Files.list(parts) : Stream.empty()) {
-      for (Path file : Stream.concat(Stream.of(config), more).toList()) {
-        // A process's start is known only to about a second.
-        if (Files.getLastModifiedTime(file).toInstant().minusSeconds(2).isAfter(started)) {
-          throw new IOException(file + " has changed since chronyd started");
-        }
-      }
-    }
-  }
-
-  private static String printConfiguration(Path config) throws IOException {
+  private static String printConfiguration(Path config, CommandShell shell) throws IOException {
     String program =
         Files.isExecutable(Path.of("/usr/sbin/chronyd")) ? "/usr/sbin/chronyd" : "chronyd";
     List<String> command = List.of(program, "-x", "-p", "-f", config.toString());
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    try (InputStream output = process.getInputStream()) {
-      String text = new String(output.readAllBytes(), StandardCharsets.UTF_8);
-      if (process.onExit().join().exitValue() != 0) {
-        throw new IOException("'chronyd -p' said '" + text.strip() + "'");
-      }
-      return text;
+    CommandShell.Outcome printed = shell.run(command);
+    if (printed.exitCode() != 0) {
+      throw new IOException("'chronyd -p' said '" + printed.output() + "'");
     }
+    return printed.output();
   }
 
   private static boolean isChronyd(String program) {

@@ -33,6 +33,8 @@ public final class SharedThreads implements AutoCloseable {
   private final ExecutorService blocking = Executors.newCachedThreadPool(named("worker"));
   private final ScheduledExecutorService background =
       Executors.newSingleThreadScheduledExecutor(named("background"));
+  private final ScheduledExecutorService clock =
+      Executors.newSingleThreadScheduledExecutor(named("clock"));
 
   public SharedThreads(int nodes) {
     int cores = Math.max(1, (int) cores());
@@ -91,7 +93,12 @@ public final class SharedThreads implements AutoCloseable {
     return blocking;
   }
 
-  /** For slow polls. */
+  /** For asking the time daemon, which may not answer for seconds. */
+  public ScheduledExecutorService clock() {
+    return clock;
+  }
+
+  /** For periodic tasks that wait for no other program. */
   public ScheduledExecutorService background() {
     return background;
   }
@@ -99,6 +106,7 @@ public final class SharedThreads implements AutoCloseable {
   @Override
   public void close() {
     background.shutdownNow();
+    clock.shutdownNow();
     for (EventExecutorGroup group : List.of(http, sockets, protocol, owners)) {
       group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }

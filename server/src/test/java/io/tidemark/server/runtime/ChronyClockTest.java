@@ -15,6 +15,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,19 +37,23 @@ class ChronyClockTest {
     String tracking =
         "A9FEA97B,169.254.169.123,4,1700000000.1,-0.000250000,0.0,0.0,1.5,0.0,0.02,0.004000000,0.001000000,16.1,";
 
-    assertThat(ChronyClock.boundMicros(tracking + "Normal")).isEqualTo(250 + 1_000 + 2_000);
-    assertThatThrownBy(() -> ChronyClock.boundMicros(tracking + "Not synchronised"))
+    assertThat(ChronyTracking.parse(tracking + "Normal").boundMicros())
+        .isEqualTo(250 + 1_000 + 2_000);
+    assertThatThrownBy(() -> ChronyTracking.parse(tracking + "Not synchronised"))
         .hasMessageContaining("not synchronised");
   }
 
   @Test
-  void aHardwareClockWithoutADelayIsNoticed() {
+  void aHardwareClockWithoutADelayIsNoticed() throws IOException {
     String tracking =
         "50484330,PHC0,%d,1700000000.1,0.0,0.0,0.0,1.5,0.0,0.02,%s,0.000003,1.0,Normal";
 
-    assertThat(ChronyClock.takesReferenceAsExact(tracking.formatted(1, "0.000000001"))).isTrue();
-    assertThat(ChronyClock.takesReferenceAsExact(tracking.formatted(1, "0.000100000"))).isFalse();
-    assertThat(ChronyClock.takesReferenceAsExact(tracking.formatted(3, "0.000000001"))).isFalse();
+    assertThat(ChronyTracking.parse(tracking.formatted(1, "0.000000001")).takesReferenceAsExact())
+        .isTrue();
+    assertThat(ChronyTracking.parse(tracking.formatted(1, "0.000100000")).takesReferenceAsExact())
+        .isFalse();
+    assertThat(ChronyTracking.parse(tracking.formatted(3, "0.000000001")).takesReferenceAsExact())
+        .isFalse();
   }
 
   @Test
@@ -92,6 +97,70 @@ class ChronyClockTest {
   }
 
   @Test
+  void aStepWidensTheIntervalThoughARealChronydHasNotNoticedIt() throws Exception {
+    assumeTrue(Files.isExecutable(CHRONYD), "chrony is not installed");
+    int ntpPort = freePort();
+    String commandPort = String.valueOf(freePort());
+    chronyd(
+        "source",
+        "local stratum 1",
+        "bindaddress 127.0.0.1",
+        "port " + ntpPort,
+        "allow 127.0.0.1",
+        "cmdport 0");
+    chronyd(
+        "follower",
+        "server 127.0.0.1 port " + ntpPort + " minpoll -1 maxpoll -1",
+        "port 0",
+        "cmdport " + commandPort);
+    var stepMicros = new AtomicLong();
+    var clock =
+        new ChronyClock(
+            List::of,
+            () -> SystemTime.micros() + stepMicros.get(),
+            "-h",
+            "127.0.0.1",
+            "-p",
+            commandPort);
+    for (int tries = 0; tries < 600 && clock.read() == null; tries++) {
+      Thread.sleep(100);
+      clock.poll();
+    }
+
+    stepMicros.set(-5 * Micros.SECOND);
+    for (int poll = 0; poll < 3; poll++) {
+      clock.poll();
+      long before = SystemTime.micros();
+      assertThat(clock.read().latest()).isGreaterThanOrEqualTo(before);
+    }
+  }
+
+  @Test
+  void anEditOfAnyFileThatTheConfigurationNamesIsNoticed() throws IOException {
+    Path parts = Files.createDirectory(folder.resolve("chrony.d"));
+    Path more = Files.createDirectory(folder.resolve("more"));
+    Path single = Files.writeString(folder.resolve("single"), "");
+    Path nested = Files.writeString(more.resolve("a.inc"), "Include " + single);
+    Path part = Files.writeString(parts.resolve("a.conf"), "  include " + more + "/*.inc");
+    Path config =
+        Files.writeString(
+            folder.resolve("chrony.conf"), "confdir " + folder.resolve("absent") + " " + parts);
+    Instant started = Instant.now().plusSeconds(600);
+    ChronyFiles.requireUnchangedSince(started, config);
+
+    for (Path edited : List.of(config, parts, part, more, nested, single, folder)) {
+      Files.setLastModifiedTime(edited, FileTime.from(started.plusSeconds(60)));
+      assertThatThrownBy(() -> ChronyFiles.requireUnchangedSince(started, config))
+          .hasMessageContaining(edited + " has changed");
+      Files.setLastModifiedTime(edited, FileTime.fromMillis(0));
+    }
+    assertThatThrownBy(
+            () -> ChronyFiles.requireUnchangedSince(Instant.now().minusSeconds(60), config))
+        .as("though each file's time of modification was set back")
+        .hasMessageContaining("has changed");
+  }
+
+  @Test
   void aDaemonThatIsItsOwnReferenceGivesNoBound() throws Exception {
     assumeTrue(Files.isExecutable(CHRONYD), "chrony is not installed");
     String port = String.valueOf(freePort());
@@ -113,12 +182,17 @@ class ChronyClockTest {
   @Test
   void narrowingWaitsForADaemonThatSlewsGently() throws Exception {
     assumeTrue(Files.isExecutable(CHRONYD), "chrony is not installed");
-    var clock = new ChronyClock(this::ourDaemons, "-h", "127.0.0.1", "-p", "" + freePort());
+    var clock =
+        new ChronyClock(
+            this::ourDaemons, SystemTime::micros, "-h", "127.0.0.1", "-p", "" + freePort());
     clock.poll();
     assertThat(clock.keepsDrift()).as("without a daemon").isFalse();
 
     chronyd("default", "port 0", "cmdport " + freePort());
-    assertThat(ChronySlewRate.objection(ourDaemons())).get().asString().contains("83333 ppm");
+    assertThat(ChronySlewRate.objection(ourDaemons(), new CommandShell()))
+        .get()
+        .asString()
+        .contains("83333 ppm");
     stop();
 
     Path part = Files.createDirectory(folder.resolve("conf.d")).resolve("slew.conf");
@@ -133,15 +207,23 @@ class ChronyClockTest {
                 "pidfile " + folder.resolve("file.pid"),
                 "confdir " + part.getParent()));
     start("file", List.of("-f", config.toString()));
-    var later = new ChronyClock(this::ourDaemons, "-h", "127.0.0.1", "-p", "" + freePort());
+    var later =
+        new ChronyClock(
+            this::ourDaemons, SystemTime::micros, "-h", "127.0.0.1", "-p", "" + freePort());
     later.poll();
     assertThat(later.keepsDrift()).isTrue();
 
     Files.setLastModifiedTime(part, FileTime.from(Instant.now().plusSeconds(60)));
-    assertThat(ChronySlewRate.objection(ourDaemons())).get().asString().contains("has changed");
+    assertThat(ChronySlewRate.objection(ourDaemons(), new CommandShell()))
+        .get()
+        .asString()
+        .contains("has changed");
     stop();
     chronyd("quick", "port 0", "cmdport " + freePort(), "maxslewrate 1000");
-    assertThat(ChronySlewRate.objection(ourDaemons())).get().asString().contains("1000 ppm");
+    assertThat(ChronySlewRate.objection(ourDaemons(), new CommandShell()))
+        .get()
+        .asString()
+        .contains("1000 ppm");
     later.poll();
     assertThat(later.keepsDrift()).as("after a restart with another rate").isFalse();
   }

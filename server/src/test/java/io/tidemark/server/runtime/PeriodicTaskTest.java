@@ -21,7 +21,8 @@ class PeriodicTaskTest {
                 throw new UncheckedIOException(new IOException("Too many open files"));
               }
               return List.of();
-            });
+            },
+            SystemTime::micros);
 
     try (var threads = new SharedThreads(1)) {
       PeriodicTask.start(threads.background(), 1, "Asking chronyd", clock::poll);
