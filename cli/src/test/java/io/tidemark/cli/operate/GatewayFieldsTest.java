@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
+import io.tidemark.server.runtime.ClusterFile;
 import io.tidemark.time.Micros;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -21,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A real gateway that outlives a column, which its cluster has lost. */
+/** A real gateway that outlives the columns or the settings of its cluster. */
 @Tag("slow")
 @Timeout(240)
 class GatewayFieldsTest {
@@ -62,6 +65,30 @@ class GatewayFieldsTest {
       until(() -> send(gateway, "after", "country").equals("saved"));
     } finally {
       threads.shutdownNow();
+    }
+  }
+
+  @Test
+  void aGatewayTakesTheSettingsOfAClusterThatIsFoundedAnew(@TempDir Path dir) throws Exception {
+    var spec = new LocalSpec(dir).nodes(1).gateways(1).settings(Map.of("window", "10s"));
+    try (LocalCluster local = LocalCluster.start(spec).awaitReady()) {
+      String gateway = local.gateways().address(0);
+      calls.save(gateway, "before", 1);
+      local.kill(0);
+      local.wipe(0);
+      Path file = dir.resolve(ClusterFile.NAME);
+      Files.writeString(
+          file, Files.readString(file).replaceAll("(?m)^window *=.*$", "window = \"100ms\""));
+      local.startNode(0);
+      until(() -> calls.call("GET", local.address(0) + "/healthz", "").statusCode() == 200);
+      succeed("found", "--dir", dir);
+      local.awaitReady();
+
+      for (int i = 0; i < 3; i++) {
+        String result = calls.save(gateway, "after-" + i, 1);
+        String lookUp = local.address(0) + "/v1/keys/m/events/after-" + i + "?wait=60s";
+        assertThat(result).contains("/" + calls.get(lookUp).get("window").asLong() + "/");
+      }
     }
   }
 

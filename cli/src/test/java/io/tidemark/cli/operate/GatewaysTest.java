@@ -3,6 +3,8 @@ package io.tidemark.cli.operate;
 import static io.tidemark.cli.operate.OperatorCalls.succeed;
 import static io.tidemark.cli.operate.OperatorCalls.tidemark;
 import static io.tidemark.cli.operate.OperatorCalls.until;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -122,6 +124,71 @@ class GatewaysTest {
           calls.call(call.split(" ", 2)[0], door + call.split(" ", 2)[1], "");
       assertThat(reply.statusCode()).as(call).isEqualTo(421);
       assertThat(reply.body()).contains("not-a-node");
+    }
+  }
+
+  @Test
+  void aNodeAndAGatewayReadTheSameBytesOfAnAddress() throws Exception {
+    String event =
+        "[{\"id\": \"c\", \"key\": \"Café\", \"kind\": \"authorization\", \"amount\": 1200, \"sent\": "
+            + now()
+            + "}]";
+    until(() -> calls.call("POST", door + "/v1/events", event).body().contains("saved"));
+    long window =
+        calls
+            .get(door + "/v1/keys/Caf%C3%A9/events/c?kind=authorization&wait=60s")
+            .get("window")
+            .asLong();
+    String target = "/v1/windows/" + window + "/keys/Café?wait=60s";
+
+    for (String address : List.of(local.address(0), door)) {
+      assertThat(rawGet(address, target.getBytes(UTF_8)))
+          .contains("200 OK", "\"Café\"", "\"sum\":1200");
+      assertThat(rawGet(address, target.getBytes(ISO_8859_1))).startsWith("HTTP/1.1 400");
+      assertThat(rawGet(address, "http://x?/v1/status".getBytes(UTF_8))).startsWith("HTTP/1.1 404");
+    }
+  }
+
+  private static String rawGet(String address, byte[] target) throws IOException {
+    URI server = URI.create(address);
+    try (Socket socket =
+        local.sslContext().getSocketFactory().createSocket(server.getHost(), server.getPort())) {
+      socket.getOutputStream().write("GET ".getBytes(UTF_8));
+      socket.getOutputStream().write(target);
+      String rest =
+          " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n";
+      socket.getOutputStream().write(rest.formatted(local.token()).getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  @Test
+  void aGatewayJudgesTokensItselfAndTakesAFreshReadToAnotherNode() throws Exception {
+    until(
+        () -> calls.get(door + "/v1/status").path("node").asText().equals(local.cluster().name(0)));
+    var stranger = new OperatorCalls(local.sslContext(), null);
+    String read = "{\"keys\": []}";
+    int usual = calls.call("POST", door + "/v1/views/read", read).statusCode();
+
+    local.pause(0);
+    try {
+      var refused = CompletableFuture.supplyAsync(() -> statusOf(stranger, "/v1/sql", ""));
+      assertThat(statusOf(calls, "/v1/views/read", read)).isEqualTo(usual).isNotEqualTo(503);
+      assertThat(refused.get()).isEqualTo(401);
+    } finally {
+      local.resume(0);
+    }
+    statusOf(calls, "/v1/sql", "a logged statement");
+    assertThat(Files.readString(gateways.log(0)))
+        .contains("Denied")
+        .containsPattern("at \\S*127.0.0.1\\S* calls \"POST /v1/sql a logged statement");
+  }
+
+  private static int statusOf(OperatorCalls caller, String path, String body) {
+    try {
+      return caller.call("POST", door + path, body).statusCode();
+    } catch (Exception e) {
+      throw new IllegalStateException(e);
     }
   }
 

@@ -1,7 +1,6 @@
 package io.tidemark.server.gateway;
 
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.HttpRequest;
 import io.tidemark.binary.Frame;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Schema;
@@ -11,6 +10,7 @@ import io.tidemark.event.Receipts;
 import io.tidemark.gateway.BatchReply;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.host.Counters;
+import io.tidemark.server.http.HttpApi;
 import io.tidemark.server.http.call.EventIntake;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.HttpReply;
@@ -22,20 +22,20 @@ import io.tidemark.server.http.connection.HttpRouter;
 import io.tidemark.server.http.ingest.IngestCalls;
 import io.tidemark.server.http.operate.AdminCalls;
 import io.tidemark.server.limits.ClientLimits;
-import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.ClockControls;
 import io.tidemark.server.runtime.Permission;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's HTTP calls. It answers a few itself, and passes the others on to a node. */
-public final class GatewayRoutes implements EventIntake, HttpRouter.Fallback {
+public final class GatewayRoutes implements EventIntake {
   /** Calls below these concern one node alone, and a gateway may pick any. */
   private static final Set<String> OF_ONE_NODE =
-      Set.of("history", "clock", "cold", "adopt", "faults");
+      Set.of("history", "clock", "cold", "adopt", "faults", "wholez");
 
   private final GatewayService gateway;
   private final HttpRelay relay;
@@ -56,7 +56,7 @@ public final class GatewayRoutes implements EventIntake, HttpRouter.Fallback {
   }
 
   public HttpRouter router(AccessControl guard) {
-    return new HttpRouter(
+    List<HttpRoute> own =
         List.of(
             HttpRoute.of("POST /v1/events", Permission.SEND, new IngestCalls(this)::events)
                 .withLargeBody(),
@@ -65,9 +65,13 @@ public final class GatewayRoutes implements EventIntake, HttpRouter.Fallback {
                 "GET /healthz",
                 call -> gateway.call(() -> HttpReply.json(Json.object().put("alive", true)))),
             HttpRoute.open("GET /readyz", call -> gateway.call(this::readiness)),
-            HttpRoute.of("POST /v1/faults/clock", Permission.ADMINISTER, this::breakClock)),
-        guard,
-        this);
+            HttpRoute.of("POST /v1/faults/clock", Permission.ADMINISTER, this::breakClock));
+    Stream<HttpRoute> others =
+        HttpApi.outline().stream()
+            .filter(
+                route -> own.stream().map(HttpRoute::pattern).noneMatch(route.pattern()::equals))
+            .map(this::passedOn);
+    return new HttpRouter(Stream.concat(own.stream(), others).toList(), guard);
   }
 
   private HttpReply readiness() {
@@ -85,19 +89,23 @@ public final class GatewayRoutes implements EventIntake, HttpRouter.Fallback {
     return AdminCalls.clock(call, clock);
   }
 
-  @Override
-  public HttpRoute routeFor(HttpRequest request, List<String> segments, Caller caller) {
-    String subject = segments.size() > 1 && segments.get(0).equals("v1") ? segments.get(1) : "";
+  /** The gateway judges the caller's token by the same route as its node then does. */
+  private HttpRoute passedOn(HttpRoute route) {
+    List<String> path = route.pattern();
+    String subject = path.get(0).equals("v1") ? path.get(1) : path.get(0);
     if (subject.equals("holds")) {
-      throw new Problem(421, "not-a-node", Gateway.HOLDS_REFUSED.detail());
-    } else if (OF_ONE_NODE.contains(subject) || segments.equals(List.of("wholez"))) {
-      throw new Problem(
-          421,
-          "not-a-node",
+      return refused(route, Gateway.HOLDS_REFUSED.detail());
+    } else if (OF_ONE_NODE.contains(subject)) {
+      return refused(
+          route,
           "This is a gateway, and that call concerns one node. Make it at the node's own address.");
     }
-    HttpRoute passed = HttpRoute.open("ANY /", call -> relay.pass(request, call));
-    return caller.may(Permission.ADMINISTER) ? passed.withLargeBody() : passed;
+    return route.servedBy(call -> relay.pass(call, route.isRead()));
+  }
+
+  private static HttpRoute refused(HttpRoute route, String why) {
+    return route.servedBy(
+        call -> CompletableFuture.failedFuture(new Problem(421, "not-a-node", why)));
   }
 
   @Override

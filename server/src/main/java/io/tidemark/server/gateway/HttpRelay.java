@@ -57,36 +57,34 @@ public final class HttpRelay {
   }
 
   /** Any thread may call it. */
-  public CompletableFuture<HttpReply> pass(HttpRequest head, HttpCall call) {
+  public CompletableFuture<HttpReply> pass(HttpCall call, boolean isRead) {
     call.lease().take(Resource.QUERIES, 1);
     return answering
         .get()
         .thenComposeAsync(
             nodes ->
                 tryEach(
-                    head,
-                    call,
-                    nodes.subList(0, Math.min(nodes.size(), isRead(head) ? MAX_TRIES : 1))),
+                    call, isRead, nodes.subList(0, Math.min(nodes.size(), isRead ? MAX_TRIES : 1))),
             thread);
   }
 
   private CompletableFuture<HttpReply> tryEach(
-      HttpRequest head, HttpCall call, List<NodeDialer.Target> nodes) {
+      HttpCall call, boolean isRead, List<NodeDialer.Target> nodes) {
     if (nodes.isEmpty() || call.isOver()) {
       throw Problem.refused(Refusal.UNAVAILABLE, "This gateway reaches no node. Ask another.");
     }
     NodeDialer.Target node = nodes.get(0);
     long beganNanos = System.nanoTime();
-    return connection(node, isRead(head))
-        .thenComposeAsync(exchange -> ask(exchange, node, head, call), thread)
+    return connection(node, isRead)
+        .thenComposeAsync(exchange -> ask(exchange, node, call), thread)
         .handleAsync(
             (reply, failure) -> {
               Throwable cause =
                   failure instanceof CompletionException ? failure.getCause() : failure;
-              if (cause instanceof LimitException) {
+              if (cause instanceof LimitException && isRead) {
                 throw Problem.of(cause);
               } else if (nodes.size() > 1 && (failure != null || sendsAway(reply, beganNanos))) {
-                return tryEach(head, call, nodes.subList(1, nodes.size()));
+                return tryEach(call, isRead, nodes.subList(1, nodes.size()));
               } else if (failure != null) {
                 throw Problem.refused(
                     Refusal.UNAVAILABLE,
@@ -94,7 +92,7 @@ public final class HttpRelay {
                         .formatted(
                             node.name(),
                             NodeDialer.describe(failure),
-                            isRead(head) ? "Ask again." : "The call may have been carried out."));
+                            isRead ? "Ask again." : "The call may have been carried out."));
               }
               return reply.now();
             },
@@ -137,11 +135,12 @@ public final class HttpRelay {
   }
 
   private CompletableFuture<HttpReply> ask(
-      NodeExchange exchange, NodeDialer.Target node, HttpRequest head, HttpCall call) {
+      NodeExchange exchange, NodeDialer.Target node, HttpCall call) {
+    HttpRequest head = call.head();
     FullHttpRequest request =
         new DefaultFullHttpRequest(
             head.protocolVersion(),
-            isRead(head) ? HttpMethod.GET : head.method(),
+            head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method(),
             head.uri(),
             Unpooled.wrappedBuffer(call.body().array(), 0, call.body().length()));
     PASSED_HEADERS.forEach(name -> request.headers().add(name, head.headers().getAll(name)));
@@ -183,9 +182,5 @@ public final class HttpRelay {
             });
     watching = false;
     watchSoon();
-  }
-
-  private static boolean isRead(HttpRequest head) {
-    return head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.HEAD);
   }
 }

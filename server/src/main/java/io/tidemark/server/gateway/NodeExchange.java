@@ -1,14 +1,17 @@
 package io.tidemark.server.gateway;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.tidemark.event.Refusal;
@@ -16,6 +19,7 @@ import io.tidemark.server.http.call.HttpReply;
 import io.tidemark.server.http.call.Problem;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -42,7 +46,7 @@ final class NodeExchange extends SimpleChannelInboundHandler<HttpObject> {
   NodeExchange(Channel channel, Consumer<NodeExchange> whenFree) {
     this.channel = channel;
     this.whenFree = () -> whenFree.accept(this);
-    channel.pipeline().addLast(new HttpClientCodec(), this);
+    channel.pipeline().addLast(new HttpResponseDecoder(), new VerbatimEncoder(), this);
   }
 
   Channel channel() {
@@ -93,6 +97,19 @@ final class NodeExchange extends SimpleChannelInboundHandler<HttpObject> {
       reading.fail(cause);
     }
     context.close();
+  }
+
+  /**
+   * A target was read as one character for each byte. Netty would write those as UTF-8, and so turn
+   * an unescaped key into another.
+   */
+  private static final class VerbatimEncoder extends HttpRequestEncoder {
+    @Override
+    protected void encodeInitialLine(ByteBuf out, HttpRequest request) {
+      out.writeCharSequence(
+          request.method() + " " + request.uri() + " " + request.protocolVersion() + "\r\n",
+          StandardCharsets.ISO_8859_1);
+    }
   }
 
   /** One reply, as it arrives. */

@@ -79,7 +79,7 @@ final class NodeLinks {
 
   /** Hears what the nodes have told. */
   interface Observer {
-    /** The first layout is known, or the one before has been taken back. */
+    /** The first layout is known, or the one before has been taken back, or had other settings. */
     void onFreshLayout();
 
     /** After any news, which may be of the layout or of the tokens. */
@@ -246,7 +246,11 @@ final class NodeLinks {
             .reduce((one, other) -> other.recency() > one.recency() ? other : one)
             .orElse(null);
     ClusterNews before = news;
-    boolean isBehind = best != null && before != null && best.recency() < before.recency();
+    boolean isBehind =
+        best != null
+            && before != null
+            && isOfSameFounding(best)
+            && best.recency() < before.recency();
     if (!isBehind) {
       confirmedAtMicros = loop.nowMicros();
     }
@@ -255,7 +259,11 @@ final class NodeLinks {
         || (isBehind && loop.nowMicros() < confirmedAtMicros + TAKEN_BACK_MICROS)) {
       return;
     }
-    boolean goesOn = before != null && !isBehind && layout.fits(best.directory().history());
+    boolean goesOn =
+        before != null
+            && !isBehind
+            && best.directory().founding().equals(layout.founding())
+            && layout.fits(best.directory().history());
     layout = goesOn ? layout.upTo(best.directory().history()) : best.directory().layout();
     for (int node = 0; node < best.directory().addresses().size(); node++) {
       noteAddress(best, node);
@@ -265,6 +273,12 @@ final class NodeLinks {
     if (!goesOn) {
       observer.onFreshLayout();
     }
+  }
+
+  /** A cluster may have been founded anew, in the place of the one that this gateway knew. */
+  private boolean isOfSameFounding(ClusterNews told) {
+    return ClusterDirectory.fingerprint(file.id(), told.directory().founding())
+        == ClusterDirectory.fingerprint(file.id(), layout.founding());
   }
 
   private void noteAddress(ClusterNews told, int node) {

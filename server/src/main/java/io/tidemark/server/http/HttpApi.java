@@ -39,6 +39,7 @@ import io.tidemark.server.http.read.TotalsCall;
 import io.tidemark.server.http.read.ViewCalls;
 import io.tidemark.server.runtime.ClientContext;
 import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.Permission;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
@@ -57,7 +58,7 @@ public final class HttpApi {
 
   /** Makes a connection speak HTTP. */
   public static void install(ChannelPipeline pipeline, NodeContext node) {
-    install(pipeline, node, guard -> new HttpRouter(routes(node), guard, null));
+    install(pipeline, node, guard -> new HttpRouter(routes(node), guard));
   }
 
   /** The same with other routes. {@code router} is called once for each listening socket. */
@@ -94,96 +95,154 @@ public final class HttpApi {
     }
   }
 
+  /** A node's routes with nothing that serves them, for a gateway that passes their calls on. */
+  public static List<HttpRoute> outline() {
+    return calls().stream().map(Call::route).toList();
+  }
+
   private static List<HttpRoute> routes(NodeContext node) {
-    EngineGateway engine = new EngineGateway(node);
-    TimeToFinal timeToFinal = new TimeToFinal(engine);
-    IngestCalls ingest = new IngestCalls(engine);
-    HoldCalls holds = new HoldCalls(engine);
-    FileCalls files = new FileCalls(engine);
-    ReadCalls read = new ReadCalls(engine);
-    StatusCalls status = new StatusCalls(node, engine, timeToFinal);
-    FreshCalls fresh = new FreshCalls(engine);
-    ViewCalls views = new ViewCalls(engine, fresh);
-    AdminCalls admin = new AdminCalls(node);
-    HistoryCalls history = new HistoryCalls(node, engine);
-    MemberCalls members = new MemberCalls(node, engine);
-    SqlCalls sql = new SqlCalls(engine);
+    var endpoints = new Endpoints(node);
+    return calls().stream()
+        .map(call -> call.route.servedBy(call.endpoint.apply(endpoints)))
+        .toList();
+  }
+
+  /** What serves one node's calls. */
+  private static final class Endpoints {
+    final NodeContext node;
+    final EngineGateway engine;
+    final TimeToFinal timeToFinal;
+    final IngestCalls ingest;
+    final HoldCalls holds;
+    final FileCalls files;
+    final ReadCalls read;
+    final StatusCalls status;
+    final FreshCalls fresh;
+    final ViewCalls views;
+    final AdminCalls admin;
+    final HistoryCalls history;
+    final MemberCalls members;
+    final SqlCalls sql;
+
+    Endpoints(NodeContext node) {
+      this.node = node;
+      engine = new EngineGateway(node);
+      timeToFinal = new TimeToFinal(engine);
+      ingest = new IngestCalls(engine);
+      holds = new HoldCalls(engine);
+      files = new FileCalls(engine);
+      read = new ReadCalls(engine);
+      status = new StatusCalls(node, engine, timeToFinal);
+      fresh = new FreshCalls(engine);
+      views = new ViewCalls(engine, fresh);
+      admin = new AdminCalls(node);
+      history = new HistoryCalls(node, engine);
+      members = new MemberCalls(node, engine);
+      sql = new SqlCalls(engine);
+    }
+  }
+
+  private record Call(HttpRoute route, Function<Endpoints, HttpRoute.Endpoint> endpoint) {
+    static Call of(
+        String line, Permission right, Function<Endpoints, HttpRoute.Endpoint> endpoint) {
+      return new Call(HttpRoute.of(line, right, HttpRoute.UNSERVED), endpoint);
+    }
+
+    static Call open(String line, Function<Endpoints, HttpRoute.Endpoint> endpoint) {
+      return new Call(HttpRoute.open(line, HttpRoute.UNSERVED), endpoint);
+    }
+
+    Call withLargeBody() {
+      return new Call(route.withLargeBody(), endpoint);
+    }
+  }
+
+  private static List<Call> calls() {
     return List.of(
-        HttpRoute.of("POST /v1/events", SEND, ingest::events).withLargeBody(),
-        HttpRoute.of("GET /v1/files/{sha256}", SEND, files::read),
-        HttpRoute.of("POST /v1/files/{sha256}", SEND, files::add),
-        HttpRoute.of("PUT /v1/holds/{name}", HOLD, holds::placeHold),
-        HttpRoute.of("DELETE /v1/holds/{name}", HOLD, holds::liftHold),
-        HttpRoute.of("GET /v1/windows/{window}?wait&local", READ, read::window),
-        HttpRoute.of("GET /v1/windows/{window}/keys/{key}?wait&local", READ, read::result),
-        HttpRoute.of(
+        Call.of("POST /v1/events", SEND, on -> on.ingest::events).withLargeBody(),
+        Call.of("GET /v1/files/{sha256}", SEND, on -> on.files::read),
+        Call.of("POST /v1/files/{sha256}", SEND, on -> on.files::add),
+        Call.of("PUT /v1/holds/{name}", HOLD, on -> on.holds::placeHold),
+        Call.of("DELETE /v1/holds/{name}", HOLD, on -> on.holds::liftHold),
+        Call.of("GET /v1/windows/{window}?wait&local", READ, on -> on.read::window),
+        Call.of("GET /v1/windows/{window}/keys/{key}?wait&local", READ, on -> on.read::result),
+        Call.of(
             "GET /v1/windows/{window}/keys/{key}/pairs?wait&local&limit&grade&cursor&authorization&unpaired&events",
             READ,
-            read::pairs),
-        HttpRoute.of(
+            on -> on.read::pairs),
+        Call.of(
             "GET /v1/windows/{window}/keys/{key}/pairs/sha256?wait",
             READ,
-            call -> PairsHash.answer(engine, call)),
-        HttpRoute.of(
+            on -> call -> PairsHash.answer(on.engine, call)),
+        Call.of(
             "GET /v1/windows/{window}/keys/{key}/events?wait&local&limit&cursor",
             READ,
-            read::events),
-        HttpRoute.of("GET /v1/keys/{key}/events/{id}?wait&local&kind&sent", READ, read::event),
-        HttpRoute.of(
-            "GET /v1/totals?key&last&allow_stale", READ, call -> TotalsCall.answer(engine, call)),
-        HttpRoute.of("GET /v1/busiest?limit", READ, read::busiest),
-        HttpRoute.of(
+            on -> on.read::events),
+        Call.of("GET /v1/keys/{key}/events/{id}?wait&local&kind&sent", READ, on -> on.read::event),
+        Call.of(
+            "GET /v1/totals?key&last&allow_stale",
+            READ,
+            on -> call -> TotalsCall.answer(on.engine, call)),
+        Call.of("GET /v1/busiest?limit", READ, on -> on.read::busiest),
+        Call.of(
             "GET /v1/results?from&to&key&provisional",
             READ,
-            call -> ResultEventStream.open(engine, call)),
-        HttpRoute.of(
-            "GET /v1/views/{view}/keys/{value1}?window_end&wait&local&fresh", READ, views::result),
-        HttpRoute.of(
+            on -> call -> ResultEventStream.open(on.engine, call)),
+        Call.of(
+            "GET /v1/views/{view}/keys/{value1}?window_end&wait&local&fresh",
+            READ,
+            on -> on.views::result),
+        Call.of(
             "GET /v1/views/{view}/keys/{value1}/{value2}?window_end&wait&local&fresh",
             READ,
-            views::result),
-        HttpRoute.of(
+            on -> on.views::result),
+        Call.of(
             "GET /v1/views/{view}/keys/{value1}/{value2}/{value3}?window_end&wait&local&fresh",
             READ,
-            views::result),
-        HttpRoute.of(
+            on -> on.views::result),
+        Call.of(
             "GET /v1/views/{view}/keys/{value1}/{value2}/{value3}/{value4}?window_end&wait&local&fresh",
             READ,
-            views::result),
-        HttpRoute.of("POST /v1/views/read", READ, fresh::several),
-        HttpRoute.of("GET /v1/views/{view}/alerts?from&to", READ, views::alerts),
-        HttpRoute.of(
-            "GET /v1/views/{view}/raised?cursor&limit&wait", READ, new RaisedCalls(engine)::list),
-        HttpRoute.of("GET /v1/history", READ, history::summary),
-        HttpRoute.of("GET /v1/history/{series}", READ, history::extent),
-        HttpRoute.of("GET /v1/history/{series}/boundary?reach&frontier", READ, history::boundary),
-        HttpRoute.of("GET /v1/history/{series}/blocks?position&skip&limit", READ, history::blocks),
-        HttpRoute.of("GET /v1/status", READ, status::status),
-        HttpRoute.of("GET /v1/cluster", READ, status::cluster),
-        HttpRoute.of("GET /v1/gateways?local", READ, new GatewayCalls(node, engine)::list),
-        HttpRoute.of("GET /metrics", READ, new Metrics(node, engine, timeToFinal)::scrape),
-        HttpRoute.open("GET /healthz", status::health),
-        HttpRoute.open("GET /readyz", status::readiness),
-        HttpRoute.open("GET /wholez", status::wholeness),
-        HttpRoute.of("POST /v1/found", ADMINISTER, call -> FoundCall.answer(engine, call)),
-        HttpRoute.of("GET /v1/members?reached", READ, members::list),
-        HttpRoute.of("POST /v1/members/add", ADMINISTER, members::add),
-        HttpRoute.of("POST /v1/members/remove", ADMINISTER, members::remove),
-        HttpRoute.of("POST /v1/members/gone", ADMINISTER, members::declareGone),
-        HttpRoute.of("POST /v1/configure", ADMINISTER, members::configure),
-        HttpRoute.of("POST /v1/sql", ADMINISTER, sql::run).withLargeBody(),
-        HttpRoute.of("GET /v1/fields", READ, sql::fields),
-        HttpRoute.of("GET /v1/views", READ, sql::views),
-        HttpRoute.of("PUT /v1/nodes/{name}/address", ADMINISTER, admin::move),
-        HttpRoute.of("POST /v1/nodes/{name}/faults/{fault}", ADMINISTER, admin::passOn),
-        HttpRoute.of("POST /v1/clock/accept", ADMINISTER, status::acceptClockJump),
-        HttpRoute.of("POST /v1/cold/upload", ADMINISTER, status::upload),
-        HttpRoute.of("POST /v1/adopt", ADMINISTER, status::adopt),
-        HttpRoute.of("POST /v1/faults/clock", ADMINISTER, admin::clock),
-        HttpRoute.of("POST /v1/faults/cut", ADMINISTER, admin::cut),
-        HttpRoute.of("POST /v1/faults/slow", ADMINISTER, admin::slow),
-        HttpRoute.open("GET /", call -> WebFiles.get("index.html")),
-        HttpRoute.open("GET /openapi.yaml", call -> WebFiles.get("openapi.yaml")),
-        HttpRoute.open("GET /page/{file}", call -> WebFiles.get(call.name("file"))));
+            on -> on.views::result),
+        Call.of("POST /v1/views/read", READ, on -> on.fresh::several),
+        Call.of("GET /v1/views/{view}/alerts?from&to", READ, on -> on.views::alerts),
+        Call.of(
+            "GET /v1/views/{view}/raised?cursor&limit&wait",
+            READ,
+            on -> new RaisedCalls(on.engine)::list),
+        Call.of("GET /v1/history", READ, on -> on.history::summary),
+        Call.of("GET /v1/history/{series}", READ, on -> on.history::extent),
+        Call.of(
+            "GET /v1/history/{series}/boundary?reach&frontier", READ, on -> on.history::boundary),
+        Call.of(
+            "GET /v1/history/{series}/blocks?position&skip&limit", READ, on -> on.history::blocks),
+        Call.of("GET /v1/status", READ, on -> on.status::status),
+        Call.of("GET /v1/cluster", READ, on -> on.status::cluster),
+        Call.of("GET /v1/gateways?local", READ, on -> new GatewayCalls(on.node, on.engine)::list),
+        Call.of(
+            "GET /metrics", READ, on -> new Metrics(on.node, on.engine, on.timeToFinal)::scrape),
+        Call.open("GET /healthz", on -> on.status::health),
+        Call.open("GET /readyz", on -> on.status::readiness),
+        Call.open("GET /wholez", on -> on.status::wholeness),
+        Call.of("POST /v1/found", ADMINISTER, on -> call -> FoundCall.answer(on.engine, call)),
+        Call.of("GET /v1/members?reached", READ, on -> on.members::list),
+        Call.of("POST /v1/members/add", ADMINISTER, on -> on.members::add),
+        Call.of("POST /v1/members/remove", ADMINISTER, on -> on.members::remove),
+        Call.of("POST /v1/members/gone", ADMINISTER, on -> on.members::declareGone),
+        Call.of("POST /v1/configure", ADMINISTER, on -> on.members::configure),
+        Call.of("POST /v1/sql", ADMINISTER, on -> on.sql::run).withLargeBody(),
+        Call.of("GET /v1/fields", READ, on -> on.sql::fields),
+        Call.of("GET /v1/views", READ, on -> on.sql::views),
+        Call.of("PUT /v1/nodes/{name}/address", ADMINISTER, on -> on.admin::move),
+        Call.of("POST /v1/nodes/{name}/faults/{fault}", ADMINISTER, on -> on.admin::passOn),
+        Call.of("POST /v1/clock/accept", ADMINISTER, on -> on.status::acceptClockJump),
+        Call.of("POST /v1/cold/upload", ADMINISTER, on -> on.status::upload),
+        Call.of("POST /v1/adopt", ADMINISTER, on -> on.status::adopt),
+        Call.of("POST /v1/faults/clock", ADMINISTER, on -> on.admin::clock),
+        Call.of("POST /v1/faults/cut", ADMINISTER, on -> on.admin::cut),
+        Call.of("POST /v1/faults/slow", ADMINISTER, on -> on.admin::slow),
+        Call.open("GET /", on -> call -> WebFiles.get("index.html")),
+        Call.open("GET /openapi.yaml", on -> call -> WebFiles.get("openapi.yaml")),
+        Call.open("GET /page/{file}", on -> call -> WebFiles.get(call.name("file"))));
   }
 }

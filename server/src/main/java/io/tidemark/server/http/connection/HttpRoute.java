@@ -30,6 +30,10 @@ public record HttpRoute(
     Endpoint endpoint) {
   private static final int SMALL_BODY_BYTES = 64 << 10;
 
+  /** For a route that is yet to be {@linkplain #servedBy given its endpoint}. */
+  public static final Endpoint UNSERVED =
+      call -> CompletableFuture.failedFuture(Problem.notFound("Nothing serves this path."));
+
   /** Starts on the connection's thread, which it must not keep busy. */
   public interface Endpoint {
     CompletableFuture<HttpReply> serve(HttpCall call);
@@ -55,6 +59,17 @@ public record HttpRoute(
         permission,
         SMALL_BODY_BYTES,
         endpoint);
+  }
+
+  /**
+   * Whether a call changes nothing, whatever its method, and so may be repeated or refused late.
+   */
+  public boolean isRead() {
+    return method.equals("GET") || permission.equals(Optional.of(Permission.READ));
+  }
+
+  public HttpRoute servedBy(Endpoint other) {
+    return new HttpRoute(method, pattern, parameters, permission, maxBodyBytes, other);
   }
 
   public HttpRoute withLargeBody() {

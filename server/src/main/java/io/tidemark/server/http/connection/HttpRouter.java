@@ -11,37 +11,24 @@ import io.tidemark.server.http.call.RequestBody;
 import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.limits.Lease;
 import io.tidemark.server.runtime.Caller;
-import io.tidemark.server.runtime.Permission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides from a request's head alone who serves it, so that an anonymous client's body is never
  * kept.
  */
 public final class HttpRouter {
-  /** {@code onlyReads} if the right to read is enough for it, whatever its method. */
+  /** {@code onlyReads} as {@link HttpRoute#isRead}. */
   record Admitted(HttpRoute.Endpoint endpoint, HttpCall call, boolean onlyReads) {}
-
-  /** Serves the requests for which there is no route, and judges their tokens. */
-  public interface Fallback {
-    /**
-     * It may throw a {@link Problem}. Only the route's endpoint and its limit on the body count.
-     */
-    HttpRoute routeFor(HttpRequest request, List<String> segments, Caller caller);
-  }
 
   private final List<HttpRoute> routes;
   private final AccessControl guard;
-  private final @Nullable Fallback fallback;
 
-  public HttpRouter(List<HttpRoute> routes, AccessControl guard, @Nullable Fallback fallback) {
-    this.fallback = fallback;
+  public HttpRouter(List<HttpRoute> routes, AccessControl guard) {
     this.routes = routes;
     this.guard = guard;
   }
@@ -60,8 +47,8 @@ public final class HttpRouter {
               new RequestBody(route.maxBodyBytes(), HttpUtil.getContentLength(request, 0L), lease);
           return new Admitted(
               guard.logged(route, request.uri(), client),
-              new HttpCall(caller, named, target.query(), request.headers(), body, lease, thread),
-              route.permission().equals(Optional.of(Permission.READ)));
+              new HttpCall(caller, named, target.query(), request, body, lease, thread),
+              route.isRead());
         };
     List<String> allowed = new ArrayList<>();
     for (HttpRoute route : routes) {
@@ -77,10 +64,7 @@ public final class HttpRouter {
         allowed.add(route.method());
       }
     }
-    if (allowed.isEmpty() && fallback != null) {
-      refuseEncodedBody(request);
-      return admit.apply(fallback.routeFor(request, target.segments(), caller), Map.of());
-    } else if (allowed.isEmpty()) {
+    if (allowed.isEmpty()) {
       throw Problem.notFound("There is no such path. /openapi.yaml lists them all.");
     }
     throw new Problem(

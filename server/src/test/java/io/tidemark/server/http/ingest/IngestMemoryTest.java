@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.core.JsonParser;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.Json;
 import io.tidemark.server.http.call.JsonExecutor;
@@ -70,6 +72,12 @@ class IngestMemoryTest {
     var body = new RequestBody(RequestBody.MAX_BYTES, bytes, lease);
     body.append(Unpooled.wrappedBuffer(new byte[bytes]));
     return new HttpCall(
-        Caller.ANYONE, Map.of(), Map.of(), EmptyHttpHeaders.INSTANCE, body, lease, Runnable::run);
+        Caller.ANYONE,
+        Map.of(),
+        Map.of(),
+        new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"),
+        body,
+        lease,
+        Runnable::run);
   }
 }

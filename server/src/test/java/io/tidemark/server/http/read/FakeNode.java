@@ -4,7 +4,9 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
@@ -50,7 +52,13 @@ class FakeNode implements Loop {
     Lease lease = ClientConnection.of(channel).newLease();
     RequestBody body = new RequestBody(0, 0, lease);
     return new HttpCall(
-        Caller.ANYONE, Map.of(), query, EmptyHttpHeaders.INSTANCE, body, lease, Runnable::run);
+        Caller.ANYONE,
+        Map.of(),
+        query,
+        new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"),
+        body,
+        lease,
+        Runnable::run);
   }
 
   <T> T await(CompletableFuture<T> future) {
