@@ -12,7 +12,7 @@ from ._stream import Stream
 from ._transport import Address, Addresses, Request
 from ._values import Alert, Event, KeyTotals, Receipt, Result, ViewResult
 
-ViewKey = str | int | Sequence[str | int]
+ViewKey = str | int | bool | Sequence[str | int | bool]
 
 
 class Client:
@@ -83,12 +83,12 @@ class Client:
 
     def view(self, view: str, key: ViewKey, *, window_end: int | None = None, wait: float = 0) -> ViewResult:
         """One key of a view, by default in the newest final window. `key` has a value for each column of GROUP BY."""
-        result: ViewResult = self._get(_path("views", view, "keys", *_listed(key)), wait, window_end=window_end)
+        result: ViewResult = self._get(_path("views", view, "keys", *_view_key(key)), wait, window_end=window_end)
         return result
 
     def fresh(self, keys: Iterable[tuple[str, ViewKey]], event: Event | None = None) -> list[ViewResult]:
         """Each (view, key) as it stands now. `event` counts once in them, whether or not it has been sent."""
-        body = {"keys": [{"view": view, "key": _listed(key)} for view, key in keys], "event": event}
+        body = {"keys": [{"view": view, "key": _view_key(key)} for view, key in keys], "event": event}
         headers = {"Content-Type": "application/json"}
         results: list[ViewResult] = self._call(Request("POST", "/v1/views/read", headers, json.dumps(body).encode()))
         return results
@@ -155,12 +155,25 @@ class Client:
 
 
 def _listed(values: str | int | Iterable[str | int]) -> list[str | int]:
-    return [values] if isinstance(values, str | int) else list(values)
+    return [_plain(value) for value in ([values] if isinstance(values, str | int | bytes) else values)]
+
+
+def _plain(value: object) -> str | int:
+    """Any other value would be spelled as a key that nobody has, and so read as zeros."""
+    if isinstance(value, bool) or not isinstance(value, str | int):
+        raise TypeError(f"Give a str or an int, not {value!r}.")
+    return value
+
+
+def _view_key(key: ViewKey) -> list[str | int]:
+    """A view has a boolean as the text `true` or `false`."""
+    values = [key] if isinstance(key, str | int | bytes) else key
+    return [json.dumps(value) if isinstance(value, bool) else _plain(value) for value in values]
 
 
 def _path(*segments: str | int) -> str:
     # Dots too, or a proxy would resolve the keys "." and "..".
-    return "/v1/" + "/".join(quote(str(segment), safe="").replace(".", "%2E") for segment in segments)
+    return "/v1/" + "/".join(quote(str(_plain(segment)), safe="").replace(".", "%2E") for segment in segments)
 
 
 def _query(parameters: Mapping[str, object]) -> str:
