@@ -4,10 +4,12 @@ import io.tidemark.result.AlertGrade;
 import io.tidemark.views.expr.Operator;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view's HAVING, or the condition on each of its events. It has no NOT, so a more favourable
- * bound can never make it false.
+ * bound can never make it false. It may be a thousand levels deep, so what walks it uses loops, and
+ * no streams.
  */
 public sealed interface AlertRule {
   /** The numbers that a rule is about. */
@@ -101,6 +103,34 @@ public sealed interface AlertRule {
         others.add(part.renumbered(numbers));
       }
       return new Junction(all, List.copyOf(others));
+    }
+
+    /** A record's own takes several frames of the stack for each level. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      if (this == other) {
+        return true;
+      }
+      if (!(other instanceof Junction junction)
+          || junction.all != all
+          || junction.parts.size() != parts.size()) {
+        return false;
+      }
+      for (int i = 0; i < parts.size(); i++) {
+        if (!parts.get(i).equals(junction.parts.get(i))) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    @Override
+    public int hashCode() {
+      int hash = Boolean.hashCode(all);
+      for (AlertRule part : parts) {
+        hash = 31 * hash + part.hashCode();
+      }
+      return hash;
     }
   }
 

@@ -73,8 +73,11 @@ public final class AlertScreen {
 
   private static AlertRule onlyThresholds(AlertRule rule) {
     if (rule instanceof AlertRule.Junction junction) {
-      return new AlertRule.Junction(
-          junction.all(), junction.parts().stream().map(AlertScreen::onlyThresholds).toList());
+      List<AlertRule> parts = new ArrayList<>();
+      for (AlertRule part : junction.parts()) {
+        parts.add(onlyThresholds(part));
+      }
+      return new AlertRule.Junction(junction.all(), parts);
     }
     return rule instanceof AlertRule.Threshold ? rule : AlertRule.always();
   }

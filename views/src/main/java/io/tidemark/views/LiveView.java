@@ -5,6 +5,7 @@ import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewResult;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view of a running cluster.
@@ -14,11 +15,20 @@ import java.util.List;
  * @param revisions oldest first. They differ only in HAVING, and in the aggregates that only it has
  */
 public record LiveView(long id, long sinceMicros, List<Revision> revisions) {
-  /** It grades the windows that end after {@code fromMicros}. */
-  public record Revision(int version, long fromMicros, View view) {}
+  /**
+   * It grades the windows that end after {@code fromMicros}.
+   *
+   * @param defect as in {@link ReadPlan}. With one, it gives no alert
+   */
+  public record Revision(int version, long fromMicros, View view, @Nullable String defect) {}
 
   public View newest() {
     return revisions.get(revisions.size() - 1).view();
+  }
+
+  /** Why its newest revision can't be computed, or null. */
+  public @Nullable String defect() {
+    return revisions.get(revisions.size() - 1).defect();
   }
 
   public String name() {

@@ -179,10 +179,20 @@ public final class Partial {
   }
 
   public void write(WireWriter out) {
-    for (int term = 0; term < count; term++) {
-      writeTerm(term, out);
+    writeFrom(0, Integer.MAX_VALUE, out);
+  }
+
+  /**
+   * Writes its {@link #pieces} from that one on as one partial, until {@code out} has so many
+   * bytes. Returns the first that is left.
+   */
+  public int writeFrom(int piece, int fullBytes, WireWriter out) {
+    int term = piece;
+    while (term < count && (term == piece || out.size() < fullBytes)) {
+      writeTerm(term++, out);
     }
     writeEnd(hasFiled, out);
+    return term;
   }
 
   /** Merges a partial that {@link #write} or {@link #writePiece} wrote into this one. */

@@ -93,7 +93,7 @@ final class EventQueryBinder {
     }
     items.forEach(this::select);
     List<AlertRule> rule = new ArrayList<>();
-    if (filter != null && hasSubquery(where)) {
+    if (filter != null && where.hasSubquery()) {
       if (frame.rangeMicros() > 0) {
         throw new SqlFault(
             filter,
@@ -182,7 +182,7 @@ final class EventQueryBinder {
       Typed operand = item.needsFrame() ? value : frame.aggregates.own(item.at(), value);
       selected.add(
           formulas.selected(item.name(), value.type(), formulas.formula(operand.expression())));
-    } else if (item.needsFrame() || hasSubquery(value)) {
+    } else if (item.needsFrame() || value.hasSubquery()) {
       throw new SqlFault(
           item.at(), "A value that has bounds is a number. Write CASE WHEN ... THEN 1 ELSE 0 END.");
     } else if (!value.fitsAField()) {
@@ -199,10 +199,6 @@ final class EventQueryBinder {
           item.at(),
           "A view of single events may have %d values.".formatted(ViewCatalog.EVENT_TIME));
     }
-  }
-
-  private static boolean hasSubquery(Typed value) {
-    return !value.expression().subqueries(new HashSet<>()).isEmpty();
   }
 
   /** Without a frame, each event is judged in its own partition. */

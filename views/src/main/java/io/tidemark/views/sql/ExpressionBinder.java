@@ -80,7 +80,7 @@ final class ExpressionBinder {
   /** A key or an aggregate's operand, which one event must decide. */
   Typed value(SqlNode node) {
     Typed value = bind(node);
-    if (!value.expression().subqueries(new HashSet<>()).isEmpty()) {
+    if (value.hasSubquery()) {
       throw new SqlFault(node, SqlForms.EXISTS);
     }
     return value;

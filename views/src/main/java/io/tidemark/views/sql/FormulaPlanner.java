@@ -13,7 +13,10 @@ import io.tidemark.views.expr.Expression.Literal;
 import io.tidemark.views.expr.Operator;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,12 @@ final class FormulaPlanner {
 
   /** The aggregates of the formula that is being made. */
   private final List<Integer> inputs = new ArrayList<>();
+
+  /** Each level of a formula asks again about those below it. */
+  private final IdentityHashMap<Expression, @Nullable Linear> linears = new IdentityHashMap<>();
+
+  /** By the numbers of the calls. */
+  private final Map<Integer, Linear> ofCalls = new HashMap<>();
 
   FormulaPlanner(List<AggregateCall> calls, boolean emptySumIsZero) {
     this.calls = calls;
@@ -71,11 +80,18 @@ final class FormulaPlanner {
 
   /** Null if it has no such form. */
   @Nullable Linear linear(Expression expression) {
+    if (!linears.containsKey(expression)) {
+      linears.put(expression, findLinear(expression));
+    }
+    return linears.get(expression);
+  }
+
+  private @Nullable Linear findLinear(Expression expression) {
     if (expression instanceof Literal literal) {
       Object value = literal.value();
       return value != null && Exact.isNumber(value) ? Linear.of(value) : null;
     } else if (expression instanceof Expression.Column column) {
-      return linear(calls.get(column.index()));
+      return ofCalls.computeIfAbsent(column.index(), number -> linear(calls.get(number)));
     }
     var call = (Expression.Call) expression;
     if (call.operands().size() != 2) {
@@ -133,8 +149,8 @@ final class FormulaPlanner {
     if (Exact.signum(linear.constant()) != 0) {
       total = call(Operator.ADD, total, new Literal(linear.constant()));
     }
-    for (Expression needed : linear.needed()) {
-      total = call(Operator.CASE, isAbove(count(needed), 0), total, Literal.NULL);
+    for (Addend needed : linear.needed()) {
+      total = call(Operator.CASE, isAbove(count(needed.presence()), 0), total, Literal.NULL);
     }
     return total;
   }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -32,6 +31,14 @@ final class FrameScope implements ExpressionBinder.Scope {
 
   /** The values of an inner SELECT that depend on the frame. */
   private final Map<String, Typed> named = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  private final NodeSearch frameParts =
+      new NodeSearch(
+          part ->
+              part.getKind() == SqlKind.OVER
+                  || (part instanceof SqlIdentifier name && valueOf(name) != null));
+  private final NodeSearch eventParts =
+      new NodeSearch(part -> part instanceof SqlIdentifier || part.getKind() == SqlKind.EXISTS);
 
   /** Those of the WINDOW clause. Null once the inner query has been bound. */
   private @Nullable List<SqlNode> declared = List.of();
@@ -67,28 +74,7 @@ final class FrameScope implements ExpressionBinder.Scope {
   }
 
   boolean needsFrame(SqlNode node) {
-    return has(
-        node,
-        part ->
-            part.getKind() == SqlKind.OVER
-                || (part instanceof SqlIdentifier name && valueOf(name) != null));
-  }
-
-  /** It does not look into subqueries. */
-  private static boolean has(@Nullable SqlNode node, Predicate<SqlNode> wanted) {
-    if (node == null || wanted.test(node)) {
-      return node != null;
-    } else if (node.getKind() != SqlKind.EXISTS) {
-      for (SqlNode part :
-          node instanceof SqlCall call
-              ? call.getOperandList()
-              : node instanceof SqlNodeList list ? list : List.<SqlNode>of()) {
-        if (has(part, wanted)) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return frameParts.findsIn(node);
   }
 
   private @Nullable Typed valueOf(SqlIdentifier given) {
@@ -99,8 +85,7 @@ final class FrameScope implements ExpressionBinder.Scope {
   /** Constants stay, so that a comparison with one can be a threshold. */
   @Override
   public @Nullable Typed whole(SqlNode node) {
-    if (needsFrame(node)
-        || !has(node, part -> part instanceof SqlIdentifier || part.getKind() == SqlKind.EXISTS)) {
+    if (needsFrame(node) || !eventParts.findsIn(node)) {
       return null;
     }
     Typed value = rows.bind(node);

@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The methods give null where the result has no such form.
  *
- * @param needed it is NULL unless each of these holds for some event
+ * @param needed it is NULL unless each of these counts some event
  * @param divisor the condition of that count. It is among the needed, and among the multiples
  */
 record Linear(
     Map<Addend, Object> multiples,
     Object constant,
-    Set<Expression> needed,
+    Set<Addend> needed,
     @Nullable Expression divisor) {
 
   /** The multiples add up to {@code factor} times the sum of {@code weight}. */
@@ -46,7 +46,7 @@ record Linear(
     return new Linear(
         Map.of(call.addend(), Exact.divide(1L, call.scale())),
         0L,
-        isZeroIfEmpty ? Set.of() : Set.of(call.presence()),
+        isZeroIfEmpty ? Set.of() : Set.of(Addend.one(call.presence())),
         null);
   }
 
@@ -83,13 +83,15 @@ record Linear(
     if (divisor != null || !other.equals(count(counted))) {
       return null;
     }
-    return merged(new Linear(Map.of(Addend.one(counted), 0L), 0L, Set.of(counted), null), counted);
+    return merged(
+        new Linear(Map.of(Addend.one(counted), 0L), 0L, Set.of(Addend.one(counted)), null),
+        counted);
   }
 
   private Linear merged(Linear other, @Nullable Expression newDivisor) {
     Map<Addend, Object> all = new LinkedHashMap<>(multiples);
     other.multiples.forEach((addend, multiple) -> all.merge(addend, multiple, Exact::add));
-    Set<Expression> allNeeded = new LinkedHashSet<>(needed);
+    Set<Addend> allNeeded = new LinkedHashSet<>(needed);
     allNeeded.addAll(other.needed);
     return new Linear(all, Exact.add(constant, other.constant), allNeeded, newDivisor);
   }

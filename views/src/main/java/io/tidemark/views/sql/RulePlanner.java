@@ -67,7 +67,7 @@ final class RulePlanner {
       parts.add(some(both(weight.filter(), passes), true));
     }
     if (difference.presences().size() > 1) {
-      difference.needed().forEach(needed -> parts.add(some(needed, true)));
+      difference.needed().forEach(needed -> parts.add(some(needed.presence(), true)));
     }
     return parts.size() == 1 ? parts.get(0) : new AlertRule.Junction(true, List.copyOf(parts));
   }

@@ -6,6 +6,7 @@ import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Field;
 import io.tidemark.time.Micros;
+import io.tidemark.views.ReadPlan;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
 import io.tidemark.views.ViewCodec;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.apache.calcite.sql.parser.impl.Token;
 
 /** Compiles a script for a cluster into one change, so that all of it takes effect, or none. */
 public final class SqlChange {
@@ -32,15 +34,32 @@ public final class SqlChange {
    */
   public static Optional<MemberChange.Define> compile(
       String text, Schema schema, Settings settings, long clockMicros) {
+    return compile(text, schema, settings, clockMicros, () -> {});
+  }
+
+  /** The same, and it runs {@code afterEachView}, which may throw to end a long script. */
+  public static Optional<MemberChange.Define> compile(
+      String text, Schema schema, Settings settings, long clockMicros, Runnable afterEachView) {
     List<View> old =
-        schema.views().stream().map(one -> ViewCodec.decode(one.newest().view())).toList();
+        schema.views().stream().map(one -> ReadPlan.of(one.newest().view()).view()).toList();
     Set<String> everDropped = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     ViewCatalog after =
         SqlScript.apply(
             text,
             new ViewCatalog(schema.fields(), old),
             new ViewLimits(settings, MAX_SIZE_MICROS),
-            everDropped::add);
+            new SqlScript.Listener() {
+              @Override
+              public void created(View view, Token statement) {
+                PlanCheck.require(view, statement);
+                afterEachView.run();
+              }
+
+              @Override
+              public void dropped(String name) {
+                everDropped.add(name);
+              }
+            });
     List<Field> added = after.fields().subList(schema.fields().size(), after.fields().size());
     List<String> dropped = new ArrayList<>();
     List<String> recounted = new ArrayList<>();

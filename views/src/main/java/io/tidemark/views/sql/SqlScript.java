@@ -6,7 +6,6 @@ import io.tidemark.event.Field;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewCatalog;
 import java.util.List;
-import java.util.function.Consumer;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.parser.impl.Token;
@@ -19,13 +18,20 @@ public final class SqlScript {
   private static final List<String> TIME_COLUMNS =
       List.of("sent", "earliest", "latest", "event_time", "window_start", "window_end");
 
+  /** Is told of each change as its statement is read. It may throw, and so end the script. */
+  interface Listener {
+    default void created(View view, Token statement) {}
+
+    default void dropped(String name) {}
+  }
+
   private final SqlTokens in;
   private final ViewLimits limits;
-  private final Consumer<String> dropped;
+  private final Listener listener;
   private ViewCatalog catalog;
 
-  private SqlScript(String text, ViewCatalog catalog, ViewLimits limits, Consumer<String> dropped) {
-    this.dropped = dropped;
+  private SqlScript(String text, ViewCatalog catalog, ViewLimits limits, Listener listener) {
+    this.listener = listener;
     in = new SqlTokens(text);
     this.catalog = catalog;
     this.limits = limits;
@@ -37,16 +43,14 @@ public final class SqlScript {
    * @throws SqlFault at the first that is wrong
    */
   public static ViewCatalog apply(String text, ViewCatalog before, ViewLimits limits) {
-    return apply(text, before, limits, name -> {});
+    return apply(text, before, limits, new Listener() {});
   }
 
-  /** The same, and tells of each view that is dropped on the way. */
-  static ViewCatalog apply(
-      String text, ViewCatalog before, ViewLimits limits, Consumer<String> dropped) {
+  static ViewCatalog apply(String text, ViewCatalog before, ViewLimits limits, Listener listener) {
     if (text.length() > MAX_LENGTH) {
       throw new SqlFault(1, 1, "Statements may have " + MAX_LENGTH + " characters in all.");
     }
-    return new SqlScript(text.replaceFirst("^\\uFEFF", ""), before, limits, dropped).run();
+    return new SqlScript(text.replaceFirst("^\\uFEFF", ""), before, limits, listener).run();
   }
 
   private ViewCatalog run() {
@@ -124,6 +128,7 @@ public final class SqlScript {
             ? new EventQueryBinder(catalog.columns(), limits).bind(name, sql, (SqlSelect) query)
             : new QueryBinder(catalog.columns(), limits, isOlderView(name, query))
                 .bind(name, sql, query);
+    listener.created(view, first);
     catalog = catalog.with(view);
   }
 
@@ -148,6 +153,6 @@ public final class SqlScript {
       throw new SqlFault(at, "There is no view '" + name + "'. " + SqlForms.DROP);
     }
     catalog = catalog.withoutView(name);
-    dropped.accept(name);
+    listener.dropped(name);
   }
 }

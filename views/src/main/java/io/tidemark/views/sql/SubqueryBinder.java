@@ -162,6 +162,9 @@ final class SubqueryBinder implements ExpressionBinder.Scope {
         throw new SqlFault(node, SqlForms.CORRELATION);
       } else if (!value.fitsAField()) {
         throw new SqlFault(operand, SqlForms.LONG_STRING);
+      } else if (value.hasSubquery()) {
+        throw new SqlFault(
+            operand, "This comes of EXISTS, so a subquery can't compare a signal with it.");
       }
       bySide[named.iterator().next().ordinal()] = value.expression();
     }

@@ -6,6 +6,7 @@ import io.tidemark.views.expr.Expression;
 import io.tidemark.views.expr.Operator;
 import io.tidemark.wire.WireWriter;
 import java.math.BigInteger;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,10 @@ record Typed(
 
   Typed as(SqlType other) {
     return new Typed(expression, other, most, denominator, size, depth);
+  }
+
+  boolean hasSubquery() {
+    return !expression.subqueries(new HashSet<>()).isEmpty();
   }
 
   /** Whether each of its strings could be a field's. */

@@ -21,8 +21,10 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class SqlChangeTest {
   private static final String CARD = "ALTER TABLE events ADD COLUMN card STRING;";
@@ -207,6 +209,45 @@ class SqlChangeTest {
 
   private MemberChange compile(String script) {
     return SqlChange.compile(script, layout.schema(), layout.settings(), 0).orElseThrow();
+  }
+
+  @Test
+  void aSubqueryCannotCompareASignalWithAValueThatComesOfAnother() {
+    String near =
+        "s.kind = 'signal' AND s.key = %1$s.key AND s.event_time BETWEEN %1$s.event_time AND %1$s.event_time";
+    String script =
+        """
+      CREATE VIEW v AS SELECT * FROM (
+        SELECT CASE WHEN EXISTS (SELECT 1 FROM events s WHERE %s) THEN 1 ELSE 0 END AS seen
+        FROM events a WHERE a.kind = 'authorization') b
+      WHERE EXISTS (SELECT 1 FROM events s WHERE %s AND s.amount <> b.seen)"""
+            .formatted(near.formatted("a"), near.formatted("b"));
+
+    assertThatThrownBy(() -> compile(script)).hasMessageContaining("This comes of EXISTS");
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void nestedCasesOfOneValueAreRefusedWithoutWalkingEveryPath() {
+    String value = "amount";
+    for (int level = 0; level < 60; level++) {
+      value = "CASE " + value + " WHEN 1 THEN 2 WHEN 2 THEN 3 WHEN 3 THEN 4 END";
+    }
+    String script = "CREATE VIEW v AS SELECT " + value + " AS band FROM events";
+
+    assertThatThrownBy(() -> compile(script)).hasMessageContaining("too many parts");
+  }
+
+  @Test
+  void aScriptEndsAtTheNextViewOnceItsCallerHasGone() {
+    String script = "CREATE VIEW v AS SELECT amount FROM events; not even SQL";
+    Runnable gone =
+        () -> {
+          throw new IllegalStateException("gone");
+        };
+
+    assertThatThrownBy(() -> SqlChange.compile(script, layout.schema(), layout.settings(), 0, gone))
+        .hasMessage("gone");
   }
 
   private void run(String script, long timeMicros) {

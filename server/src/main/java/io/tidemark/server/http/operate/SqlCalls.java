@@ -284,12 +284,18 @@ public final class SqlCalls {
 
   private static Optional<MemberChange.Define> compile(
       Script script, Layout layout, long nowMicros) {
-    if (script.call().isOver()) {
-      throw Problem.refused(Refusal.UNAVAILABLE, "The caller has gone.");
-    }
+    Runnable requireCaller =
+        () -> {
+          if (script.call().isOver()) {
+            throw Problem.refused(Refusal.UNAVAILABLE, "The caller has gone.");
+          }
+        };
+    requireCaller.run();
     Optional<MemberChange.Define> change;
     try {
-      change = SqlChange.compile(script.text(), layout.schema(), layout.settings(), nowMicros);
+      change =
+          SqlChange.compile(
+              script.text(), layout.schema(), layout.settings(), nowMicros, requireCaller);
     } catch (SqlFault fault) {
       throw Problem.malformed(null, String.valueOf(fault.getMessage()))
           .at(fault.line(), fault.column());
