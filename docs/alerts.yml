@@ -9,6 +9,13 @@ groups:
           summary: "{{ $labels.instance }} and another owner computed different finals."
           description: This must never happen. Keep the data folders, and run `tidemark audit`.
 
+      - alert: TidemarkInternalErrors
+        expr: increase(tidemark_internal_errors_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A view or a read has met a bug on {{ $labels.instance }}."
+          description: Only that one fails. `tidemark status` names a view, and the node's log has the cause.
+
       # A node that has just started reports a short lag, and must not hide a stall by restarting.
       - alert: TidemarkFinalsStalled
         expr: min(tidemark_frontier_lag_seconds unless tidemark_uptime_seconds < 10) > 5

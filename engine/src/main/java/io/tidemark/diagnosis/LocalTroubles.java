@@ -127,6 +127,12 @@ final class LocalTroubles {
         new Step(
             "Repair the store, or the nodes' access to it. Uploads resume by themselves. Until then the disks fill, and reads of what only the store has fail."));
     add(
+        "view-failed",
+        Kind.VIEW_FAILED,
+        "a view has failed, so its alerts may stop, at ",
+        new Step("Events, totals and other views go on. Replace that view, or use DROP VIEW."),
+        new Step("Report the error, with the node's log."));
+    add(
         "view-behind",
         Kind.VIEW_BEHIND,
         "a view is behind, so its alerts may be late, at ",

@@ -10,8 +10,11 @@ import java.io.IOException;
  * step. The arrays that it is given must not change until {@link #flush}.
  */
 final class Combiner implements Run.Entries {
-  /** An entry is read whole, so one with many distinct values is ended at this size on the heap. */
-  private static final long MOST_BYTES = 1 << 20;
+  /** A key with many distinct values is passed on whenever they take this much of the heap. */
+  static final long MOST_BYTES = 1 << 20;
+
+  /** It is passed on in entries of about this size, since a reader holds one from each run. */
+  static final int ENTRY_BYTES = 16 << 10;
 
   private final Run.Entries next;
   private final boolean combines;
@@ -44,8 +47,6 @@ final class Combiner implements Run.Entries {
         && Entry.haveSameKey(first, firstOffset, entry, offset)) {
       if (held++ == 1) {
         merged.merge(readers.partial(first, firstOffset));
-        out.clear();
-        out.raw(entry, offset, Entry.keyEnd(entry, offset) - offset);
       }
       merged.merge(readers.partial(entry, offset));
       return;
@@ -63,9 +64,14 @@ final class Combiner implements Run.Entries {
     if (held == 1) {
       next.add(firstHash, firstStep, first, firstOffset, firstLength);
     } else if (held > 1) {
-      merged.write(out);
+      int piece = 0;
+      do {
+        out.clear();
+        out.raw(first, firstOffset, Entry.keyEnd(first, firstOffset) - firstOffset);
+        piece = merged.writeFrom(piece, ENTRY_BYTES, out);
+        next.add(firstHash, firstStep, out.array(), 0, out.size());
+      } while (piece < merged.pieces());
       merged.clear();
-      next.add(firstHash, firstStep, out.array(), 0, out.size());
     }
     held = 0;
   }

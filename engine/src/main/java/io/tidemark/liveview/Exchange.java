@@ -23,8 +23,20 @@ final class Exchange {
 
   private Exchange() {}
 
-  /** A partition whose partials are wanted from a time on. */
-  record Want(int partition, long fromMicros) {}
+  /**
+   * A partition whose partials are wanted from a time on.
+   *
+   * @param fromHash as {@link Partials#untilHash}, for the events at that time
+   */
+  record Want(int partition, long fromMicros, int fromHash) {
+    private WireWriter writeTo(WireWriter out) {
+      return out.varint(partition).int64(fromMicros).varint(fromHash);
+    }
+
+    private static Want read(WireReader in, int partitions) {
+      return new Want(in.below(partitions), Micros.read(in), in.below(LargeInstant.HASHES));
+    }
+  }
 
   /**
    * @param feed names the asker on its node
@@ -51,7 +63,7 @@ final class Exchange {
           .varint(share)
           .varint(mostRounds)
           .list(Stream.ofNullable(onlyKey).toList(), (to, key) -> to.bytes(key.bytes()))
-          .list(wants, (to, want) -> to.varint(want.partition()).int64(want.fromMicros()));
+          .list(wants, (to, want) -> want.writeTo(to));
     }
 
     static Ask read(WireReader in, int partitions) {
@@ -62,28 +74,26 @@ final class Exchange {
           in.below(partitions),
           in.natural(),
           in.list(one -> ViewKey.parse(one.bytes())).stream().findFirst().orElse(null),
-          in.list(one -> new Want(one.below(partitions), Micros.read(one))));
+          in.list(one -> Want.read(one, partitions)));
     }
   }
 
   /** What has come of one {@link Want}: its partials, or else why there are none. */
   record Outcome(Want want, @Nullable Partials partials, @Nullable Answer refusal) {
     private void writeTo(int share, WireWriter out) {
-      out.varint(want.partition()).bool(partials != null);
+      want.writeTo(out).bool(partials != null);
       if (partials != null) {
         partials.writeShare(share, out);
       } else {
-        AnswerCodec.write(out.int64(want.fromMicros()), requireNonNull(refusal));
+        AnswerCodec.write(out, requireNonNull(refusal));
       }
     }
 
     private static Outcome read(WireReader in) {
-      int partition = in.natural();
-      if (in.bool()) {
-        Partials partials = Partials.read(in);
-        return new Outcome(new Want(partition, partials.fromMicros()), partials, null);
-      }
-      return new Outcome(new Want(partition, Micros.read(in)), null, AnswerCodec.read(in));
+      Want want = Want.read(in, Integer.MAX_VALUE);
+      return in.bool()
+          ? new Outcome(want, Partials.read(in), null)
+          : new Outcome(want, null, AnswerCodec.read(in));
     }
   }
 

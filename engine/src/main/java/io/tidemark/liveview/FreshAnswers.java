@@ -2,6 +2,7 @@ package io.tidemark.liveview;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.host.ContainedFailure;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
@@ -262,7 +263,10 @@ final class FreshAnswers {
           ? AlertSubscription.OVER
           : declined("This node has not heard of that view yet.");
     } else if (shard == null) {
-      return shards.room.whyStopped(group.view()).map(FreshAnswers::declined).orElse(CATCHING_UP);
+      return shards
+          .whyStopped(plan, group.partition())
+          .map(FreshAnswers::declined)
+          .orElse(CATCHING_UP);
     } else if (isFull(group.token())) {
       return new Answer.Unavailable("This owner has no memory left for this token's fresh reads.");
     }
@@ -355,12 +359,14 @@ final class FreshAnswers {
         batch.shard().readFailed(damage);
         failToRead(batch, damage);
       };
+    } catch (RuntimeException | StackOverflowError bug) {
+      ContainedFailure failure = ContainedFailure.report(host, "A fresh read", bug);
+      return () -> failToRead(batch, failure);
     }
   }
 
   private static void failToRead(Batch batch, Exception error) {
-    failAll(
-        batch, new Answer.Unavailable("This owner could not read its disk: " + error.getMessage()));
+    failAll(batch, new Answer.Unavailable(ContainedFailure.describe(error)));
   }
 
   private Runnable count(Batch batch, long nowMicros) throws IOException {

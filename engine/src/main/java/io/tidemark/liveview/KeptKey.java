@@ -87,7 +87,6 @@ final class KeptKey {
       moveTo(plan, closed);
       return null;
     }
-    totals = window;
     heapBytes += window.heapBytes() + TailPiece.bytesOf(entering) + TailPiece.bytesOf(leaving);
 
     List<TailPiece> in = new ArrayList<>(entering);
@@ -100,6 +99,8 @@ final class KeptKey {
     ViewResult result = plan.result(key, plan.startOf(lastStep + 1), window);
     apply(plan, out, leftStep, window::undoLeave);
     apply(plan, in, lastStep, window::undoEnter);
+    // Only now, so that a read which fails halfway leaves nothing behind.
+    totals = window;
     return result;
   }
 

@@ -43,6 +43,9 @@ final class PartialFeed {
     final int partition;
     long positionMicros;
 
+    /** As {@link Partials#untilHash}. */
+    int positionHash;
+
     /** Which of the owners it asks, counted from the nearest. */
     int turn;
 
@@ -64,6 +67,15 @@ final class PartialFeed {
     Source(int partition, long positionMicros) {
       this.partition = partition;
       this.positionMicros = positionMicros;
+    }
+
+    Exchange.Want want() {
+      return new Exchange.Want(partition, positionMicros, positionHash);
+    }
+
+    /** Whether it has some event from that time or later. */
+    boolean hasReached(long timeMicros) {
+      return positionMicros + Integer.signum(positionHash) > timeMicros;
     }
   }
 
@@ -110,7 +122,7 @@ final class PartialFeed {
   boolean follow(ViewPlan newer) {
     if (newer.variant() != plan.variant()) {
       long sameBefore = plan.sameBeforeMicros(newer);
-      if (sources.values().stream().anyMatch(source -> source.positionMicros > sameBefore)) {
+      if (sources.values().stream().anyMatch(source -> source.hasReached(sameBefore))) {
         return false;
       }
       sources.values().forEach(source -> source.askedAtMicros = Micros.NEVER);
@@ -155,6 +167,12 @@ final class PartialFeed {
             .toArray());
   }
 
+  /** Whether those pieces have a part of an instant, which {@link #positionsUpTo} can't tell. */
+  boolean isWithinInstant(long step) {
+    return sources.values().stream()
+        .anyMatch(source -> source.positionHash > 0 && plan.stepOf(source.positionMicros) <= step);
+  }
+
   /** Gives up the pieces of later steps, and will ask for them again. */
   void forgetAfter(long step) {
     long endMicros = plan.startOf(step + 1);
@@ -163,8 +181,9 @@ final class PartialFeed {
       crowdedAtMicros = completeBeforeMicros;
     }
     for (Source source : sources.values()) {
-      if (source.positionMicros > endMicros) {
+      if (source.hasReached(endMicros)) {
         source.positionMicros = endMicros;
+        source.positionHash = 0;
         source.askedAtMicros = Micros.NEVER;
       }
     }
@@ -190,7 +209,7 @@ final class PartialFeed {
     crowdedAtMicros = completeBeforeMicros;
     for (Exchange.Outcome outcome : reply.outcomes()) {
       Source source = sources.get(outcome.want().partition());
-      if (source != null && source.positionMicros == outcome.want().fromMicros()) {
+      if (source != null && source.want().equals(outcome.want())) {
         source.askedAtMicros = Micros.NEVER;
         source.restsUntilMicros = context.host.loop().nowMicros() + Timing.RETRY_MICROS;
       }
@@ -251,9 +270,7 @@ final class PartialFeed {
   }
 
   private static void addWant(Map<Integer, List<Exchange.Want>> byNode, int node, Source source) {
-    byNode
-        .computeIfAbsent(node, unused -> new ArrayList<>())
-        .add(new Exchange.Want(source.partition, source.positionMicros));
+    byNode.computeIfAbsent(node, unused -> new ArrayList<>()).add(source.want());
   }
 
   private void send(Map<Integer, List<Exchange.Want>> byNode, int mostRounds) {
@@ -327,7 +344,7 @@ final class PartialFeed {
     Map<Integer, List<Exchange.Want>> needless = new TreeMap<>();
     for (Exchange.Outcome outcome : reply.outcomes()) {
       Source source = sources.get(outcome.want().partition());
-      if (source == null || source.positionMicros != outcome.want().fromMicros()) {
+      if (source == null || !source.want().equals(outcome.want())) {
         continue;
       }
       source.askedOwners.remove(node);
@@ -346,14 +363,21 @@ final class PartialFeed {
   }
 
   private void take(Source source, int node, Partials partials) {
+    if (partials.untilMicros() < source.positionMicros
+        || (partials.untilMicros() == source.positionMicros
+            && partials.untilHash() <= source.positionHash)) {
+      throw new MalformedException("A view's partials end where they begin, or earlier.");
+    }
+    long lastMicros = partials.untilMicros() - (partials.untilHash() == 0 ? 1 : 0);
     for (Partials.Piece piece : partials.pieces()) {
-      if (piece.step() < plan.stepOf(partials.fromMicros())
-          || piece.step() > plan.stepOf(partials.untilMicros() - 1)) {
+      if (piece.step() < plan.stepOf(source.positionMicros)
+          || piece.step() > plan.stepOf(lastMicros)) {
         throw new MalformedException("A view's partials lie outside their stretch of time.");
       }
     }
     add(partials.pieces());
-    source.positionMicros = Math.max(source.positionMicros, partials.untilMicros());
+    source.positionMicros = partials.untilMicros();
+    source.positionHash = partials.untilHash();
     source.askedAtMicros = Micros.NEVER;
     source.turn = Math.max(0, context.ownersOf(source.partition).indexOf(node));
     source.failures = 0;

@@ -1,5 +1,6 @@
 package io.tidemark.liveview;
 
+import io.tidemark.batch.ByteColumn;
 import io.tidemark.batch.EventColumns;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.host.Counter;
@@ -17,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One job that makes {@link Partials} of a partition's pages, for as long a stretch as it may. */
 final class PartialMaker {
-  /** The events that share one {@code earliest} can't be divided. Beyond this, their view stops. */
-  static final int MOST_UNDIVIDED_BYTES = 64 << 20;
 
   private static final long MOST_EVENTS = 1 << 20;
 
@@ -32,11 +31,17 @@ final class PartialMaker {
 
   private static final int LEAST_FULL_BYTES = 64 << 10;
 
+  /** Takes the event that {@link #row} is at. Returns whether it wants more. */
+  private interface Rows {
+    boolean take(int index, EventColumns page) throws IOException;
+  }
+
   private final ViewContext context;
   private final ViewPlan plan;
   private final @Nullable ViewKey onlyKey;
   private final BitSet wanted;
   private final boolean wantsAll;
+  private final ViewMemory.Loan loan;
   private final int shares;
   private final long mostBytes;
 
@@ -67,12 +72,42 @@ final class PartialMaker {
     this.shares = shares;
     wantsAll = wanted.cardinality() == shares;
     this.mostBytes = mostBytes;
+    loan = context.memory.new Loan();
     row = new EventRow(plan);
     slice = plan.hasSubqueries ? new PairedSlice(plan, context.host.tableHash()) : null;
   }
 
-  /** The stretch is empty only if its first microsecond is over the limit. */
+  /** The stretch is empty only if it begins with a {@link LargeInstant}. */
   Partials make(Archive archive, PageScope scope, long fromMicros, long untilMicros)
+      throws IOException {
+    try (loan) {
+      return addRounds(archive, scope, fromMicros, untilMicros);
+    }
+  }
+
+  /** Writes the entries of the events with that {@code earliest}, whatever their shares. */
+  void writeInstant(Archive archive, PageScope scope, long atMicros, LargeInstant.Writer entries)
+      throws IOException {
+    RoundPart part = new RoundPart(plan, atMicros, atMicros + 1);
+    List<PageView> pages = scope.within(scope.fromMicros(), plan.roundEnd(atMicros)).pages(archive);
+    forEachRow(
+        archive,
+        scope,
+        pages,
+        part,
+        (index, page) -> {
+          int share = shareOfRow();
+          if (share >= 0) {
+            writeRow(part, entries.out());
+            ByteColumn ids = page.ids();
+            entries.endEntry(share, KeyHash.hash(ids.bytes(), ids.start(index), ids.length(index)));
+          }
+          return true;
+        });
+    context.host.counters().add(Counter.VIEW_EVENTS_READ, events);
+  }
+
+  private Partials addRounds(Archive archive, PageScope scope, long fromMicros, long untilMicros)
       throws IOException {
     EntrySorter sorter = context.memory.borrowSorter();
     List<PageView> pages = new ArrayList<>();
@@ -102,7 +137,7 @@ final class PartialMaker {
     }
     context.memory.giveBack(sorter);
     context.host.counters().add(Counter.VIEW_EVENTS_READ, events);
-    return new Partials(fromMicros, position, pieces);
+    return new Partials(position, 0, pieces);
   }
 
   private boolean isFullAt(long timeMicros) {
@@ -121,25 +156,25 @@ final class PartialMaker {
       EntrySorter sorter)
       throws IOException {
     RoundPart part = new RoundPart(plan, fromMicros, toMicros);
-    long step = part.step;
-    long limitBytes = bytes + (toMicros - fromMicros > 1 ? mostBytes : MOST_UNDIVIDED_BYTES);
+    long limitBytes = bytes + (toMicros - fromMicros > 1 ? mostBytes : context.memory.jobBytes());
     long bytesBefore = bytes;
     int piecesBefore = pieces.size();
-    List<PageView> own = pages.stream().filter(part::mayHave).toList();
-    for (int next = 0, searched = 0; next < own.size() && bytes <= limitBytes; next++) {
-      if (slice != null && next == searched) {
-        slice.clear();
-        do {
-          addTo(slice, choose(archive, own.get(searched++), part));
-        } while (searched < own.size() && slice.heapBytes() < context.memory.jobBytes());
-        events += slice.search(archive, scope);
-      }
-      addRows(choose(archive, own.get(next), part), part, sorter);
-      if (sorter.sizeBytes() > mostBytes) {
-        drain(sorter, step);
-      }
-    }
-    drain(sorter, step);
+    forEachRow(
+        archive,
+        scope,
+        pages,
+        part,
+        (index, page) -> {
+          if (isRowWanted()) {
+            writeRow(part, sorter.out());
+            sorter.endEntry();
+            if (sorter.sizeBytes() > Math.max(LEAST_FULL_BYTES, mostBytes)) {
+              drain(sorter, part.step);
+            }
+          }
+          return bytes <= limitBytes;
+        });
+    drain(sorter, part.step);
     if (bytes > limitBytes) {
       pieces.subList(piecesBefore, pieces.size()).clear();
       bytes = bytesBefore;
@@ -148,9 +183,33 @@ final class PartialMaker {
     return true;
   }
 
+  private void forEachRow(
+      Archive archive, PageScope scope, List<PageView> pages, RoundPart part, Rows rows)
+      throws IOException {
+    List<PageView> own = pages.stream().filter(part::mayHave).toList();
+    for (int next = 0, searched = 0; next < own.size(); next++) {
+      if (slice != null && next == searched) {
+        slice.clear();
+        do {
+          PageView view = own.get(searched++);
+          addTo(slice, choose(view, archive.load(view).events, part));
+        } while (searched < own.size() && slice.heapBytes() < context.memory.jobBytes());
+        events += slice.search(archive, scope);
+      }
+      EventColumns page = archive.load(own.get(next)).events;
+      int count = choose(own.get(next), page, part);
+      for (int n = 0; n < count; n++) {
+        if (row.moveTo(candidates[n])
+            && (slice == null || slice.takeNext(row))
+            && !rows.take(candidates[n], page)) {
+          return;
+        }
+      }
+    }
+  }
+
   /** Turns to a page, and lists as {@link #candidates} those of its events that may be wanted. */
-  private int choose(Archive archive, PageView view, RoundPart part) throws IOException {
-    EventColumns page = archive.load(view).events;
+  private int choose(PageView view, EventColumns page, RoundPart part) {
     long[] earliest = page.earliest();
     long[] latest = page.latest();
     row.turnTo(page);
@@ -178,32 +237,38 @@ final class PartialMaker {
     }
   }
 
-  private void addRows(int count, RoundPart part, EntrySorter sorter) {
-    for (int n = 0; n < count; n++) {
-      if (row.moveTo(candidates[n]) && (slice == null || slice.takeNext(row))) {
-        addRow(part.roles(row.earliest(), row.latest()), sorter);
-      }
-    }
-  }
-
-  private void addRow(int roles, EntrySorter sorter) {
+  /**
+   * Writes the row's {@link #key}, and returns its share. Negative if only another key is wanted.
+   */
+  private int shareOfRow() {
     key.clear();
     row.writeKey(key);
-    boolean isWanted =
-        onlyKey != null
-            ? onlyKey.is(key.array(), 0, key.size())
-            : wantsAll
-                || wanted.get(KeyHash.partition(KeyHash.hash(key.array(), 0, key.size()), shares));
-    if (isWanted) {
-      WireWriter out = sorter.out().varint(key.size()).raw(key.array(), 0, key.size());
-      if (plan.view.isPerEvent()) {
-        row.writeRecord(slice == null ? null : slice.view, out);
-      } else if (slice == null) {
-        row.writePartial(roles, out);
-      } else {
-        row.writePartial(slice.view, roles, out);
-      }
-      sorter.endEntry();
+    if (onlyKey != null) {
+      return onlyKey.is(key.array(), 0, key.size()) ? 0 : -1;
+    }
+    return KeyHash.partition(KeyHash.hash(key.array(), 0, key.size()), shares);
+  }
+
+  /** Writes the row's {@link #key} too. */
+  private boolean isRowWanted() {
+    if (onlyKey == null && wantsAll) {
+      key.clear();
+      row.writeKey(key);
+      return true;
+    }
+    int share = shareOfRow();
+    return share >= 0 && wanted.get(share);
+  }
+
+  private void writeRow(RoundPart part, WireWriter out) {
+    int roles = part.roles(row.earliest(), row.latest());
+    out.varint(key.size()).raw(key.array(), 0, key.size());
+    if (plan.view.isPerEvent()) {
+      row.writeRecord(slice == null ? null : slice.view, out);
+    } else if (slice == null) {
+      row.writePartial(roles, out);
+    } else {
+      row.writePartial(slice.view, roles, out);
     }
   }
 
@@ -212,5 +277,6 @@ final class PartialMaker {
       pieces.add(piece);
       bytes += piece.entries().length;
     }
+    loan.set(bytes + sorter.heapBytes());
   }
 }

@@ -2,15 +2,19 @@ package io.tidemark.liveview;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.host.ContainedFailure;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.Owner;
 import io.tidemark.owner.answers.FinalEvents;
+import io.tidemark.owner.archive.Archive;
+import io.tidemark.owner.archive.PageScope;
 import io.tidemark.query.Answer;
 import io.tidemark.result.ViewKey;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.Slices;
 import io.tidemark.wire.WireWriter;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,7 +24,10 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,14 +49,16 @@ final class PartialSource {
 
   private static final Answer OTHER_VERSION =
       new Answer.Unavailable("It has another version of the view.");
+  private static final Answer TOO_LATE =
+      new Answer.Unavailable("It has given up the events that it had sorted.");
   private static final Answer LINK_IS_BUSY = new Answer.Unavailable("The link from it is busy.");
-  private static final Answer TOO_LARGE =
-      new Answer.Unavailable(
-          "The events with one and the same 'earliest' give the view over %d MB, which is the limit."
-              .formatted(PartialMaker.MOST_UNDIVIDED_BYTES >> 20));
 
   /** Asks that agree in this can share a job. */
-  private record Scan(long view, long variant, @Nullable ViewKey onlyKey, Exchange.Want want) {}
+  private record Scan(long view, long variant, @Nullable ViewKey onlyKey, Exchange.Want want) {
+    LargeInstants.Place instant() {
+      return new LargeInstants.Place(view, variant, onlyKey, want.partition(), want.fromMicros());
+    }
+  }
 
   private record Queued(ViewPlan plan, Scan scan) {}
 
@@ -59,6 +68,7 @@ final class PartialSource {
   private final Host host;
   private final Owner owner;
   private final ViewMemory.Holding holding;
+  private final LargeInstants instants;
   private final Map<Scan, List<Gathering>> waiting = new HashMap<>();
   private final Map<Scan, Made> recent = new LinkedHashMap<>();
   private final Deque<Queued> oldScansOfShares = new ArrayDeque<>();
@@ -75,6 +85,7 @@ final class PartialSource {
     this.host = context.host;
     this.owner = owner;
     holding = context.memory.open();
+    instants = new LargeInstants(context);
   }
 
   /** {@code plan} is this node's, if it has one. */
@@ -117,8 +128,19 @@ final class PartialSource {
     }
   }
 
+  /** Frees what nobody has lately asked for. */
+  void tidy() {
+    instants.tidy();
+    forgetBefore(host.loop().nowMicros() - Timing.SILENCE_MICROS);
+  }
+
+  /** Whether it has nothing on the disk. */
+  boolean isIdle() {
+    return instants.isEmpty();
+  }
+
   /** Forgets the rounds that were made before that time of the loop. */
-  void forgetBefore(long loopMicros) {
+  private void forgetBefore(long loopMicros) {
     for (Iterator<Made> oldest = recent.values().iterator(); oldest.hasNext(); ) {
       Made made = oldest.next();
       if (made.atMicros() >= loopMicros && recentBytes <= 2 * context.memory.jobBytes()) {
@@ -127,7 +149,11 @@ final class PartialSource {
       recentBytes -= made.partials().sizeBytes();
       oldest.remove();
     }
-    holding.set(recentBytes);
+    charge();
+  }
+
+  private void charge() {
+    holding.set(recentBytes + gatheredBytes + instants.heapBytes());
   }
 
   private int shares(ViewPlan plan, Scan scan) {
@@ -200,24 +226,73 @@ final class PartialSource {
           over.run();
           finish(plan, scan, wanted, outcome);
         };
+    Consumer<Partials> done = partials -> end.accept(new Exchange.Outcome(want, partials, null));
+    Consumer<Answer> declined = refusal -> end.accept(new Exchange.Outcome(want, null, refusal));
+    Consumer<Exception> failed =
+        error -> {
+          if (error instanceof ContainedFailure bug) {
+            context.failures.add(plan, want.partition(), ViewFailures.Work.PARTIALS, bug);
+          }
+          declined.accept(new Answer.Unavailable(ContainedFailure.describe(error)));
+        };
+    BooleanSupplier readInstant =
+        () -> instants.read(scan.instant(), plan, wanted, want.fromHash(), mostBytes, done, failed);
+    if (readInstant.getAsBoolean()) {
+      return;
+    }
     owner.read(
         want.partition(),
-        new FinalEvents.Request<Partials>(
+        new FinalEvents.Request<Optional<Partials>>(
             want.fromMicros(),
             firstEndMicros,
             untilMicros,
             waitMicros,
             urgency(plan, want, shares),
             plan.hasSubqueries,
-            (archive, scope, until) ->
-                new PartialMaker(context, plan, scan.onlyKey(), wanted, shares, mostBytes)
-                    .make(archive, scope, want.fromMicros(), until),
-            partials ->
-                end.accept(
-                    partials.untilMicros() > want.fromMicros()
-                        ? new Exchange.Outcome(want, partials, null)
-                        : new Exchange.Outcome(want, null, TOO_LARGE)),
-            refusal -> end.accept(new Exchange.Outcome(want, null, refusal))));
+            (archive, scope, until) -> make(plan, scan, wanted, mostBytes, archive, scope, until),
+            made -> {
+              if (made.isPresent()) {
+                done.accept(made.get());
+              } else if (!readInstant.getAsBoolean()) {
+                declined.accept(TOO_LATE);
+              }
+            },
+            declined,
+            failed::accept));
+  }
+
+  /**
+   * Runs in a job. Empty if the stretch begins in a {@link LargeInstant}, which is then on the
+   * disk.
+   */
+  private Optional<Partials> make(
+      ViewPlan plan,
+      Scan scan,
+      BitSet wanted,
+      long mostBytes,
+      Archive archive,
+      PageScope scope,
+      long untilMicros)
+      throws IOException {
+    long fromMicros = scan.want().fromMicros();
+    int shares = shares(plan, scan);
+    Supplier<PartialMaker> maker =
+        () -> new PartialMaker(context, plan, scan.onlyKey(), wanted, shares, mostBytes);
+    if (instants.has(scan.instant())) {
+      return Optional.empty();
+    }
+    if (scan.want().fromHash() == 0) {
+      Partials partials = maker.get().make(archive, scope, fromMicros, untilMicros);
+      if (partials.untilMicros() > fromMicros) {
+        return Optional.of(partials);
+      }
+    }
+    instants.write(
+        scan.instant(),
+        plan.stepOf(fromMicros),
+        shares,
+        entries -> maker.get().writeInstant(archive, scope, fromMicros, entries));
+    return Optional.empty();
   }
 
   /** Alerts wait only for a step's last round, and partials for other nodes have the longer way. */
@@ -296,6 +371,7 @@ final class PartialSource {
         gatheredBytes -= bytes;
         bytes = 0;
       }
+      charge();
     }
   }
 }

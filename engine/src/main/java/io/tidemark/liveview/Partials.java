@@ -12,9 +12,11 @@ import java.util.List;
  * <p>An event is in each step that its stamp touches. Within that step, it belongs to the stretch
  * that has its {@code earliest}, or to the first if the stamp began before.
  *
+ * @param untilHash above 0 if the stretch ends within a {@link LargeInstant} at {@code
+ *     untilMicros}. Of that one's events, it goes up to those whose ids have this hash
  * @param pieces each of one step and one share of the keys. Empty ones are left out
  */
-record Partials(long fromMicros, long untilMicros, List<Piece> pieces) {
+record Partials(long untilMicros, int untilHash, List<Piece> pieces) {
 
   /** {@linkplain Entry Entries}, each after its length. */
   @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares it.
@@ -41,14 +43,14 @@ record Partials(long fromMicros, long untilMicros, List<Piece> pieces) {
   }
 
   WireWriter writeShare(int share, WireWriter out) {
-    return out.int64(fromMicros)
-        .int64(untilMicros)
+    return out.int64(untilMicros)
+        .varint(untilHash)
         .list(
             pieces.stream().filter(piece -> piece.share() == share).toList(),
             (to, piece) -> piece.writeTo(to));
   }
 
   static Partials read(WireReader in) {
-    return new Partials(Micros.read(in), Micros.read(in), in.list(Piece::read));
+    return new Partials(Micros.read(in), in.below(LargeInstant.HASHES), in.list(Piece::read));
   }
 }

@@ -125,6 +125,7 @@ final class RaisedLists {
         },
         error -> {
           isListing = false;
+          forget(made);
           shard.readFailed(error);
         });
   }

@@ -18,22 +18,29 @@ final class StepMessages {
    * of a step means the same to all.
    *
    * @param shard the id of that shard's feed, or 0 at the start of a step
+   * @param slices how many of the step's pieces with that hash are behind it, if the hash has too
+   *     much for one reply
+   * @param runs the step had so many then. Each merge leaves fewer, and other pieces
    */
-  record Place(long step, long hash, long shard) {
+  record Place(long step, long hash, long shard, int slices, int runs) {
+    Place(long step, long hash, long shard) {
+      this(step, hash, shard, 0, 0);
+    }
+
     static Place startOf(long step) {
       return new Place(step, 0, 0);
     }
 
     boolean isStartOfStep() {
-      return hash == 0;
+      return hash == 0 && slices == 0;
     }
 
     private WireWriter writeTo(WireWriter out) {
-      return out.zigzag(step).varint(hash).int64(shard);
+      return out.zigzag(step).varint(hash).int64(shard).varint(slices).varint(runs);
     }
 
     private static Place read(WireReader in) {
-      return new Place(in.zigzag(), in.varint(), in.int64());
+      return new Place(in.zigzag(), in.varint(), in.int64(), in.natural(), in.natural());
     }
   }
 

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -60,44 +59,82 @@ final class StepSource {
     }
   }
 
-  private static StepMessages.Reply read(StepStore store, long shard, StepMessages.Ask ask)
+  /** A reply has about twice the bytes that are wanted at most, or one piece of a run. */
+  static StepMessages.Reply read(StepStore store, long shard, StepMessages.Ask ask)
       throws IOException {
     List<Partials.Piece> pieces = new ArrayList<>();
-    int roomBytes = Math.min(ask.wantedBytes(), PartialSource.REPLY_BYTES);
+    int mostBytes = Math.min(ask.wantedBytes(), PartialSource.REPLY_BYTES);
+    int roomBytes = mostBytes;
     Place place = ask.from();
     while (roomBytes > 0) {
-      Optional<StepStore.Closed> closed = store.nextClosed(place.step(), ask.untilStep());
-      if (closed.isEmpty()) {
+      StepStore.Closed closed = store.nextClosed(place.step(), ask.untilStep()).orElse(null);
+      if (closed == null || (place.slices() > 0 && place.runs() != closed.runs().size())) {
         break;
       }
-      long step = closed.get().step();
-      PriorityQueue<Run.Cursor> cursors = cursorsAt(closed.get().runs(), place.hash());
       WireWriter entries = new WireWriter();
-      // A place can't lie between two entries of one hash.
-      for (long hash = -1;
-          !cursors.isEmpty() && (entries.size() < roomBytes || cursors.element().key() == hash); ) {
-        if (entries.size() > PartialMaker.MOST_UNDIVIDED_BYTES) {
-          return ask.refusal();
+      place =
+          place.slices() > 0
+              ? readSlices(closed, place, roomBytes, entries)
+              : readHashes(
+                  closed,
+                  new Place(closed.step(), place.hash(), shard),
+                  roomBytes,
+                  mostBytes,
+                  entries);
+      if (entries.size() > 0) {
+        pieces.add(new Partials.Piece(closed.step(), 0, entries.toBytes()));
+      }
+      roomBytes -= entries.size();
+    }
+    return new StepMessages.Reply(ask.feed(), ask.from(), place, pieces);
+  }
+
+  /** Ends between two hashes if it can, since such a place outlasts a merge. */
+  private static Place readHashes(
+      StepStore.Closed closed, Place from, int roomBytes, int hashBytes, WireWriter entries)
+      throws IOException {
+    PriorityQueue<Run.Cursor> cursors = cursorsAt(closed.runs(), from.hash());
+    WireWriter ofHash = new WireWriter();
+    while (!cursors.isEmpty()) {
+      Place place = new Place(from.step(), cursors.element().key(), from.shard());
+      if (entries.size() >= roomBytes) {
+        return place;
+      }
+      ofHash.clear();
+      while (!cursors.isEmpty() && cursors.element().key() == place.hash()) {
+        if (ofHash.size() > hashBytes) {
+          return readSlices(closed, place, roomBytes, entries);
         }
         Run.Cursor lowest = cursors.remove();
-        hash = lowest.key();
-        lowest.passTo(
-            (key, time, entry, offset, length) ->
-                entries.varint(length).raw(entry, offset, length));
+        copy(lowest, ofHash);
         if (lowest.next()) {
           cursors.add(lowest);
         }
       }
-      if (entries.size() > 0) {
-        pieces.add(new Partials.Piece(step, 0, entries.toBytes()));
-      }
-      roomBytes -= entries.size();
-      place =
-          cursors.isEmpty()
-              ? Place.startOf(step + 1)
-              : new Place(step, cursors.element().key(), shard);
+      entries.raw(ofHash.array(), 0, ofHash.size());
     }
-    return new StepMessages.Reply(ask.feed(), ask.from(), place, pieces);
+    return Place.startOf(from.step() + 1);
+  }
+
+  /** Goes through the entries of one hash, a piece of a run at a time. */
+  private static Place readSlices(
+      StepStore.Closed closed, Place from, int roomBytes, WireWriter entries) throws IOException {
+    List<Run.Cursor> slices =
+        closed.runs().stream().flatMap(run -> run.readByPiece(from.hash()).stream()).toList();
+    int next = from.slices();
+    for (; next < slices.size() && entries.size() < roomBytes; next++) {
+      for (Run.Cursor slice = slices.get(next); slice.next(); ) {
+        copy(slice, entries);
+      }
+    }
+    return next < slices.size()
+        ? new Place(from.step(), from.hash(), from.shard(), next, closed.runs().size())
+        : new Place(from.step(), from.hash() + 1, from.shard());
+  }
+
+  private static void copy(Run.Cursor cursor, WireWriter to) throws IOException {
+    cursor.passTo(
+        (key, time, entry, offset, length) -> to.varint(length).raw(entry, offset, length));
   }
 
   private static PriorityQueue<Run.Cursor> cursorsAt(List<Run> runs, long hash) throws IOException {

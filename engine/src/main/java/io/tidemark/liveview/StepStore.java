@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class StepStore {
   private static final int MOST_MERGED = 64;
+
+  /** A merge holds a buffer for each run, and a step that came in a rush may have thousands. */
+  private static final int WIDEST_MERGE = 2 * MOST_MERGED;
+
   private static final int BYTES_BETWEEN_PAUSES = 2 << 20;
 
   /** The runs of some steps. */
@@ -218,11 +223,14 @@ final class StepStore {
 
   /**
    * Does one merge, if any is due. One job at a time may call it. It runs {@code pause} now and
-   * then, since a merge may take minutes.
+   * then, since a merge may take minutes. It tells {@code holds} what memory it will take.
    */
-  boolean merge(boolean combines, Runnable pause) throws IOException {
+  boolean merge(boolean combines, LongConsumer holds, Runnable pause) throws IOException {
     Optional<Merge> due = nextMerge();
     if (due.isPresent()) {
+      long readBytes =
+          due.get().runs().stream().mapToLong(run -> run.cursorBytes(Combiner.ENTRY_BYTES)).sum();
+      holds.accept(readBytes + Math.min(2 * readBytes, Combiner.MOST_BYTES));
       Run run =
           scratch.write(
               writer -> {
@@ -254,12 +262,16 @@ final class StepStore {
       Span span = requireNonNull(bySteps.get(stepsInPieces.first()));
       boolean isClosed = span.firstStep < closedBeforeStep;
       if (isClosed || span.runs.size() - span.merged >= MOST_MERGED) {
-        int from = isClosed || span.merged >= MOST_MERGED ? 0 : span.merged;
+        int size = span.runs.size();
+        boolean takesMerged =
+            (isClosed || span.merged >= MOST_MERGED)
+                && (size <= WIDEST_MERGE || size - span.merged < 2);
+        int from = takesMerged ? 0 : span.merged;
         return Optional.of(
             new Merge(
                 span.firstStep,
                 span.untilStep,
-                List.copyOf(span.runs.subList(from, span.runs.size())),
+                List.copyOf(span.runs.subList(from, Math.min(size, from + WIDEST_MERGE))),
                 true));
       }
     }

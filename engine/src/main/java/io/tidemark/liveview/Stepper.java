@@ -138,12 +138,15 @@ final class Stepper {
   /** Does one merge and writes back, as far as each is due. It may run beside its other jobs. */
   boolean tidy(ViewPlan plan, Runnable pace) throws IOException {
     scratch.writeBack();
-    return store.merge(
-        !plan.view.isPerEvent(),
-        () -> {
-          scratch.writeBack();
-          pace.run();
-        });
+    try (ViewMemory.Loan buffers = context.memory.new Loan()) {
+      return store.merge(
+          !plan.view.isPerEvent(),
+          buffers::set,
+          () -> {
+            scratch.writeBack();
+            pace.run();
+          });
+    }
   }
 
   /** Frees its memory and its disk. */

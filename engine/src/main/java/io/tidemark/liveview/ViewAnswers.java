@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.cluster.Schema;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
+import io.tidemark.host.ContainedFailure;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
@@ -72,7 +73,8 @@ final class ViewAnswers {
                             view.endFrom(range.from() + 1),
                             view.endFrom(range.until() + view.sizeMicros())))
                 .toList())
-        .with(graded);
+        .with(graded)
+        .with(plan.ungradedEnds());
   }
 
   private final class Pending implements Cancellable {
@@ -95,9 +97,18 @@ final class ViewAnswers {
 
     void attempt() {
       wake();
-      if (isOver) {
-        return;
+      try {
+        if (!isOver) {
+          answerOrWait();
+        }
+      } catch (RuntimeException | StackOverflowError bug) {
+        answer(
+            new Answer.Unavailable(
+                ContainedFailure.describe(ContainedFailure.report(context.host, "A read", bug))));
       }
+    }
+
+    private void answerOrWait() {
       ViewPlan plan = plans.apply(query.view());
       if (plan == null || plan.isOverFor(query)) {
         answer(AlertSubscription.OVER);
@@ -119,8 +130,7 @@ final class ViewAnswers {
       if (live == null) {
         decline(
             shards
-                .room
-                .whyStopped(plan.outline.id())
+                .whyStopped(plan, query.partition())
                 .orElse("This node does not compute that partition, or is catching up."));
       }
       return live;
@@ -363,9 +373,7 @@ final class ViewAnswers {
           found -> found.ifPresentOrElse(this::answer, this::attempt),
           error -> {
             shard.readFailed(error);
-            answer(
-                new Answer.Unavailable(
-                    "This owner could not read its disk: " + error.getMessage()));
+            answer(new Answer.Unavailable(ContainedFailure.describe(error)));
           });
     }
 

@@ -27,6 +27,7 @@ final class ViewContext {
   final ViewScratch scratch;
   final ViewJobs jobs;
   final PartialBacklog backlog;
+  final ViewFailures failures;
 
   private final LongSupplier frontier;
   private final IntFunction<List<Integer>> computing;
@@ -48,6 +49,7 @@ final class ViewContext {
     scratch = new ViewScratch(host.disk(), host.random().nextLong());
     jobs = new ViewJobs(host, scratch);
     backlog = new PartialBacklog(memory);
+    failures = new ViewFailures(host.loop());
   }
 
   /** Every lane has passed this time, and this node knows every change to the views up to it. */

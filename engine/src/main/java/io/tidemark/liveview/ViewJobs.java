@@ -2,6 +2,7 @@ package io.tidemark.liveview;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.host.ContainedFailure;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
 import io.tidemark.host.Worker;
@@ -64,7 +65,8 @@ final class ViewJobs {
   /**
    * Runs the job once. Jobs for different parties, such as views or tokens, take turns.
    *
-   * @param failed is given a {@link DamagedException} or a {@link DiskUnavailableException}
+   * @param failed is given a {@link DamagedException}, a {@link DiskUnavailableException} or a
+   *     {@link ContainedFailure}
    */
   <T> void run(
       Line line, String party, Worker.Job<T> job, Consumer<T> done, Consumer<Exception> failed) {
@@ -96,6 +98,9 @@ final class ViewJobs {
             return () -> done.accept(value);
           } catch (DamagedException | DiskUnavailableException e) {
             return () -> failed.accept(e);
+          } catch (RuntimeException | StackOverflowError bug) {
+            ContainedFailure failure = ContainedFailure.report(host, "A view's job", bug);
+            return () -> failed.accept(failure);
           }
         };
     pool.queues

@@ -86,6 +86,21 @@ final class ViewMemory {
     account.close();
   }
 
+  /** What one job holds while it runs, within a limit of its own. */
+  final class Loan implements AutoCloseable {
+    private long bytes;
+
+    void set(long newBytes) {
+      charge(newBytes - bytes);
+      bytes = newBytes;
+    }
+
+    @Override
+    public void close() {
+      set(0);
+    }
+  }
+
   /** What one part of a view holds. */
   final class Holding {
     private long bytes;

@@ -15,9 +15,11 @@ import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -34,8 +36,9 @@ public final class ViewOwner {
    * How views stand on this node.
    *
    * @param lagMicros by name, how far the slowest share here of each view is behind the frontier
+   * @param failures for each view that has failed here, why
    */
-  public record Load(Map<String, Long> lagMicros, long diskBytes) {}
+  public record Load(Map<String, Long> lagMicros, long diskBytes, List<String> failures) {}
 
   /**
    * What fresh reads must know of the present.
@@ -111,7 +114,10 @@ public final class ViewOwner {
   private void arrange() {
     long now = host.loop().nowMicros();
     plans.forgetUnread(knownBeforeMicros.getAsLong());
-    boolean isNeeded = !plans.computed().isEmpty() || askedAtMicros > now - Timing.GIVE_UP_MICROS;
+    boolean isNeeded =
+        !plans.computed().isEmpty()
+            || askedAtMicros > now - Timing.GIVE_UP_MICROS
+            || (running != null && !running.source().isIdle());
     if (running == null && isNeeded) {
       running = start();
     }
@@ -119,7 +125,7 @@ public final class ViewOwner {
       running.context().forgetOwners();
       running.tails().tidy();
       running.fresh().tidy();
-      running.source().forgetBefore(now - Timing.SILENCE_MICROS);
+      running.source().tidy();
       running.shards().arrange(plans.computed(), owner.partitions(), owner.caughtUpPartitions());
     }
     if (running != null && !isNeeded) {
@@ -272,6 +278,7 @@ public final class ViewOwner {
 
   public Load load() {
     Map<String, Long> lags = new TreeMap<>();
+    List<String> failures = new ArrayList<>();
     if (running != null) {
       for (ViewShard shard : running.shards().allLive()) {
         long due =
@@ -279,14 +286,18 @@ public final class ViewOwner {
                 - shard.plan().roundEnd(shard.storedBeforeMicros());
         lags.merge(shard.plan().outline.name(), Math.max(0, due), Math::max);
       }
+      ViewFailures failed = running.context().failures;
       for (ViewPlan plan : plans.computed().values()) {
         running
             .shards()
             .room
             .stoppedForMicros(plan.outline.id())
             .ifPresent(micros -> lags.put(plan.outline.name(), micros));
+        Optional.ofNullable(plan.whyUnusable())
+            .or(() -> failed.why(plan.outline.id()))
+            .ifPresent(failures::add);
       }
     }
-    return new Load(lags, running == null ? 0 : running.context().scratch.heldBytes());
+    return new Load(lags, running == null ? 0 : running.context().scratch.heldBytes(), failures);
   }
 }

@@ -2,6 +2,8 @@ package io.tidemark.liveview;
 
 import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
+import io.tidemark.history.Range;
+import io.tidemark.history.Ranges;
 import io.tidemark.host.Timing;
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
@@ -17,6 +19,8 @@ import io.tidemark.views.LiveView;
 import io.tidemark.views.MergedView;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewTotals;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +83,34 @@ final class ViewPlan {
       round -= settings.windowMicros();
     }
     roundMicros = round;
+  }
+
+  /**
+   * Null unless it is a present view whose plan can't be decoded. Once it has ended, its readers
+   * get past it.
+   */
+  @Nullable String whyUnusable() {
+    return ended != null || live.defect() == null
+        ? null
+        : "The view '%s' can't be computed, since its saved plan can't be read (%s). Replace it, or drop it."
+            .formatted(outline.name(), live.defect());
+  }
+
+  /** The ends of the windows of revisions that can't be decoded, whose alerts nobody knows. */
+  Ranges ungradedEnds() {
+    List<Range> ends = new ArrayList<>();
+    List<LiveView.Revision> all = live.revisions();
+    for (int i = 0; i < all.size(); i++) {
+      if (all.get(i).defect() != null) {
+        long from = outline.endFrom(all.get(i).fromMicros() + 1);
+        long until =
+            i + 1 < all.size() ? outline.endFrom(all.get(i + 1).fromMicros() + 1) : Micros.NEVER;
+        if (from < until) {
+          ends.add(new Range(from, until));
+        }
+      }
+    }
+    return new Ranges(ends);
   }
 
   boolean hasWindows() {

@@ -2,6 +2,8 @@ package io.tidemark.liveview;
 
 import io.tidemark.history.Message.Part;
 import io.tidemark.history.Ranges;
+import io.tidemark.host.ContainedFailure;
+import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.ThresholdWaiters;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
@@ -163,9 +165,16 @@ final class ViewShard {
     return isClosed;
   }
 
-  /** Whether its runs can't be read or completed, so that a new shard must take its place. */
+  /**
+   * Whether its state can't be read, completed or trusted, so that a new shard must take its place.
+   */
   boolean isDamaged() {
-    return failure instanceof DamagedException || copy.isTorn();
+    return failure instanceof DamagedException || bug() != null || copy.isTorn();
+  }
+
+  /** What has left its state unknown, or null. */
+  @Nullable ContainedFailure bug() {
+    return failure instanceof ContainedFailure bug ? bug : null;
   }
 
   /**
@@ -219,9 +228,16 @@ final class ViewShard {
 
   /** Starts whatever can be started now. */
   void goOn() {
-    if (isClosed || isDamaged()) {
-      return;
+    try {
+      if (!isClosed && !isDamaged()) {
+        startWhatIsDue();
+      }
+    } catch (RuntimeException | StackOverflowError bug) {
+      fail(ContainedFailure.report(context.host, "A view", bug));
     }
+  }
+
+  private void startWhatIsDue() {
     // Beyond the frontier, a change of HAVING may still be unknown here.
     long wantedBefore = Math.min(wantedBeforeMicros, plan.stopMicros());
     long limit = Math.min(context.frontierMicros(), wantedBefore);
@@ -242,7 +258,9 @@ final class ViewShard {
         takenBytes -= feed.heldBytes();
         takenBeforeMicros = complete;
         takenPositions =
-            plan.isCurrent(complete, context.frontierMicros()) && !copy.isWithinStep()
+            plan.isCurrent(complete, context.frontierMicros())
+                    && !copy.isWithinStep()
+                    && !feed.isWithinInstant(plan.stepOf(complete))
                 ? feed.positionsUpTo(plan.stepOf(complete))
                 : null;
       }
@@ -315,7 +333,7 @@ final class ViewShard {
   }
 
   private void merge() {
-    if (!isMerging && !isClosed && stepper.needsTidying()) {
+    if (!isMerging && !isClosed && !isDamaged() && stepper.needsTidying()) {
       isMerging = true;
       ViewPlan present = plan;
       context.jobs.<Boolean>runInSteps(
@@ -328,7 +346,9 @@ final class ViewShard {
           },
           error -> {
             isMerging = false;
-            readFailed(error);
+            if (!(error instanceof DiskUnavailableException)) {
+              fail(error);
+            }
           });
     }
   }
@@ -343,7 +363,7 @@ final class ViewShard {
   }
 
   private void fail(Exception error) {
-    if (failure == null) {
+    if (failure == null && !(error instanceof ContainedFailure)) {
       LOG.warn(
           "The view {} waits in partition {}: {}",
           plan.outline.name(),

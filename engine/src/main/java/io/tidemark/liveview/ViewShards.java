@@ -3,6 +3,7 @@ package io.tidemark.liveview;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.PartitionSet;
+import io.tidemark.host.ContainedFailure;
 import io.tidemark.host.Timing;
 import io.tidemark.query.Answer;
 import io.tidemark.result.ViewKey;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,7 +96,11 @@ final class ViewShards {
    */
   void arrange(Map<Long, ViewPlan> all, PartitionSet computed, List<Integer> caughtUp) {
     Map<Long, ViewPlan> plans = new LinkedHashMap<>(all);
-    plans.keySet().removeIf(view -> room.whyStopped(view).isPresent());
+    plans
+        .values()
+        .removeIf(
+            plan -> plan.whyUnusable() != null || room.whyStopped(plan.outline.id()).isPresent());
+    context.failures.keepOnly(all.keySet(), computed);
     context.scratch.keepOnly(all.keySet());
     room.review(byFeed.values());
     long now = context.host.loop().nowMicros();
@@ -109,6 +115,7 @@ final class ViewShards {
       ViewPlan plan = plans.get(place.view());
       Answer.Removed removed = shard.feed().removed();
       shard.overtaking.review(shard.storedBeforeMicros());
+      noteHealth(shard);
       boolean isWorthKeeping =
           removed == null && !shard.isStranded() && !shard.overtaking.hasHappened();
       if (closeUnless(shard, goesOn(shard, plans, computed) && isWorthKeeping)) {
@@ -139,7 +146,8 @@ final class ViewShards {
                   - plan.outline.stepMicros()
                   - Math.min(context.recentMicros(), LEAD_MICROS));
       for (int partition : caughtUp) {
-        if (Arrays.binarySearch(partitions, partition) >= 0) {
+        if (Arrays.binarySearch(partitions, partition) >= 0
+            && context.failures.whyPaused(plan.outline.id(), partition).isEmpty()) {
           live.computeIfAbsent(
               new Place(plan.outline.id(), partition),
               place ->
@@ -152,6 +160,22 @@ final class ViewShards {
         }
       }
     }
+  }
+
+  private void noteHealth(ViewShard live) {
+    ContainedFailure bug = live.bug();
+    if (bug != null) {
+      context.failures.add(live.plan(), live.partition, ViewFailures.Work.SHARD, bug);
+    } else if (live.isCurrent()) {
+      context.failures.noteRecovery(live.plan(), live.partition);
+    }
+  }
+
+  /** Why a view has no live shard in a partition that this node computes. */
+  Optional<String> whyStopped(ViewPlan plan, int partition) {
+    return Optional.ofNullable(plan.whyUnusable())
+        .or(() -> room.whyStopped(plan.outline.id()))
+        .or(() -> context.failures.whyPaused(plan.outline.id(), partition));
   }
 
   private static boolean goesOn(ViewShard shard, Map<Long, ViewPlan> plans, PartitionSet computed) {

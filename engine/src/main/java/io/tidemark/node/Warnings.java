@@ -57,6 +57,7 @@ record Warnings(
     }
     ingest.overload().ifPresent(cause -> found.add(Kind.OVERLOADED.of(cause + ".")));
     cold.get().flatMap(Warnings::describe).map(Kind.COLD_STORE::of).ifPresent(found::add);
+    views.load().failures().stream().limit(1).map(Kind.VIEW_FAILED::of).forEach(found::add);
     slowestView().ifPresent(found::add);
     addLinks(host.linkHealth(), found);
     return found;

@@ -53,7 +53,9 @@ public record Symptom(Kind kind, String text, String subject, List<Integer> node
     /** The subject names a {@code DialFailure}, and the nodes are the peers. */
     DIAL_FAILED(false),
     /** Its messages to some peers keep waiting. */
-    LINK_FULL(false);
+    LINK_FULL(false),
+    /** Its plan can't be read, or computing it has met a bug. */
+    VIEW_FAILED(false);
 
     private final boolean makesUnready;
 

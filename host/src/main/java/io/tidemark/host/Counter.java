@@ -55,6 +55,8 @@ public enum Counter {
   BULK_BYTES_SENT("Bytes of snapshots and history that went to other nodes, apart from live ones."),
   STRIPED_BYTES_SENT("Live bytes that took a further connection, since a far one was full."),
   CALLS_DENIED("Calls without a known token, or with one that lacks the right."),
+  INTERNAL_ERRORS(
+      "Reads and views' jobs that failed by a bug. The log has the cause. Must stay 0."),
   MALFORMED_MESSAGES("Messages from other nodes that could not be read.");
 
   private final String help;

@@ -104,6 +104,11 @@ public interface ForwardingHost extends Host {
   }
 
   @Override
+  default void contained(ContainedFailure failure) {
+    real().contained(failure);
+  }
+
+  @Override
   default void adopt(Layout newer) {
     real().adopt(newer);
   }

@@ -103,6 +103,14 @@ public interface Host {
   void halt(String reason, Throwable cause);
 
   /**
+   * Is told of a bug that the node outlives. A host that only tests need not let it. Any thread may
+   * call it.
+   */
+  default void contained(ContainedFailure failure) {
+    halt(String.valueOf(failure.getMessage()), failure);
+  }
+
+  /**
    * Ends this run of the engine as if its process had been killed, and opens the disk again with a
    * new host. Call it on {@link #loop}. A few more tasks may run first.
    */

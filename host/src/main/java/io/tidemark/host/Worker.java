@@ -16,7 +16,8 @@ public interface Worker {
   /**
    * A job that throws {@link DiskUnavailableException} is run again until it succeeds, and later
    * jobs wait for it. So a job must be safe to repeat from any of its calls to the disk. Any other
-   * exception halts the node: after a failed sync, the disk can't be believed.
+   * exception halts the node: after a failed sync, the disk can't be believed. A job that changes
+   * no durable state catches its own, as a {@link ContainedFailure}.
    */
   <T> void submit(Job<T> job, Consumer<T> done);
 

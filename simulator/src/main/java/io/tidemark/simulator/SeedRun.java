@@ -19,6 +19,7 @@ import io.tidemark.simulator.client.SimulatedScorer;
 import io.tidemark.simulator.client.SimulatedSubscriber;
 import io.tidemark.simulator.client.ViewUsers;
 import io.tidemark.simulator.fault.BrokenLinks;
+import io.tidemark.simulator.fault.FailingJobs;
 import io.tidemark.simulator.fault.FaultSchedule;
 import io.tidemark.simulator.fault.FaultSequence;
 import io.tidemark.simulator.fault.Founder;
@@ -56,6 +57,7 @@ final class SeedRun {
 
   private static final int SEEDS_PER_OVERLOAD = 5;
   private static final int SEEDS_PER_ADDED_FIELDS = 3;
+  private static final int SEEDS_PER_FAILING_JOBS = 7;
   private static final int SEEDS_PER_VIEWS = 3;
   private static final int SEEDS_PER_REHEARSAL = 4;
   private static final int SEEDS_PER_RECOVERY_READER = 8;
@@ -86,6 +88,7 @@ final class SeedRun {
   private final Optional<ColdStoreRun> cold;
   private final Optional<SchemaOperator> fields;
   private Optional<ViewUsers> viewUsers = Optional.empty();
+  private Optional<RandomDraws> bugDraws = Optional.empty();
   private Optional<GatewayRun> gateways = Optional.empty();
   private Optional<RandomDraws> rehearsalDraws = Optional.empty();
 
@@ -177,6 +180,9 @@ final class SeedRun {
       RandomDraws harmDraws = new RandomDraws(new SplittableRandom(Long.reverseBytes(seed)));
       run.cold.ifPresent(store -> store.harm(harmDraws, keepsAll));
     }
+    if (seed % SEEDS_PER_FAILING_JOBS == 0) {
+      run.bugDraws = Optional.of(new RandomDraws(new SplittableRandom(Long.rotateLeft(seed, 16))));
+    }
     // Only odd ones, whose stores lose nothing.
     if (seed % SEEDS_PER_REHEARSAL == 3 && run.cold.isPresent()) {
       run.rehearsalDraws = Optional.of(new RandomDraws(new SplittableRandom(-seed)));
@@ -225,6 +231,7 @@ final class SeedRun {
       new FaultSchedule(world, nemesis, draws.split())
           .chaos(scenario.faults(), scenario.durationMicros());
       overload.ifPresent(flood -> flood.schedule(scenario.durationMicros()));
+      bugDraws.ifPresent(own -> FailingJobs.schedule(world, own, scenario.durationMicros()));
       if (draws.oneIn(3)) {
         BrokenLinks.schedule(nodes, draws, scenario.durationMicros());
       }

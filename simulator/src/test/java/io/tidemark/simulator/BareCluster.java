@@ -32,6 +32,10 @@ import java.util.stream.IntStream;
 /** Whole nodes without load or checks, for stories about the members. All times are simulated. */
 final class BareCluster {
   final World world;
+
+  /** Sees each message before its node does. */
+  Consumer<byte[]> onMessage = message -> {};
+
   private final Map<Integer, Node> nodes = new HashMap<>();
 
   /** One node in each of these regions. It returns once all are whole. */
@@ -60,7 +64,10 @@ final class BareCluster {
     return host -> {
       Node node = Node.open(host);
       nodes.put(host.self(), node);
-      return node::receive;
+      return (from, message) -> {
+        onMessage.accept(message);
+        node.receive(from, message);
+      };
     };
   }
 

@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,6 +35,27 @@ class AlertScreenTest {
           .get(0);
 
   private record Added(int hash, long amount, byte[] partial) {}
+
+  @Test
+  void aRuleOfAThousandLevelsIsScreenedAndComparedOnASmallStack() throws Exception {
+    FutureTask<Boolean> task =
+        new FutureTask<>(
+            () ->
+                AlertScreen.forFrames(VIEW, deepRule()).isPresent()
+                    && deepRule().equals(deepRule()));
+
+    new Thread(null, task, "small stack", 400 << 10).start();
+
+    assertThat(task.get()).isTrue();
+  }
+
+  private static AlertRule deepRule() {
+    AlertRule rule = VIEW.having();
+    for (int level = 0; level < 1_000; level++) {
+      rule = new AlertRule.Junction(true, List.of(rule, AlertRule.always()));
+    }
+    return rule;
+  }
 
   @Test
   void itLetsThroughExactlyTheHashesThatCouldAlertAndMoreOnceMemoryIsShort() {

@@ -1,6 +1,7 @@
 package io.tidemark.owner.answers;
 
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.ContainedFailure;
 import io.tidemark.host.ThresholdWaiters;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.Archive;
@@ -35,7 +36,7 @@ public final class FinalEvents {
   }
 
   /**
-   * Exactly one of the last two is called, on the node's loop.
+   * Exactly one of the last three is called, on the node's loop.
    *
    * @param neededBeforeMicros it waits until the windows before this are final
    * @param wantedBeforeMicros it reads those before this too, as far as they are final and here
@@ -52,7 +53,8 @@ public final class FinalEvents {
       boolean needsSignals,
       Reading<T> reading,
       Consumer<T> done,
-      Consumer<Answer> declined) {}
+      Consumer<Answer> declined,
+      Consumer<ContainedFailure> failed) {}
 
   private final ShardContext context;
   private final PartitionView state;
@@ -189,7 +191,13 @@ public final class FinalEvents {
             onDamage.accept(damage);
           }
         },
-        error -> decline(request, new Answer.Unavailable(String.valueOf(error.getMessage()))));
+        error -> {
+          if (error instanceof ContainedFailure failure) {
+            end(request, () -> request.failed().accept(failure));
+          } else {
+            decline(request, new Answer.Unavailable(String.valueOf(error.getMessage())));
+          }
+        });
   }
 
   private void decline(Request<?> request, Answer why) {

@@ -1,5 +1,6 @@
 package io.tidemark.owner.answers;
 
+import io.tidemark.host.ContainedFailure;
 import io.tidemark.host.OpenQueries;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
@@ -127,12 +128,18 @@ public final class PendingQueries {
   private void takeTurn(PendingQuery pending) {
     Runnable recheck = pending.recheck;
     pending.recheck = null;
-    if (pending.longRead != null) {
-      jobs.beginLongTurn(pending, pending.longRead);
-    } else if (recheck != null && !pending.waitIsOver) {
-      recheck.run();
-    } else {
-      attempt(pending);
+    try {
+      if (pending.longRead != null) {
+        jobs.beginLongTurn(pending, pending.longRead);
+      } else if (recheck != null && !pending.waitIsOver) {
+        recheck.run();
+      } else {
+        attempt(pending);
+      }
+    } catch (RuntimeException | StackOverflowError bug) {
+      pending.answer(
+          new Answer.Unavailable(
+              ContainedFailure.describe(ContainedFailure.report(context.host, "A read", bug))));
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.history.Ranges;
 import io.tidemark.host.ColdStoreException;
+import io.tidemark.host.ContainedFailure;
 import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.PageView;
@@ -333,7 +334,17 @@ final class QueryJobs {
               }
             }),
         turns.ending(queue, claim::cancel, damage -> again.run()),
-        turns.ending(queue, claim::cancel, error -> again.run()));
+        turns.ending(
+            queue,
+            claim::cancel,
+            error -> {
+              if (error instanceof ContainedFailure) {
+                // Another search would fail alike.
+                sharing.forEach(
+                    each -> each.answer(new Answer.Unavailable(ContainedFailure.describe(error))));
+              }
+              again.run();
+            }));
   }
 
   /** For a job that holds little beside finals, and is either a search or sure to be short. */
@@ -422,9 +433,7 @@ final class QueryJobs {
                     new Answer.Unavailable(
                         error instanceof ColdStoreException
                             ? error.getMessage() + " Ask again."
-                            : "This owner could not read its disk: "
-                                + error.getMessage()
-                                + ". Ask another."))));
+                            : ContainedFailure.describe(error) + ". Ask another."))));
   }
 
   /**

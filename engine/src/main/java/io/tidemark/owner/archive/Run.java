@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class Run {
   private static final int BLOCK_BYTES = 1 << 10;
   private static final int PIECE_BLOCKS = 128;
+
+  /** A block has at least one entry, so a piece of large ones ends before it has all its blocks. */
+  private static final int PIECE_BYTES = 2 * PIECE_BLOCKS * BLOCK_BYTES;
+
   private static final int MOST_AHEAD_BYTES = 16 << 10;
   private static final int INDEX_ENTRY_BYTES = Long.BYTES + 2 * Integer.BYTES;
   private static final int OBJECT_BYTES = 80;
@@ -100,6 +104,25 @@ public final class Run {
     return held;
   }
 
+  /** About the most that a cursor holds, if no entry is larger than that. */
+  public long cursorBytes(int entryBytes) {
+    long allBytes = parts.stream().mapToLong(part -> part.piece().lengthBytes()).sum();
+    return Math.min(
+        allBytes, BLOCK_BYTES + entryBytes + MOST_AHEAD_BYTES + PIECE_BLOCKS * INDEX_ENTRY_BYTES);
+  }
+
+  /** For one key with very many entries: a cursor for each piece that may have some, in order. */
+  public List<Cursor> readByPiece(long key) {
+    List<Cursor> cursors = new ArrayList<>();
+    for (int i = read(key, key).nextPart; i < parts.size() && parts.get(i).firstKey() <= key; i++) {
+      Run one = new Run();
+      one.parts.add(parts.get(i));
+      one.lastKey = lastKey;
+      cursors.add(one.read(key, key));
+    }
+    return cursors;
+  }
+
   /** One run with the pieces of both. */
   public Run followedBy(Run next) {
     if (next.count > 0 && next.parts.get(0).firstKey() < lastKey) {
@@ -155,7 +178,7 @@ public final class Run {
       run.count++;
       if (piece.size() - blockStart >= BLOCK_BYTES) {
         endBlock();
-        if (index.size() == PIECE_BLOCKS * INDEX_ENTRY_BYTES) {
+        if (index.size() == PIECE_BLOCKS * INDEX_ENTRY_BYTES || piece.size() >= PIECE_BYTES) {
           endPiece();
         }
       }

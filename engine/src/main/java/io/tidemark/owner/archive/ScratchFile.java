@@ -115,6 +115,9 @@ public final class ScratchFile {
     } catch (IOException | DiskUnavailableException refused) {
       free(writing.written);
       return Optional.empty();
+    } catch (RuntimeException | StackOverflowError bug) {
+      free(writing.written);
+      throw bug;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.owner.state;
 
+import io.tidemark.host.ContainedFailure;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Worker;
 import io.tidemark.owner.archive.Archive;
@@ -116,13 +117,16 @@ public final class ShardJobs {
     run(line, () -> readOnce(line, reading, done, onDamage), Runnable::run);
   }
 
-  /** Work that is given up at the disk's first error, so that it holds up no other. */
+  /**
+   * Work that only reads. It is given up at the disk's first error, so that it holds up no other,
+   * and at a {@link ContainedFailure}.
+   */
   public <T> void tryToRead(
       Line line,
       Reading<T> reading,
       Consumer<T> done,
       Consumer<DamagedException> damaged,
-      Consumer<DiskUnavailableException> failed) {
+      Consumer<Exception> failed) {
     tryToRead(line, "", reading, done, damaged, failed);
   }
 
@@ -133,7 +137,7 @@ public final class ShardJobs {
       Reading<T> reading,
       Consumer<T> done,
       Consumer<DamagedException> damaged,
-      Consumer<DiskUnavailableException> failed) {
+      Consumer<Exception> failed) {
     this.<Runnable>run(
         context.worker(line, token),
         () -> {
@@ -141,6 +145,9 @@ public final class ShardJobs {
             return readOnce(line, reading, done, damaged);
           } catch (DiskUnavailableException e) {
             return () -> failed.accept(e);
+          } catch (RuntimeException | StackOverflowError bug) {
+            ContainedFailure failure = ContainedFailure.report(context.host, "A read", bug);
+            return () -> failed.accept(failure);
           }
         },
         Runnable::run);

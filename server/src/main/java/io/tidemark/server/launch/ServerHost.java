@@ -3,6 +3,7 @@ package io.tidemark.server.launch;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.ClockSource;
+import io.tidemark.host.ContainedFailure;
 import io.tidemark.host.ForkJoin;
 import io.tidemark.host.ForwardingNetwork;
 import io.tidemark.host.Host;
@@ -11,6 +12,7 @@ import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Network;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.host.RunResources;
+import io.tidemark.host.Timing;
 import io.tidemark.host.Tuning;
 import io.tidemark.host.Worker;
 import io.tidemark.server.runtime.CurrentLayout;
@@ -33,6 +35,7 @@ import org.slf4j.LoggerFactory;
 
 /** The real world, as one run of a node's engine sees it. */
 final class ServerHost implements Host {
+
   private static final Logger LOG = LoggerFactory.getLogger(ServerHost.class);
 
   /** What does not shrink with the heap: classes' data, connections, and the collector's needs. */
@@ -55,6 +58,7 @@ final class ServerHost implements Host {
   private final FolderDisk disk;
   private final ClockSource clock;
   private final HaltHandler halt;
+  private long quietUntilMicros = Long.MIN_VALUE;
   private final RunResources resources;
   private final Tuning tuning;
 
@@ -192,6 +196,16 @@ final class ServerHost implements Host {
   @Override
   public Runnable beginViewWork(boolean keepsUp) {
     return viewPacer.begin(keepsUp);
+  }
+
+  /** Readers and views try again, so not every failure gets its stack into the log. */
+  @Override
+  public synchronized void contained(ContainedFailure failure) {
+    long now = loop().nowMicros();
+    if (now >= quietUntilMicros) {
+      quietUntilMicros = now + Timing.GIVE_UP_MICROS;
+      LOG.error("{} The node goes on.", failure.getMessage(), failure.getCause());
+    }
   }
 
   @Override

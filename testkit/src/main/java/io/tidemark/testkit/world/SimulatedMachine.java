@@ -11,6 +11,7 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,7 @@ public final class SimulatedMachine {
   private double slowdown = 1;
   private int cores = CostModel.CORES;
   private boolean poweredOff;
+  private BooleanSupplier meetsBug = () -> false;
   private Optional<SimulatedStore> otherStore = Optional.empty();
 
   SimulatedMachine(World world, int node, SplittableRandom random) {
@@ -134,6 +136,17 @@ public final class SimulatedMachine {
   /** Its work takes this many times as long, as when other guests take its cores. */
   public void setSlowdown(double times) {
     slowdown = times;
+  }
+
+  /** Is asked at each step of a read's or a view's job, which then throws a {@link PlantedBug}. */
+  public void plantBugs(BooleanSupplier when) {
+    meetsBug = when;
+  }
+
+  void stepOfJob() {
+    if (meetsBug.getAsBoolean()) {
+      throw new PlantedBug();
+    }
   }
 
   public double slowdown() {

@@ -1,7 +1,10 @@
 package io.tidemark.testkit.world;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Layout;
 import io.tidemark.host.ClockSource;
+import io.tidemark.host.ContainedFailure;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
@@ -282,6 +285,23 @@ final class SimulatedProcess implements Host {
   @Override
   public Worker worker(String name, Loop replyOn) {
     return new SimulatedWorker(name, this, disk, store, replyOn);
+  }
+
+  @Override
+  public Runnable beginRead() {
+    return machine::stepOfJob;
+  }
+
+  @Override
+  public Runnable beginViewWork(boolean keepsUp) {
+    return machine::stepOfJob;
+  }
+
+  @Override
+  public void contained(ContainedFailure failure) {
+    if (!(failure.getCause() instanceof PlantedBug)) {
+      halt(String.valueOf(failure.getMessage()), requireNonNull(failure.getCause()));
+    }
   }
 
   @Override

@@ -32,6 +32,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -56,7 +57,7 @@ public final class Metrics {
   @SuppressWarnings("NullAway.Init") // Each scrape sets it before any gauge is read.
   private NodeStatus status;
 
-  private volatile ViewOwner.Load viewLoad = new ViewOwner.Load(Map.of(), 0);
+  private volatile ViewOwner.Load viewLoad = new ViewOwner.Load(Map.of(), 0, List.of());
 
   /** Read in one pass before the slow rendering, so that the counts of one scrape fit together. */
   private final long[] counts = new long[Counter.values().length];
