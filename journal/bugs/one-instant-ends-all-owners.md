@@ -1,0 +1,22 @@
+# Events with one `earliest` ran their owners out of heap together
+
+**Found by.** An independent tester of limits, on 0.4.0.
+
+**How it showed.** Two million events with one stamp, within the view's documented 64 MB for an instant, ended nodes with 384 MB of heap. With more heap, views were over a minute behind.
+
+**Cause.** A feed's position was a time, so an instant could not be divided. It was gathered whole, up to 64 MB whatever the heap, for several partitions at once, copied twice and never charged. A reply that found no room was dropped, and the instant read again.
+The limit was also checked only after each page, which may give a view 16 MB.
+
+**Fix.** A position is a time and a hash of events' ids. An instant that does not fit in a job's memory is sorted by that hash on the disk, once, and given out in parts (`LargeInstant`). The limit of 64 MB is gone.
+Sizes are checked after each event, and jobs and gathered replies are charged.
+
+| Way to divide it | Why not |
+|---|---|
+| By a hash of the view's key | One key may have the whole instant, as with `COUNT(DISTINCT)` or a view of single events |
+| By the page's number | Owners have different pages, so a feed could not turn to another owner halfway |
+| By the id's hash, reading the events again for each part | By arithmetic, 55 MB in parts of 0.6 MB are read 90 times |
+| **By the id's hash, sorted once** | Chosen. Any owner can go on from any position, and the file is only a cache |
+
+**Cost.** Such an instant is written to the disk once more, and stays for 10 s after its last part was read. The view can't be read fresh while it has only some parts. The peers' version rose.
+
+**Test.** `LargeInstantTest`.
