@@ -2,6 +2,7 @@ package io.tidemark.history;
 
 import io.tidemark.history.cold.ColdContext;
 import io.tidemark.host.Host;
+import io.tidemark.host.Permits;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
 import java.util.Optional;
@@ -23,12 +24,17 @@ public record Context(
     CopyPace pace,
     Set<SeriesId> archivesUnderWay,
     Optional<ColdContext> cold,
-    Supplier<int[]> laneHolders) {
+    Supplier<int[]> laneHolders,
+    Supplier<Permits> permits) {
   /** How long a peer may take to answer, beside the time on the wire. */
   static final long ANSWER_MICROS = 2 * Timing.RETRY_MICROS;
 
   public NodeConditions conditions() {
     return node.get();
+  }
+
+  public boolean allows(Permits.Action action) {
+    return permits.get().allows(action);
   }
 
   boolean isDiskFull() {

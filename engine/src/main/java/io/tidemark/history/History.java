@@ -77,7 +77,8 @@ public final class History {
   /** Whether this is a node without the setting {@code cold}. */
   private final boolean lacksColdStore;
 
-  private History(Host host, Optional<ColdContext> cold, boolean lacksColdStore) {
+  private History(
+      Host host, Optional<ColdContext> cold, Supplier<Permits> permits, boolean lacksColdStore) {
     this.lacksColdStore = lacksColdStore;
     this.host = host;
     reader = host.worker("history-reads", host.loop());
@@ -92,12 +93,13 @@ public final class History {
             new CopyPace(host),
             new HashSet<>(),
             cold,
-            this::laneHolders);
+            this::laneHolders,
+            permits);
   }
 
   /** Loads every catalog that the disk lets it read just now. It blocks, and uses no cold store. */
   public static History open(Host host) throws IOException {
-    return load(new History(host, Optional.empty(), false));
+    return load(new History(host, Optional.empty(), () -> Permits.ALL, false));
   }
 
   /**
@@ -108,7 +110,7 @@ public final class History {
       Host host, Supplier<ColdStore.Description> cluster, Supplier<Permits> permits)
       throws IOException {
     return load(
-        new History(host, ColdContext.of(host, cluster, permits), host.coldStore().isEmpty()));
+        new History(host, ColdContext.of(host, cluster), permits, host.coldStore().isEmpty()));
   }
 
   private static History load(History history) throws IOException {

@@ -4,6 +4,7 @@ import io.tidemark.history.Message.Inventory;
 import io.tidemark.history.SeriesPolicy.Want;
 import io.tidemark.history.cold.ColdSync;
 import io.tidemark.host.DiskUnavailableException;
+import io.tidemark.host.Permits;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Micros;
@@ -225,7 +226,8 @@ final class Series {
   }
 
   private void noteRemoval(Boundary first) {
-    if (first.position() > catalog.id().kind().origin().position()) {
+    if (first.position() > catalog.id().kind().origin().position()
+        && context.allows(Permits.Action.INFER_REMOVALS)) {
       foundRemovedBeforeMicros = Math.max(foundRemovedBeforeMicros, first.latestMicros() + 1);
       policy.markRemovedBefore(foundRemovedBeforeMicros);
     }

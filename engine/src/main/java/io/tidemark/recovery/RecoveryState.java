@@ -3,6 +3,7 @@ package io.tidemark.recovery;
 import static io.tidemark.host.Permits.Action.ACT_AS_MEMBER;
 import static io.tidemark.host.Permits.Action.ANSWER_READS;
 import static io.tidemark.host.Permits.Action.DECIDE_CHANGES;
+import static io.tidemark.host.Permits.Action.INFER_REMOVALS;
 import static io.tidemark.host.Permits.Action.LEARN_CHANGES;
 import static io.tidemark.host.Permits.Action.READ_COLD_STORE;
 import static io.tidemark.host.Permits.Action.SERVE_HISTORY;
@@ -32,6 +33,7 @@ import java.util.Set;
  * AwaitsOperator  as CatchingUp, when most holders are current; or by `recover`
  * CatchingUp      when it has caught up in all the lanes that it holds
  * Blank           when it has caught up in some lane
+ * Starting        when it has caught up in its own lane
  * </pre>
  */
 public sealed interface RecoveryState {
@@ -122,12 +124,11 @@ public sealed interface RecoveryState {
   /** Its lanes and feeds stand still, for an accepted loss. */
   sealed interface StandingStill extends RecoveryState {}
 
-  /** The cluster has gone on without its folder. */
+  /** The cluster has gone on without its folder, whose history is no longer the cluster's. */
   record GivenUp(String reason) implements StandingStill {
     @Override
     public Set<Action> allows() {
-      return EnumSet.of(
-          ACT_AS_MEMBER, SERVE_HISTORY, LEARN_CHANGES, READ_COLD_STORE, WRITE_COLD_STORE);
+      return EnumSet.of(ACT_AS_MEMBER, LEARN_CHANGES, READ_COLD_STORE);
     }
   }
 
@@ -155,7 +156,8 @@ public sealed interface RecoveryState {
           DECIDE_CHANGES,
           LEARN_CHANGES,
           READ_COLD_STORE,
-          WRITE_COLD_STORE);
+          WRITE_COLD_STORE,
+          INFER_REMOVALS);
     }
   }
 
@@ -191,6 +193,30 @@ public sealed interface RecoveryState {
     @Override
     public String reason() {
       return "It has started empty or on a backup, and has not caught up in any lane.";
+    }
+  }
+
+  /**
+   * It may have missed the record that gave its cluster a new identity. What it reads in the cold
+   * store is then the parent's, which may run on with another {@code keep}.
+   */
+  record Starting() implements RecoveryState {
+    @Override
+    public Set<Action> allows() {
+      return EnumSet.of(
+          ACT_AS_MEMBER,
+          TAKE_EVENTS,
+          ANSWER_READS,
+          SERVE_HISTORY,
+          DECIDE_CHANGES,
+          LEARN_CHANGES,
+          READ_COLD_STORE,
+          WRITE_COLD_STORE);
+    }
+
+    @Override
+    public String reason() {
+      return "It has not heard from the other holders of its lane since it started.";
     }
   }
 }

@@ -8,6 +8,7 @@ import io.tidemark.recovery.RecoveryState.Disputed;
 import io.tidemark.recovery.RecoveryState.Frozen;
 import io.tidemark.recovery.RecoveryState.GivenUp;
 import io.tidemark.recovery.RecoveryState.Joining;
+import io.tidemark.recovery.RecoveryState.Starting;
 import io.tidemark.recovery.RecoveryState.Unconfirmed;
 import io.tidemark.recovery.RecoveryState.Unfounded;
 import java.util.List;
@@ -38,7 +39,8 @@ public final class RecoveryTable {
                 loss.givenUp().map(GivenUp::new),
                 loss.unfinished().map(Frozen::new),
                 ofFolder(facts.folder()),
-                Optional.of(new Blank()).filter(blank -> !facts.folder().hasCurrentLane()))
+                Optional.of(new Blank()).filter(blank -> !facts.folder().hasCurrentLane()),
+                Optional.of(new Starting()).filter(starting -> !facts.folder().isOwnLaneCaughtUp()))
             .<RecoveryState>flatMap(Optional::stream)
             .toList();
     return new Verdict(

@@ -3,6 +3,7 @@ package io.tidemark.recovery;
 import static io.tidemark.host.Permits.Action.ACT_AS_MEMBER;
 import static io.tidemark.host.Permits.Action.ANSWER_READS;
 import static io.tidemark.host.Permits.Action.DECIDE_CHANGES;
+import static io.tidemark.host.Permits.Action.INFER_REMOVALS;
 import static io.tidemark.host.Permits.Action.LEARN_CHANGES;
 import static io.tidemark.host.Permits.Action.READ_COLD_STORE;
 import static io.tidemark.host.Permits.Action.SERVE_HISTORY;
@@ -61,7 +62,12 @@ class RecoveryTableTest {
   @Test
   void aNodeThatWasGivenUpConfirmsAndAnswersNothing() {
     requireRefused(
-        facts -> facts.loss().givenUp().isPresent(), TAKE_EVENTS, ANSWER_READS, DECIDE_CHANGES);
+        facts -> facts.loss().givenUp().isPresent(),
+        TAKE_EVENTS,
+        ANSWER_READS,
+        DECIDE_CHANGES,
+        SERVE_HISTORY,
+        WRITE_COLD_STORE);
   }
 
   @Test
@@ -73,6 +79,17 @@ class RecoveryTableTest {
   @Test
   void aPossibleRehearsalWritesNothingToTheStore() {
     requireRefused(facts -> !facts.folder().hasCurrentLane(), WRITE_COLD_STORE);
+  }
+
+  @Test
+  void aNodeThatMayLackARecordInfersNoRemoval() {
+    requireRefused(
+        facts ->
+            !facts.identity().isConfirmed()
+                || !facts.folder().hasCurrentLane()
+                || !facts.folder().isOwnLaneCaughtUp()
+                || !facts.loss().equals(NORMAL.loss()),
+        INFER_REMOVALS);
   }
 
   @Test

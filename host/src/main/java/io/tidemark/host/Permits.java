@@ -26,7 +26,9 @@ public final class Permits {
     LEARN_CHANGES,
     READ_COLD_STORE,
     /** Upload, delete there, and leave its own files to the store. */
-    WRITE_COLD_STORE
+    WRITE_COLD_STORE,
+    /** Conclude from the cold store, or from what all members lack, that history was removed. */
+    INFER_REMOVALS
   }
 
   public static final Permits ALL = new Permits(Map.of());

@@ -14,6 +14,7 @@ import io.tidemark.event.Receipts;
 import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.ForwardingHost;
 import io.tidemark.host.Host;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.host.Tuning;
 import io.tidemark.node.Node;
@@ -213,6 +214,54 @@ class NewIdentityTest extends LossStories {
     turnTo(drill);
     assertThatItHasLostNothing(recent);
     assertThat(finalSum(own)).isEqualTo(3);
+  }
+
+  @Test
+  void aRestoreTakesNoRemovalFromItsRunningFounder() {
+    long own = outliveTheFoundersKeep();
+    int child = identity();
+    stop();
+
+    restore(child, Map.of());
+
+    assertThat(finalSum(own)).isEqualTo(3);
+  }
+
+  /** The records come late, so the node spends some time under the founding identity. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmptiedNodeTakesNoRemovalFromItsRunningFounder(boolean restartsMeanwhile) {
+    long own = outliveTheFoundersKeep();
+    world.network().drop((from, to, message) -> message[0] == MessageTopic.LOSS_RECORDS.code());
+    empty(2);
+    world.runFor(10 * SECOND);
+    if (restartsMeanwhile) {
+      restart(2);
+      world.runFor(10 * SECOND);
+    }
+    Optional<String> doubt = nodes[2].doubtAboutHistory();
+
+    world.network().heal();
+    awaitWhole();
+
+    assertThat(finalSum(own)).isEqualTo(3);
+    assertThat(doubt).as("it had given an audit nothing as the founder's").isPresent();
+  }
+
+  /** Returns a window of a restored cluster, which its founder's {@code keep} has passed. */
+  private long outliveTheFoundersKeep() {
+    found(Map.of("keep", "20s"));
+    uploadAll();
+    Site founder = site();
+    restore(identity(), Map.of());
+    long own = save(0, "own", 3);
+    uploadAll();
+    Site child = site();
+    turnTo(founder);
+    pay(240);
+    turnTo(child);
+    assertThat(finalSum(own)).isEqualTo(3);
+    return own;
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.tidemark.history.cold;
 
 import io.tidemark.history.SeriesId;
 import io.tidemark.host.Host;
-import io.tidemark.host.Permits;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Worker;
 import java.util.HashSet;
@@ -26,11 +25,9 @@ public record ColdContext(
     Worker uploads,
     SharingNodes users,
     Set<SeriesId> uncheckedLanes,
-    Supplier<Permits> permits,
     long periodMicros) {
 
-  public static Optional<ColdContext> of(
-      Host host, Supplier<ColdStore.Description> cluster, Supplier<Permits> permits) {
+  public static Optional<ColdContext> of(Host host, Supplier<ColdStore.Description> cluster) {
     int cacheBytes = host.tuning().get(SizeLimit.COLD_CACHE_BYTES);
     long periodMicros = ColdStore.periodMicros(host.layout().settings());
     return host.coldStore()
@@ -44,12 +41,7 @@ public record ColdContext(
                     host.worker("cold-uploads", host.loop()),
                     new SharingNodes(store, host.self(), periodMicros),
                     new HashSet<>(),
-                    permits,
                     periodMicros));
-  }
-
-  boolean isWritable() {
-    return permits.get().allows(Permits.Action.WRITE_COLD_STORE);
   }
 
   /** How long each node of a series waits for the one before it. */

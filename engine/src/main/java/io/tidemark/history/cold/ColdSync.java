@@ -21,6 +21,7 @@ import io.tidemark.history.cold.ColdSeries.Head;
 import io.tidemark.history.cold.ReviewJob.Outcome;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.Host;
+import io.tidemark.host.Permits;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
 import io.tidemark.host.Worker;
@@ -216,6 +217,10 @@ public final class ColdSync {
     return proof;
   }
 
+  private boolean isWritable() {
+    return context.allows(Permits.Action.WRITE_COLD_STORE);
+  }
+
   private boolean isFormer() {
     return policy.duty() == SeriesPolicy.Duty.FORMER;
   }
@@ -398,7 +403,7 @@ public final class ColdSync {
             manifest.filter(known -> known.sequence() > 0).isEmpty(),
             scrubs,
             unlisted.with(unsearched),
-            cold.isWritable()
+            isWritable()
                 ? List.of(rules.properNodes(catalog.id().number()), context.laneHolders().get())
                 : List.of(),
             mayEvict,
@@ -424,7 +429,7 @@ public final class ColdSync {
           boolean isWanted =
               (isDue && !mendable.isEmpty())
                   || (!isFormer() && (goesFirst || (isDue && isUnattended)));
-          if (isWanted && cold.isWritable()) {
+          if (isWanted && isWritable()) {
             prepare(head);
           } else if (isDue) {
             // The series of a cluster that has just started must not all have their rounds at once.

@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * WAITING  -> CONFIRMED  by {@link FoundingPoll}, or by a member that is CONFIRMED
+ * WAITING  -> BORROWED   by such a member that has records of losses which this node lacks
  * WAITING  -> BORROWED   no such member answers for a while, and all peers show the same identity
  * BORROWED -> CONFIRMED  by a member that is CONFIRMED, or once every member shows that identity
  * COPIED   -> CONFIRMED  likewise
@@ -39,6 +40,7 @@ import org.slf4j.LoggerFactory;
  *
  * A restart makes CONFIRMED into SAVED, or into COPIED if the folder is a copy. A copy may be a
  * backup of an earlier cluster, so it confirms nobody. Nor does a node that has borrowed from it.
+ * Only a member with the same records confirms, since a record may have changed the identity.
  */
 public final class ClusterIdentity {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterIdentity.class);
@@ -264,8 +266,8 @@ public final class ClusterIdentity {
         .map(peer -> describeConflict("this node", peer));
   }
 
-  /** Takes a message of {@link MessageTopic#IDENTITY}, whose trailer showed {@code theirs}. */
-  public void receive(int from, int theirs, WireReader in) {
+  /** Takes a message of {@link MessageTopic#IDENTITY}, with what its trailer showed. */
+  public void receive(int from, int theirs, int theirEpoch, WireReader in) {
     boolean isAnswer = in.bool();
     int theirQuestion = in.int32();
     State theirState = State.values()[in.below(State.values().length)];
@@ -274,7 +276,7 @@ public final class ClusterIdentity {
     if (state == State.WAITING) {
       if (theirState == State.CONFIRMED && theirs != NONE && !saving) {
         beganEmpty = saysBeganEmpty;
-        join(theirs, State.CONFIRMED, () -> {});
+        join(theirs, theirEpoch == epoch ? State.CONFIRMED : State.BORROWED, () -> {});
       }
     } else if (theirs == number() && from != host.self()) {
       agreeing.set(from);

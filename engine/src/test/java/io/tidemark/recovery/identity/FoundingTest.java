@@ -416,7 +416,8 @@ class FoundingTest {
       assertThat(identity.admits(from, message)).isTrue();
       WireReader in = new WireReader(message);
       if (in.int8() == MessageTopic.IDENTITY.code()) {
-        identity.receive(from, MessageTrailer.identityOf(message), in);
+        identity.receive(
+            from, MessageTrailer.identityOf(message), MessageTrailer.epochOf(message), in);
       } else {
         poll.receive(from, in);
       }
