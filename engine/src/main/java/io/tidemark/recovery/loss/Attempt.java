@@ -72,7 +72,7 @@ final class Attempt {
   /** Whether the store has records of this identity that these nodes go on without. */
   private boolean leavesStoredRecords;
 
-  /** Why it does not go on with the cold store yet, in words for an operator. */
+  /** Why it makes no plan from the cold store and the reports yet, in words for an operator. */
   private Optional<String> doubt = Optional.empty();
 
   /** With all changes that were reported. A record that is adopted may have lost some of them. */
@@ -398,6 +398,12 @@ final class Attempt {
     Layout layout = host.layout();
     Function<Map<Integer, List<SoundEntry>>, LossPlan> planner =
         sound -> new LossPlan(layout, records, ballot, reports, cold, passedMicros, sound);
+    LossPlan draft = planner.apply(Map.of());
+    doubt = ballot.word().givesUpEntries() ? slowClock(passedMicros, draft) : Optional.empty();
+    if (doubt.isPresent()) {
+      host.loop().schedule(Timing.REFRESH_MICROS, () -> planAgain(cold, passedMicros));
+      return;
+    }
     new RollbackCuts(
             calls,
             reports,
@@ -405,7 +411,22 @@ final class Attempt {
               LossPlan plan = planner.apply(sound);
               gather(plan, forkFor(plan, cold));
             })
-        .start(planner.apply(Map.of()).rolledBack());
+        .start(draft.rolledBack());
+  }
+
+  /** A parent that still runs may have uploaded since the clock was read, so it is read again. */
+  private Optional<String> slowClock(long passedMicros, LossPlan plan) {
+    long nowMicros = Math.max(passedMicros, node.clock().passedMicros());
+    return ClockObjections.behindFrontier(
+        host.layout().cluster().name(host.self()),
+        nowMicros + 2 * host.layout().settings().maxUncertaintyMicros(),
+        plan.provenMicros());
+  }
+
+  private void planAgain(ColdReport cold, long passedMicros) {
+    if (!isOver()) {
+      plan(cold, Math.max(passedMicros, node.clock().passedMicros()));
+    }
   }
 
   /** Each node must first know every lane and member that the plan names. */

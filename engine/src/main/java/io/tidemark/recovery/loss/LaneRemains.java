@@ -26,6 +26,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** What is left of one lane on the nodes that have answered, and whether it can go on with that. */
@@ -130,6 +131,11 @@ public final class LaneRemains {
         .filter(copy -> copy.committed() > store.removed())
         .filter(copy -> store.present().contains(copy.committed() - 1))
         .map(copy -> new SoundEntry(copy.committed(), copy.frontierMicros()));
+  }
+
+  /** That of each copy's last committed entry. A closed lane's is {@code NEVER}. */
+  LongStream frontiers() {
+    return copies.values().stream().mapToLong(StoredLane::frontierMicros);
   }
 
   /** The nodes that have committed entries of it. */

@@ -12,10 +12,6 @@ import io.tidemark.membership.ChangeLog;
 import io.tidemark.survey.ClusterSurvey;
 import io.tidemark.survey.Holdings;
 import io.tidemark.survey.PeerStatus;
-import io.tidemark.time.Micros;
-import io.tidemark.time.Stamp;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -24,6 +20,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -31,12 +28,11 @@ import java.util.stream.IntStream;
  * Takes an operator's word that disks are lost, and has a loss recorded if the word accepts one.
  */
 public final class LossHandling {
-  private static final String NEEDS_CLOCKS =
-      "A loss is recorded only while all clocks agree, since the record says until when events may be lost. ";
   private static final String STORE_LOST_MORE =
       "A loss has been recorded, but the cold store has lost more than was known then. Put its objects back, or run this again to accept that loss too.";
 
   private final Host host;
+  private final LongSupplier estimateMicros;
   private final ChangeLog changes;
   private final Gossip gossip;
   private final FencedLanes lanes;
@@ -45,14 +41,17 @@ public final class LossHandling {
   private Set<Integer> lastNamed = Set.of();
   private long lastRun;
 
+  /** {@code estimateMicros} is the time to which a survey's clocks are relative. */
   public LossHandling(
       Host host,
+      LongSupplier estimateMicros,
       ChangeLog changes,
       Gossip gossip,
       FencedLanes lanes,
       History history,
       LossAgreement agreement) {
     this.host = host;
+    this.estimateMicros = estimateMicros;
     this.changes = changes;
     this.gossip = gossip;
     this.lanes = lanes;
@@ -107,7 +106,7 @@ public final class LossHandling {
                     silent,
                     stranded.isEmpty() ? 0 : host.layout().holdersPerLane() - heard.size())
                 .or(() -> listConflict(heard.keySet()))
-                .or(() -> clockConflict(seen))
+                .or(() -> clockObjection(seen, remains))
                 .or(agreement::coldProblem),
             agreement
                 .refusalOf(telling.run())
@@ -241,36 +240,9 @@ public final class LossHandling {
                     .formatted(cluster.name(host.self()), cluster.name(peer)));
   }
 
-  /**
-   * The lost disks may have given finals until now, and only clocks say when that is. A majority of
-   * them proves little here, since it may be all new machines.
-   */
-  private Optional<String> clockConflict(List<PeerStatus> seen) {
-    Map<String, Stamp> clocks = new TreeMap<>();
-    for (PeerStatus one : seen) {
-      String name = host.layout().cluster().name(one.node());
-      if (one.clock() == null || !one.clockTrusted()) {
-        return Optional.of(
-            NEEDS_CLOCKS + "That of %s is not trusted. Its status says why.".formatted(name));
-      }
-      clocks.put(name, one.clock());
-    }
-    if (clocks.isEmpty()) {
-      return Optional.empty();
-    }
-    var ahead =
-        Collections.max(
-            clocks.entrySet(), Comparator.comparingLong(one -> one.getValue().earliest()));
-    var behind =
-        Collections.min(
-            clocks.entrySet(), Comparator.comparingLong(one -> one.getValue().latest()));
-    long apartMicros = ahead.getValue().earliest() - behind.getValue().latest();
-    return apartMicros <= Timing.REFRESH_MICROS
-        ? Optional.empty()
-        : Optional.of(
-            NEEDS_CLOCKS
-                + "That of %s is %d ms ahead of that of %s. Repair the wrong one."
-                    .formatted(ahead.getKey(), apartMicros / Micros.MILLI, behind.getKey()));
+  private Optional<String> clockObjection(List<PeerStatus> seen, Remains remains) {
+    long frontierMicros = remains.passedMicros() - estimateMicros.getAsLong();
+    return ClockObjections.among(host.layout().cluster(), seen, frontierMicros);
   }
 
   private Optional<String> blocker(

@@ -6,6 +6,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.CommitPoint;
 import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.lane.fenced.SoundEntry;
@@ -71,6 +72,7 @@ final class LossPlan {
   private final long storedBeforeMicros;
   private final long salvageFromMicros;
   private final long resumeAtMicros;
+  private final long provenMicros;
   private final long fenceMicros;
   private final List<Tail> tails = new ArrayList<>();
   private final List<LostEntries> lost = new ArrayList<>();
@@ -123,9 +125,16 @@ final class LossPlan {
     resumeAtMicros =
         LongStream.concat(owned.ends(), remains.archived().ends())
             .reduce(highest(Report::finalBeforeMicros), Math::max);
+    provenMicros =
+        reports.values().stream()
+            .flatMap(report -> report.seen().stream())
+            .flatMap(List::stream)
+            .mapToLong(CommitPoint::frontierMicros)
+            .filter(micros -> micros < Micros.NEVER)
+            .reduce(Math.max(remains.passedMicros(), resumeAtMicros), Math::max);
     // This node's clock may be behind, and a lost node's ahead.
     fenceMicros =
-        Math.max(passedMicros, resumeAtMicros)
+        Math.max(passedMicros, provenMicros)
             + 2 * settings.maxUncertaintyMicros()
             + Timing.REFRESH_MICROS
             + Lease.beyondHorizonsMicros(settings);
@@ -139,6 +148,11 @@ final class LossPlan {
   /** The plan must be made again with what {@link RollbackCuts} finds in these. */
   List<LaneRemains> rolledBack() {
     return remains.lanes().stream().filter(LaneRemains::isRolledBack).toList();
+  }
+
+  /** The latest frontier that any participant has or has heard of, or that the store has. */
+  long provenMicros() {
+    return provenMicros;
   }
 
   /** No lost disk has confirmed an event from this time on. */

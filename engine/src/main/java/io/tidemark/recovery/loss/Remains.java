@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** What is left of the cluster's data on the nodes that have answered. */
@@ -84,6 +85,13 @@ public final class Remains {
                 lane -> layout.state(lane.lane()) == MemberState.ACTIVE && !lane.isStranded());
     return LeaseQuorums.keepsIdentity(
         layout, node -> current.contains(node) && !named.contains(node), keepsALane);
+  }
+
+  /** A time that had passed, as the frontiers in lanes and archives prove without any clock. */
+  long passedMicros() {
+    return LongStream.concat(lanes.stream().flatMapToLong(LaneRemains::frontiers), archived.ends())
+        .filter(micros -> micros < Micros.NEVER)
+        .reduce(Micros.BEGINNING, Math::max);
   }
 
   public List<LaneRemains> lanes() {
