@@ -131,7 +131,7 @@ final class MovedFolders {
       throw new SetupException(
           "No folder waits as a copy that may only have been moved. Name the nodes to see why.");
     }
-    Map<String, StoppedFolder> stopped = situation.stoppedFolders();
+    Map<String, StoppedFolder> stopped = situation.stoppedFoldersOf(nodes);
     List<Target> targets =
         nodes.stream()
             .map(

@@ -33,8 +33,7 @@ final class RevertedDisks {
 
   static Plan plan(Situation situation, List<String> named) {
     List<String> nodes = named.isEmpty() ? candidates(situation) : named;
-    SortedMap<String, StoppedFolder> folders = situation.stoppedFolders();
-    folders.keySet().retainAll(nodes);
+    SortedMap<String, StoppedFolder> folders = situation.stoppedFoldersOf(nodes);
     if (!nodes.isEmpty() && folders.size() == nodes.size()) {
       return ofStopped(situation, folders);
     } else if (situation.incident(GONE_BACK).isPresent() || waitOnCopies(situation, nodes)) {

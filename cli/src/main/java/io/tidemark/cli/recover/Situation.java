@@ -14,7 +14,9 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
@@ -101,6 +103,25 @@ public final class Situation {
                 }
               }
             });
+    return folders;
+  }
+
+  /**
+   * Those of some nodes, for a command that changes them. It refuses to guess whose a folder is.
+   */
+  SortedMap<String, StoppedFolder> stoppedFoldersOf(List<String> nodes) {
+    SortedMap<String, StoppedFolder> folders = stoppedFolders();
+    folders.keySet().retainAll(nodes);
+    Map<Path, String> namesByPath = new HashMap<>();
+    folders.forEach(
+        (name, folder) -> {
+          String other = namesByPath.put(folder.path(), name);
+          if (other != null) {
+            throw new SetupException(
+                "The folder %s does not say whether it is %s's or %s's. Name only this machine's node."
+                    .formatted(folder.path(), other, name));
+          }
+        });
     return folders;
   }
 

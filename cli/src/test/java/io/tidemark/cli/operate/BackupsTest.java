@@ -78,6 +78,28 @@ class BackupsTest {
     calls.awaitFinalSum(cluster.address(0), before, 7);
   }
 
+  /** Each machine then has its own node's folder at that path. */
+  @Test
+  void ifAllNodesHaveOnePathOnlyTheNodeWhoseFolderItIsGetsMarked() throws Exception {
+    startAndSave(3);
+    run("./tidemark down --dir $D");
+    String own = cluster.cluster().name(1);
+    String other = cluster.cluster().name(2);
+    Path folder = cluster.file().dataFolderFor(own).toAbsolutePath();
+    Path file = cluster.dir().resolve("cluster.toml");
+    String shared = "data = \"" + folder + "\"";
+    Files.writeString(file, Files.readString(file).replaceAll("(?m)^data = .*", shared));
+
+    Outcome plan = recover("reverted", "--dir", cluster.dir());
+    Outcome ofOther = recover("reverted", other, "--dir", cluster.dir());
+    Files.delete(folder.resolve("lanes/cluster"));
+    Outcome unclear = recover("reverted", own, other, "--dir", cluster.dir());
+
+    assertThat(plan.out()).contains(own).doesNotContain(other);
+    assertThat(ofOther.err()).contains("no stopped folder of " + other);
+    assertThat(unclear.err()).contains("Name only this machine's node");
+  }
+
   @Test
   void twoBackupsAmongFiveHoldersNeedNoRestore() throws Exception {
     var spec = new LocalSpec(top.resolve("cluster")).nodes(5).perProcess(5);

@@ -27,10 +27,14 @@ public final class StoppedFolder {
     this.disk = disk;
   }
 
-  /** Empty if this machine has no such folder, or a node runs on it. */
+  /**
+   * Empty if this machine has no such folder, or a node runs on it. All nodes may have one path,
+   * each on its own machine, so it is also empty if the folder says that it is another node's.
+   */
   public static Optional<StoppedFolder> of(ClusterFile file, Path config, String name) {
     Path path = file.dataFolderFor(name);
-    return at(path, new FolderDisk(path).ofNode(file, config, name));
+    return at(path, new FolderDisk(path).ofNode(file, config, name))
+        .filter(folder -> folder.nodeName().map(name::equals).orElse(true));
   }
 
   /** The same for a folder whose cluster file is not at hand. */
@@ -47,6 +51,19 @@ public final class StoppedFolder {
     } catch (IOException e) {
       throw new SetupException("Can't use " + path + ": " + e, e);
     }
+  }
+
+  /** Empty if the folder does not say. Any later call reports why it can't be read. */
+  private Optional<String> nodeName() {
+    try {
+      return SavedCluster.read(disk).map(saved -> saved.cluster().name(saved.node()));
+    } catch (IOException | DiskUnavailableException | UnusableFolderException unreadable) {
+      return Optional.empty();
+    }
+  }
+
+  public Path path() {
+    return path;
   }
 
   /** As {@link FolderCheck#adopt}. */
