@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,14 @@ public final class Holds {
   public record Hold(
       long fromMicros, String token, long setAtMicros, boolean renewed, long lapsesAtMicros) {}
 
+  /**
+   * The change that placed a hold, or last moved it back. Any later state of it is safe to lose,
+   * since an older hold keeps the frontier further back.
+   *
+   * @param isNew whether no call has been told yet that the hold is in place
+   */
+  record Origin(long change, boolean isNew) {}
+
   private final String node;
   private final Loop loop;
   private final long horizonMicros;
@@ -60,7 +69,10 @@ public final class Holds {
   private final TreeMap<Long, Integer> countByFrom = new TreeMap<>();
   private final Map<String, Integer> logLines = new TreeMap<>();
   private long logLinesResetAtMicros = Long.MIN_VALUE;
-  private Runnable onChange = () -> {};
+  private LongSupplier onChange = () -> 0;
+
+  /** By name, what must be durable before a hold is confirmed. Restored ones need nothing. */
+  private final Map<String, Origin> origins = new HashMap<>();
 
   /** Those from before the restart that have not been set since, by name. */
   private final Map<String, SavedHolds.Entry> restored = new TreeMap<>();
@@ -77,8 +89,12 @@ public final class Holds {
     this.horizonMicros = horizonMicros;
   }
 
-  /** Takes the holds that the last process left, before any other is placed. */
-  void restore(List<SavedHolds.Entry> saved, Runnable onChange) {
+  /**
+   * Takes the holds that the last process left, before any other is placed.
+   *
+   * @param onChange is called after each change, and gives it a number
+   */
+  void restore(List<SavedHolds.Entry> saved, LongSupplier onChange) {
     this.onChange = onChange;
     lapsingSuspended = !saved.isEmpty();
     for (SavedHolds.Entry old :
@@ -148,13 +164,33 @@ public final class Holds {
           token,
           "placed the hold '" + name + "' at " + fromMicros + ", and all finals wait for it");
     }
+    Origin origin = originOf(name);
     remove(name);
     Hold hold =
         new Hold(fromMicros, token, passedMicros, old != null, loop.nowMicros() + horizonMicros);
     holds.put(name, hold);
     count(hold, 1);
-    onChange.run();
+    long change = onChange.getAsLong();
+    boolean needsSaving = old == null || fromMicros < old.fromMicros();
+    origins.put(name, needsSaving ? new Origin(change, old == null || origin.isNew) : origin);
     return null;
+  }
+
+  Origin originOf(String name) {
+    return origins.getOrDefault(name, new Origin(0, false));
+  }
+
+  /**
+   * Takes the outcome of saving that change. A new hold that is refused for it is taken away, since
+   * its producer goes to another node and would leave it to stall finals.
+   */
+  void settle(String name, long change, boolean isDurable) {
+    Origin origin = originOf(name);
+    if (isDurable) {
+      origins.replace(name, new Origin(origin.change, false));
+    } else if (origin.isNew && origin.change == change) {
+      remove(name);
+    }
   }
 
   /**
@@ -208,7 +244,7 @@ public final class Holds {
       lapsingSuspended = false;
       resumedAtMicros = loop.nowMicros();
       holds.replaceAll((name, hold) -> resumed(hold));
-      onChange.run();
+      onChange.getAsLong();
     }
     dropLapsed();
     return holds.isEmpty()
@@ -242,10 +278,11 @@ public final class Holds {
 
   private boolean remove(String name) {
     restored.remove(name);
+    origins.remove(name);
     Hold removed = holds.remove(name);
     if (removed != null) {
       count(removed, -1);
-      onChange.run();
+      onChange.getAsLong();
     }
     return removed != null;
   }

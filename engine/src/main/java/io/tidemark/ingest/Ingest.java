@@ -61,6 +61,10 @@ public final class Ingest {
           Refusal.OVERLOADED,
           "This node is being sent more than the cluster can take. Slow down, and send it again.");
 
+  private static final Receipt.Refused HOLD_UNSAVED =
+      new Receipt.Refused(
+          Refusal.UNAVAILABLE, "This node's disk has not saved the hold. Ask another node.");
+
   private static final Receipt.Refused SHUTTING_DOWN =
       new Receipt.Refused(Refusal.UNAVAILABLE, "This node is shutting down. Send to another node.");
 
@@ -72,6 +76,7 @@ public final class Ingest {
   private final Supplier<Permits> permits;
   private final IntSupplier identity;
   private final Holds holds;
+  private final SavedHolds savedHolds;
   private final HoldNotices notices;
   private final EntryBuilder entryBuilder;
   private final LaneWriter writer;
@@ -113,12 +118,12 @@ public final class Ingest {
             () -> shuttingDown || isLeaving(host.self()) ? Micros.NEVER : holds.earliestMicros(),
             (name, fromMicros, token) ->
                 holds.advance(name, fromMicros, token, clock.passedMicros()));
-    var saved = new SavedHolds(host, holds::toSave);
+    savedHolds = new SavedHolds(host, holds::toSave);
     holds.restore(
         SavedHolds.read(host.disk()),
         () -> {
-          saved.changed();
           notices.changed();
+          return savedHolds.changed();
         });
     entryBuilder = new EntryBuilder(host.layout().partitions());
     home.onLead(() -> heedsNotices = true);
@@ -301,6 +306,19 @@ public final class Ingest {
       host.counters().add(Counter.HOLDS_REFUSED, 1);
     }
     return refused;
+  }
+
+  /**
+   * Calls back with no refusal once a restart would keep the frontier as far back for that hold.
+   */
+  public void awaitHoldSaved(String name, Consumer<Optional<Receipt.Refused>> done) {
+    long change = holds.originOf(name).change();
+    savedHolds.await(
+        change,
+        isDurable -> {
+          holds.settle(name, change, isDurable);
+          done.accept(isDurable ? Optional.empty() : Optional.of(HOLD_UNSAVED));
+        });
   }
 
   /**

@@ -36,8 +36,17 @@ public interface NodeService {
   /** Where gateways connect. */
   ConnectedGateways gateways();
 
-  /** Places or moves a hold, in the name of a token. Returns null, or why not. */
+  /**
+   * Places or moves a hold, in the name of a token. Returns null, or why not. It is not saved yet.
+   */
   Receipt.@Nullable Refused hold(String name, long fromMicros, String token);
+
+  /**
+   * The same for a client, who is answered only once a restart would not take the hold away. A move
+   * forward needs no wait for that.
+   */
+  void holdDurably(
+      String name, long fromMicros, String token, Consumer<Optional<Receipt.Refused>> done);
 
   /** This node's own frontier: the furthest back that a hold can be placed now. */
   long promisedMicros();

@@ -18,6 +18,7 @@ import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
@@ -427,6 +428,44 @@ class HoldsThroughRestartsTest {
 
     world.runFor(SECOND);
     assertThat(lagMicros()).isLessThan(2 * SECOND);
+  }
+
+  /** Another hold has just been saved, so no periodic write comes in time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConfirmedHoldOutlivesAPowerCutInTheSameMoment(boolean movesBack) {
+    boot(1);
+    if (movesBack) {
+      assertThat(holdDurably("backlog", world.nowMicros() + 20 * SECOND)).isEmpty();
+    }
+    assertThat(holdDurably("other", world.nowMicros() + 20 * SECOND)).isEmpty();
+    long from = world.nowMicros() + SECOND / 10;
+
+    assertThat(holdDurably("backlog", from)).isEmpty();
+    restartAllAfter(3 * SECOND);
+
+    assertThat(send(from)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  @Test
+  void aDiskThatCanNotSaveHoldsRefusesNewOnesAndStillLetsOthersMoveOn() {
+    boot(3);
+    assertThat(holdDurably("old", world.nowMicros() + 20 * SECOND)).isEmpty();
+    world.machine(0).disk().stall("holds/placed");
+
+    Optional<Refusal> ofNew = holdDurably("new", world.nowMicros() + SECOND / 10);
+    Optional<Refusal> ofMove = holdDurably("old", world.nowMicros() + 20 * SECOND);
+
+    assertThat(ofNew).contains(Refusal.UNAVAILABLE);
+    assertThat(ofMove).isEmpty();
+    assertThat(nodes.status(0).holds()).containsOnlyKeys("old");
+  }
+
+  private Optional<Refusal> holdDurably(String name, long fromMicros) {
+    List<Optional<Receipt.Refused>> got = new ArrayList<>();
+    nodes.call(0, node -> node.holdDurably(name, fromMicros, "token", got::add));
+    assertThat(world.runUntil(() -> !got.isEmpty(), 10 * SECOND)).isTrue();
+    return got.get(0).map(Receipt.Refused::refusal);
   }
 
   private void boot(int size) {

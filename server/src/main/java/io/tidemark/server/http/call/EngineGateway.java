@@ -8,6 +8,7 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.EventWriter;
+import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.Counters;
@@ -151,6 +152,11 @@ public final class EngineGateway implements EventIntake {
   @Override
   public CompletableFuture<Receipts> submit(EventWriter run, Schema readBy, HttpCall call) {
     return await((service, done) -> service.submit(run.batch(), done));
+  }
+
+  /** See {@link NodeService#holdDurably}. */
+  public CompletableFuture<Optional<Receipt.Refused>> hold(String name, long from, Caller caller) {
+    return await((service, done) -> service.holdDurably(name, from, caller.name(), done));
   }
 
   public CompletableFuture<ChangeOutcome> propose(MemberChange change) {

@@ -24,11 +24,11 @@ public final class HoldCalls {
         HttpCall.requireMicros(
             "from", HttpCall.wholeNumber(body, "from", Micros.BEGINNING, Micros.NEVER));
     return engine
-        .change(service -> service.hold(name, from, call.caller().name()))
+        .hold(name, from, call.caller())
         .thenApply(
             refused -> {
-              if (refused != null) {
-                throw Problem.refused(refused.refusal(), refused.detail());
+              if (refused.isPresent()) {
+                throw Problem.refused(refused.get().refusal(), refused.get().detail());
               }
               return HttpReply.json(Json.object().put("name", name).put("from", from));
             });
