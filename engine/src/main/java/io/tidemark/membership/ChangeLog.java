@@ -104,6 +104,7 @@ public final class ChangeLog {
   /** By the loop's clock: when they became wanted, or a peer last showed that it has some. */
   private long keysOfferedAtMicros;
 
+  private boolean awaitsStoredKeys;
   private boolean isSaving = true;
   private Runnable onAdoption = () -> {};
 
@@ -169,13 +170,29 @@ public final class ChangeLog {
   }
 
   /**
-   * Whether {@link #keys} lacks some that a peer may yet send. After a restore from the cold store
-   * no peer has them, and the wait ends.
+   * Whether {@link #keys} lacks some that a peer or the cold store may yet give. After a restore no
+   * peer has them, so the wait for peers ends.
    */
   public boolean awaitsKeys() {
     return keysWantedFromMicros != Micros.NEVER
-        && host.loop().nowMicros() - keysOfferedAtMicros
-            < host.layout().settings().paced(Timing.EXPIRY_MICROS);
+        && (awaitsStoredKeys
+            || host.loop().nowMicros() - keysOfferedAtMicros
+                < host.layout().settings().paced(Timing.EXPIRY_MICROS));
+  }
+
+  /** Unless a peer sends the keys, they are awaited until {@link #takeStoredKeys}. */
+  public void awaitStoredKeys() {
+    awaitsStoredKeys = true;
+  }
+
+  public void takeStoredKeys(List<Proposal> uses) {
+    uses.forEach(keys::add);
+    awaitsStoredKeys = false;
+  }
+
+  /** As {@link #knownBeforeMicros}, but not beyond the keys that are still awaited. */
+  public long knownWithKeysBeforeMicros() {
+    return awaitsKeys() ? keysKnownBeforeMicros() : knownBeforeMicros;
   }
 
   /** Takes a proposal that came on a feed. It may come any number of times. */
@@ -494,7 +511,7 @@ public final class ChangeLog {
     }
     long periodMicros = Math.min(MAX_UNSAVED_MICROS, host.layout().settings().horizonMicros());
     // A restart must ask again for the keys that have not come.
-    long beforeMicros = awaitsKeys() ? keysKnownBeforeMicros() : knownBeforeMicros;
+    long beforeMicros = knownWithKeysBeforeMicros();
     if (saver.savedVersion() != host.layout().version()
         || beforeMicros - saver.savedBeforeMicros() >= periodMicros) {
       keys.expire(knownBeforeMicros);

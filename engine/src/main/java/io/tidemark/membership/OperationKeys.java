@@ -74,8 +74,13 @@ public final class OperationKeys {
     return byTime.tailSet(firstAt(micros), true);
   }
 
+  /** Oldest first. */
+  public List<Proposal> before(long micros) {
+    return List.copyOf(byTime.headSet(firstAt(micros), false));
+  }
+
   /** The time of the last use before that one, or {@code BEGINNING}. */
-  long newestBefore(long micros) {
+  public long newestBefore(long micros) {
     Proposal newest = byTime.isEmpty() ? null : byTime.lower(firstAt(micros));
     return newest == null ? Micros.BEGINNING : newest.timeMicros();
   }

@@ -43,6 +43,9 @@ public enum Format {
   /** What follows a manifest in its object: the description that it was written under. */
   DESCRIPTION_COPY(Scope.COLD, 1, 3),
 
+  /** A copy of the table of operations' keys, for a restore. */
+  KEY_TABLE(Scope.COLD, 1, 1),
+
   /**
    * The hash chain covers an entry's bytes, so a saved entry is never encoded again. Version 3 only
    * adds a kind of proposal: the use of an operation's key.

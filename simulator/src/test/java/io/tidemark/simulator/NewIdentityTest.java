@@ -12,11 +12,13 @@ import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.history.cold.ColdStore;
+import io.tidemark.host.ColdStoreException;
 import io.tidemark.host.ForwardingHost;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.host.Tuning;
+import io.tidemark.node.KeyOutcome;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.recovery.identity.ClusterDescription;
@@ -28,6 +30,8 @@ import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedStore;
 import io.tidemark.testkit.world.World;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +41,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -214,6 +219,104 @@ class NewIdentityTest extends LossStories {
     turnTo(drill);
     assertThatItHasLostNothing(recent);
     assertThat(finalSum(own)).isEqualTo(3);
+  }
+
+  @Test
+  void eachRestoreKnowsTheFilesOfItsAncestorsButNoneThatTheySentLater() {
+    found(Map.of());
+    noteFile(1);
+    pay(20);
+    uploadAll();
+    Site founder = site();
+    restore(identity(), Map.of());
+    assertThat(filesKnown(0)).containsExactly(1L);
+    noteFile(2);
+    pay(20);
+    uploadAll();
+    int child = identity();
+    stop();
+    turnTo(founder);
+    noteFile(3);
+    uploadAll();
+
+    restore(child, Map.of());
+
+    assertThat(List.of(0, 1, 2)).map(this::filesKnown).containsOnly(List.of(1L, 2L));
+  }
+
+  @Test
+  void aRestoredNodeCanNotTellWhetherAFileWasSentUntilTheStoreHasAnswered() {
+    found(Map.of());
+    noteFile(1);
+    pay(20);
+    uploadAll();
+    int parent = identity();
+    stop();
+    startEmpty(parent, Map.of());
+    var keysFail = new AtomicBoolean(true);
+    hostOf = host -> new HostWithStore(host, Optional.of(failingForKeys(keysFail)));
+    runTheCommand(Set.of(), ++runs, parent);
+    awaitWhole();
+    world.runFor(20 * SECOND);
+    IntStream.range(0, nodes.length).forEach(this::restart);
+    awaitWhole();
+
+    assertThat(readFile(0)).isInstanceOf(KeyOutcome.Refused.class);
+    keysFail.set(false);
+    assertThat(filesKnown(0)).containsExactly(1L);
+  }
+
+  @Test
+  void theStoreKeepsFewTablesOfKeysAndMendsTheNewest() {
+    found(Map.of());
+    for (int file = 1; file <= 5; file++) {
+      noteFile(file);
+      uploadAll();
+    }
+    int parent = identity();
+    List<String> tables =
+        store.objects().keySet().stream().filter(n -> n.contains("/keys/")).sorted().toList();
+    assertThat(tables).hasSize(3);
+    store.objects().get(tables.get(0))[9] ^= 1;
+    pay(120);
+    stop();
+
+    restore(parent, Map.of());
+
+    assertThat(filesKnown(0)).containsExactly(1L, 2L, 3L, 4L, 5L);
+  }
+
+  private ObjectStore failingForKeys(AtomicBoolean fails) {
+    InvocationHandler calls =
+        (proxy, method, arguments) -> {
+          if (fails.get() && String.valueOf(arguments[0]).contains("/keys/")) {
+            throw new ColdStoreException("No answer.");
+          }
+          return method.invoke(store, arguments);
+        };
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, calls);
+  }
+
+  private void noteFile(long value) {
+    List<KeyOutcome> outcomes = new ArrayList<>();
+    var use = new MemberChange.KeyUse(MemberChange.Operation.FILE, "file", "", List.of(value));
+    nodes[0].useKey(use, outcomes::add);
+    world.runUntil(() -> !outcomes.isEmpty(), 20 * SECOND);
+    assertThat(outcomes).singleElement().isInstanceOf(KeyOutcome.Known.class);
+  }
+
+  private KeyOutcome readFile(int node) {
+    List<KeyOutcome> outcomes = new ArrayList<>();
+    nodes[node].readKey(MemberChange.Operation.FILE, "file", outcomes::add);
+    world.runUntil(() -> !outcomes.isEmpty(), 10 * SECOND);
+    return outcomes.get(0);
+  }
+
+  private List<Long> filesKnown(int node) {
+    return ((KeyOutcome.Known) readFile(node))
+        .uses().stream().map(use -> ((MemberChange.KeyUse) use.change()).values().get(0)).toList();
   }
 
   @Test

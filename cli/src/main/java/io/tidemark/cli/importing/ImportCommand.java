@@ -12,6 +12,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.history.Catalog;
 import io.tidemark.history.ClusterTimes;
 import io.tidemark.history.Ranges;
+import io.tidemark.history.cold.ClusterNews;
 import io.tidemark.history.cold.ColdImport;
 import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.Counters;
@@ -186,7 +187,8 @@ public final class ImportCommand implements Callable<Integer> {
       UUID name = sorted.nameWith(losses);
       int identity = SavedIdentity.draw(new SplittableRandom(name.getMostSignificantBits()));
       var store = new ColdStore(objects, new Counters(), 0).enter(identity);
-      store.note(new ClusterTimes(sorted.span().earliest(), endMicros));
+      var times = new ClusterTimes(sorted.span().earliest(), endMicros);
+      store.takeNewsFrom(() -> ClusterNews.withoutKeys(times));
       var cluster =
           new ClusterDescription(
               file().map(ClusterFile::id).orElse(name.toString()),

@@ -56,6 +56,7 @@ final class WriterOutlines {
               "lane/store/StagedEntries|recovery/loss/Owne(dEvents|rDump)", Format.LOSSES_FILE),
           Map.entry("lane/store/SyncedMark", Format.MARK_FILE),
           Map.entry("lane/store/.*", Format.JOURNAL),
+          Map.entry("recovery/loss/StoredKeys", Format.KEY_TABLE),
           Map.entry("history/cold/DescriptionCopy", Format.DESCRIPTION_COPY),
           Map.entry("history/cold/.*|recovery/identity/ClusterDescription", Format.COLD_STORE),
           Map.entry("history/(HistoryService|BlockRun)|node/HistorySummary", Format.SERVED_HISTORY),

@@ -40,6 +40,7 @@ import java.util.stream.IntStream;
  * IDENTITY/cluster/RANK.EPOCH.HASH                                   a {@link Description}
  * IDENTITY/ended                                                     its {@link #heir}
  * IDENTITY/given-up/RANK...                                          see {@link DescriptionChooser}
+ * IDENTITY/keys/COUNTDOWN.HASH                                       one of the {@link KeyTableObjects}
  * IDENTITY/nodes/NUMBER.MOMENT                                       one of the {@link SharingNodes}
  * IDENTITY/lane-3/manifests/COUNTDOWN                                a {@link Manifest}
  * IDENTITY/lane-3/data/THOUSANDS/SEQUENCE-UPLOAD.part0.EPOCH.HASH    some of a {@link PieceIndex}
@@ -92,7 +93,7 @@ public final class ColdStore {
   private ToIntFunction<SeriesKind> readers = kind -> Integer.MAX_VALUE;
   private long cachedBytes;
   private volatile String root = "";
-  private volatile ClusterTimes clusterTimes = ClusterTimes.UNKNOWN;
+  private volatile Supplier<ClusterNews> news = () -> ClusterNews.withoutKeys(ClusterTimes.UNKNOWN);
   private volatile boolean honoursConditions;
 
   /** It is of no use before {@link #enter}. */
@@ -204,13 +205,13 @@ public final class ColdStore {
             });
   }
 
-  /** Uploads that begin from now on put this into their manifests. */
-  public void note(ClusterTimes times) {
-    clusterTimes = times;
+  /** Each upload asks it as it begins, and on a node that is on the loop. */
+  public void takeNewsFrom(Supplier<ClusterNews> source) {
+    news = source;
   }
 
-  ClusterTimes clusterTimes() {
-    return clusterTimes;
+  ClusterNews news() {
+    return news.get();
   }
 
   boolean isEntered() {

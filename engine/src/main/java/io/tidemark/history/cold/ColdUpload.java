@@ -4,7 +4,6 @@ import io.tidemark.history.Block;
 import io.tidemark.history.BlockHeader;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Catalog;
-import io.tidemark.history.ClusterTimes;
 import io.tidemark.history.FileIndex;
 import io.tidemark.history.FileIndex.Entry;
 import io.tidemark.history.FileIndex.Location;
@@ -54,7 +53,7 @@ public final class ColdUpload {
   private final ColdSeries series;
   private final ColdStore store;
   private final ColdStore.Description cluster;
-  private final ClusterTimes times;
+  private final ClusterNews news;
   private final Tuning tuning;
   private final Head base;
   private final long id;
@@ -71,7 +70,7 @@ public final class ColdUpload {
     this.base = base;
     this.id = id;
     store = series.store();
-    times = store.clusterTimes();
+    news = store.news();
   }
 
   /** What {@link #copy} has stored. */
@@ -221,8 +220,10 @@ public final class ColdUpload {
       return base;
     }
     store.describe(cluster);
+    news.storeKeys().run();
     byte[] bytes =
-        ColdStore.sealed(next.format(), DescriptionCopy.after(next.with(times).toBytes(), cluster));
+        ColdStore.sealed(
+            next.format(), DescriptionCopy.after(next.with(news.times()).toBytes(), cluster));
     // From here on the objects may be in use, whatever the store answers.
     List<String> objects = List.copyOf(written);
     written.clear();

@@ -1,0 +1,76 @@
+package io.tidemark.history.cold;
+
+import io.tidemark.history.Hash;
+import io.tidemark.wire.Format;
+import io.tidemark.wire.WireReader;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The copies of the table of operations' keys in one identity's folder. Each is whole, and is named
+ * by its newest use, so a later one replaces all earlier ones. Its calls block, belong to one
+ * worker, and throw as those of the {@link ColdStore} do.
+ */
+public final class KeyTableObjects {
+  private static final Logger LOG = LoggerFactory.getLogger(KeyTableObjects.class);
+  private static final String FOLDER = "keys/";
+
+  /** The older ones stand in for a damaged one. */
+  private static final int KEPT = 3;
+
+  /** A table may have megabytes, so it is read back only at every so many uploads. */
+  private static final int UPLOADS_PER_CHECK = 16;
+
+  private final ColdStore store;
+  private int uploads;
+
+  public KeyTableObjects(ColdStore store) {
+    this.store = store;
+  }
+
+  /** Sees to it that the store has a table with that use, or with a later one. */
+  public void ensure(long newestUseMicros, Supplier<byte[]> table) {
+    String stem = FOLDER + ColdStore.countdown(newestUseMicros) + ".";
+    Optional<String> found =
+        store.list(FOLDER, 1).stream()
+            .filter(name -> name.startsWith(stem) || name.compareTo(stem) < 0)
+            .findFirst();
+    if (found.isPresent()) {
+      if (++uploads % UPLOADS_PER_CHECK != 0 || !store.isDamagedForGood(found.get())) {
+        return;
+      }
+      store.delete(found.get());
+    }
+    byte[] bytes = ColdStore.sealed(Format.KEY_TABLE, table.get());
+    store.put(stem + Hash.of(bytes, 0, bytes.length), bytes, bytes.length);
+    names().stream().skip(KEPT).forEach(store::delete);
+  }
+
+  /** The newest sound one. Each try lists them anew, since a running cluster replaces them. */
+  public <T> Optional<T> newest(Function<WireReader, T> decoder) {
+    for (int damaged = 0; ; damaged++) {
+      int passed = damaged;
+      Optional<Optional<T>> found =
+          ColdStore.unlessDamaged(
+              () ->
+                  names().stream()
+                      .skip(passed)
+                      .findFirst()
+                      .map(name -> store.document(name, Format.KEY_TABLE, decoder)));
+      if (found.isPresent()) {
+        return found.get();
+      }
+      LOG.warn(
+          "A table in the cold store's folder {} is damaged. Files and scripts that only it names are not recognized if they are sent again.",
+          store.fullName(FOLDER));
+    }
+  }
+
+  private List<String> names() {
+    return store.list(FOLDER, Integer.MAX_VALUE);
+  }
+}
