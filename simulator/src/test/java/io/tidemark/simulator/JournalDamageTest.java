@@ -14,7 +14,6 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.result.Stage;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.StoredIds;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -381,21 +381,20 @@ class JournalDamageTest {
     assertIncompleteOnceRestored(window);
   }
 
-  @Test
-  void norToSuchASnapshotWithoutMarkDir() throws IOException {
-    SimulatedDisk backup = disk(1).snapshot();
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "0, true"})
+  void norToSuchASnapshotWithoutMarkDir(int damaged, boolean losesItsHeader) throws IOException {
+    SimulatedDisk backup = disk(1 - damaged).snapshot();
     long window = saveInTheLastWrite("paid")[0];
     cutPower();
     world.runFor(5 * SECOND);
-    disk(0).corrupt(LOG, journal(0).indexOf(StoredIds.spelling("paid")));
-    disk(1).rollBackTo(backup);
-    startAll();
-    world.runFor(20 * SECOND);
+    int at = journal(damaged).indexOf(StoredIds.spelling("paid"));
+    IntStream.rangeClosed(losesItsHeader ? at - 150 : at, at)
+        .forEach(one -> disk(damaged).corrupt(LOG, one));
+    disk(1 - damaged).rollBackTo(backup);
 
-    Long sum = finalSum(window);
-    KnownBug.expectFailure(
-        "reverted-snapshots-give-wrong-finals",
-        () -> assertThat(sum).as("no final, or the right one").isIn(null, 1_200L));
+    assertFinalsWait(window, damaged);
+    assertIncompleteOnceRestored(window);
   }
 
   @Test

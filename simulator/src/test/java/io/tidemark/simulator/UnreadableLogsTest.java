@@ -240,21 +240,43 @@ class UnreadableLogsTest {
     assertThat(sumOfFinals(windows)).isEqualTo(2 * 1_200);
   }
 
+  /** What shows that the other holders' disks have not gone back. */
+  enum Proof {
+    THEY_RAN_ON,
+    MARK_DIR,
+    OPERATOR
+  }
+
   /** The others back no log that is shorter than the damaged one, so its holder must not wait. */
-  @Test
-  void aDamagedEntryThatNoOtherHolderEverHadIsGivenUp() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void aDamagedEntryThatNoOtherHolderEverHadIsGivenUp(Proof proof) throws IOException {
     boot(3);
+    if (proof == Proof.MARK_DIR) {
+      world.machines().forEach(SimulatedMachine::crash);
+      world.machines().forEach(machine -> machine.disk().addMarkDevice());
+      world.machines().forEach(SimulatedMachine::start);
+      world.runFor(15 * SECOND);
+    }
     world.network().isolate(0);
     for (String id : List.of("first", "second", "third")) {
       submit(0, id);
       world.runFor(SECOND / 20);
     }
-    world.machines().forEach(SimulatedMachine::crash);
+    List<SimulatedMachine> stopped =
+        proof == Proof.THEY_RAN_ON ? List.of(world.machine(0)) : world.machines();
+    stopped.forEach(SimulatedMachine::crash);
     world.network().heal();
     damageEntryOf(0, "second");
 
-    world.machines().forEach(SimulatedMachine::start);
+    stopped.forEach(SimulatedMachine::start);
     world.runFor(20 * SECOND);
+    if (proof == Proof.OPERATOR) {
+      assertThat(nodes[0].status().copies().missing())
+          .anyMatch(line -> line.contains("journal has lost entry"));
+      nodes[0].considerGone(Set.of(), DiskLoss.Declaration.ACCEPT_LOSS, false, loss -> {});
+      world.runFor(10 * SECOND);
+    }
     assertThat(nodes).allMatch(node -> node.status().whole());
   }
 

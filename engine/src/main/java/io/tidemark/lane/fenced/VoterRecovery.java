@@ -224,6 +224,7 @@ final class VoterRecovery {
       return Phase.CATCHING_UP;
     }
     witnesses.clear();
+    replica.log.noteCaughtUp();
     return Phase.CAUGHT_UP;
   }
 }

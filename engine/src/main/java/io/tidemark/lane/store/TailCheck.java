@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  * QUESTION  lane
  * ANSWER    lane  hasAll:bool  {@link TermEnd}*
  * FETCH     lane  after
- * ENTRY     lane  after  its term+1  the next term+1  bytes, or none  isBlank:bool  last
+ * ENTRY     lane  after  its term+1  the next term+1  bytes, or none  isBlank:bool  last  isProven:bool
  * HOW_WHOLE lane
  * WHOLE     lane  upTo
  * SALVAGE   lane  after  {@link TermEnd}     for a {@link GapSalvage}
@@ -146,7 +146,7 @@ final class TailCheck {
             .offer(
                 from,
                 new SetAsideTail.Offer(
-                    termBefore, term, in.bytes(), in.bool(), TermEnd.readNumber(in)));
+                    termBefore, term, in.bytes(), in.bool(), TermEnd.readNumber(in), in.bool()));
         if (log.last() > after) {
           fetch(lane, log);
         }
@@ -166,7 +166,8 @@ final class TailCheck {
         entry -> {
           WireWriter out = message(Kind.ENTRY, lane).varint(after);
           out.varint(termBefore + 1).varint(term + 1).bytes(entry).bool(log.standing().isBlank());
-          host.network().send(to, out.varint(log.last()));
+          boolean isProven = log.hasCaughtUp() || host.disk().markFolder().isPresent();
+          host.network().send(to, out.varint(log.last()).bool(isProven));
         };
     if (after < log.last()) {
       log.reader()
