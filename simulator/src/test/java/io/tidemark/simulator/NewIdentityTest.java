@@ -26,6 +26,7 @@ import io.tidemark.recovery.identity.Descent;
 import io.tidemark.recovery.identity.NamedStore;
 import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.recovery.loss.Fork;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedStore;
@@ -441,6 +442,49 @@ class NewIdentityTest extends LossStories {
     world.runFor(ColdStore.periodMicros(world.layout().settings()) + SECOND);
 
     assertThatARevertHidesNothing(ofParent);
+  }
+
+  /** These are the steps of a rehearsal on the cluster's own machines, too. */
+  @Test
+  void aSnapshotFromBeforeARestorePassesForCurrentUntilItsIdentityHasEnded() {
+    List<SimulatedDisk> ofParent = snapshotsOfStoppedCluster(true);
+    startOnCopiesOf(ofParent);
+    runTheCommand(Set.of(), ++runs);
+    awaitWhole();
+
+    Answer answer = answerForAPaymentAfterARevertTo(ofParent);
+
+    KnownBug.expectFailure(
+        "mark-misses-a-revert-past-a-restore",
+        () -> assertThat(answer).isNotInstanceOf(Answer.OneResult.class));
+  }
+
+  /** The notes go back too, and the parent's part of the store ends before the snapshots. */
+  @Test
+  void theStoreDoesNotShowARevertToTheLastMomentBeforeAChangeInPlace() {
+    found(Map.of());
+    uploadAll();
+    stop();
+    List<SimulatedDisk> ofParent = snapshots();
+    world.machine(2).start();
+    loseAndAccept(0, 1);
+
+    Answer answer = answerForAPaymentAfterARevertTo(ofParent);
+
+    KnownBug.expectFailure(
+        "revert-past-a-loss-ignores-the-store",
+        () -> assertThat(answer).isNotInstanceOf(Answer.OneResult.class));
+  }
+
+  private Answer answerForAPaymentAfterARevertTo(List<SimulatedDisk> ofParent) {
+    awaitEndOfLoss();
+    long since = save(0, "since", 900);
+    uploadAll();
+    stop();
+    world.runFor(SECOND);
+    IntStream.range(0, nodes.length).forEach(node -> putBack(node, ofParent));
+    world.runFor(30 * SECOND);
+    return result(since);
   }
 
   @Test

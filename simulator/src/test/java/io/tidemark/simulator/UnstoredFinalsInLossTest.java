@@ -9,6 +9,7 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.result.Status;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,23 @@ class UnstoredFinalsInLossTest {
     assertThat(statusesAfterTheLoss(window)).containsOnly(Status.FINAL);
   }
 
+  @Test
+  void theyAreLostIfTheSurvivorIsKilledBeforeTheWord() {
+    long window = cutOff();
+    assertThat(statusAt(survivor, window)).isEqualTo(Status.FINAL);
+    world.machine(survivor).kill();
+    cluster.empty(Set.copyOf(others));
+    world.machine(survivor).start();
+    world.network().heal();
+    world.runFor(4 * SECOND);
+
+    List<Status> statuses = acceptTheLossAndAskAll(window);
+
+    KnownBug.expectFailure(
+        "loss-marks-windows-that-a-survivor-served",
+        () -> assertThat(statuses).containsOnly(Status.FINAL));
+  }
+
   /** Returns a window that ended three seconds or more before that. */
   private long cutOff() {
     world.runFor(4 * SECOND);
@@ -77,7 +95,10 @@ class UnstoredFinalsInLossTest {
     world.network().heal();
     world.runFor(4 * SECOND);
     assertThat(statusAt(survivor, window)).isEqualTo(Status.FINAL);
+    return acceptTheLossAndAskAll(window);
+  }
 
+  private List<Status> acceptTheLossAndAskAll(long window) {
     cluster.tellAll(new TreeSet<>(others), DiskLoss.Declaration.ACCEPT_LOSS);
     cluster.await("finals", cluster::finalsFlow);
     cluster.awaitWhole();

@@ -1,0 +1,42 @@
+package io.tidemark.simulator;
+
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.host.SizeLimit;
+import io.tidemark.lane.store.Journal;
+import io.tidemark.query.Answer;
+import io.tidemark.testkit.KnownBug;
+import io.tidemark.testkit.world.SimulatedMachine;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** All nodes lose power, and one stays down. The lanes that it holds wait for it. */
+@Tag("slow")
+class ProvisionalAfterRestartTest extends LossStories {
+  @Test
+  void aProvisionalResultHasTheEventsThatWereSavedBeforeOrIsRefused() {
+    boot(6, Journal.SEGMENT_BYTES, SizeLimit::usual, Map.of("window", "10s"));
+    world.runFor(21 * SECOND - world.nowMicros() % (10 * SECOND));
+    int down = otherHolders(0)[0];
+    long window = save(0, "paid", 1200);
+    world.runFor(SECOND);
+    world.machines().forEach(SimulatedMachine::crash);
+    world.machines().stream().filter(one -> one.node() != down).forEach(SimulatedMachine::start);
+    world.runFor(20 * SECOND);
+
+    List<Long> sums =
+        IntStream.of(ownersOfKey())
+            .filter(owner -> owner != down)
+            .mapToObj(owner -> result(owner, window))
+            .filter(Answer.OneResult.class::isInstance)
+            .map(answer -> ((Answer.OneResult) answer).result().totals().sum())
+            .toList();
+
+    KnownBug.expectFailure(
+        "provisional-lacks-waiting-lanes", () -> assertThat(sums).isSubsetOf(1200L));
+  }
+}
