@@ -515,7 +515,8 @@ public final class History {
         coverage.removed(),
         coverage.local().without(catalog.damaged()).without(catalog.unreadable()),
         coverage.cold(),
-        catalog.doubtful().with(own == null ? Ranges.NONE : own.policy().takenWithoutRoom()));
+        catalog.doubtful().with(own == null ? Ranges.NONE : own.policy().takenWithoutRoom()),
+        coverage.unagreedRemoval());
   }
 
   private int[] laneHolders() {

@@ -40,7 +40,8 @@ public sealed interface Message {
               Boundary.read(in),
               Ranges.read(in),
               Ranges.read(in),
-              Ranges.read(in));
+              Ranges.read(in),
+              Boundary.read(in));
       case FETCH ->
           new Fetch(
               in.int64(),
@@ -83,14 +84,22 @@ public sealed interface Message {
    * @param cold what it has left to the cold store
    * @param doubtful what it may have, but can't vouch for just now. Nobody frees a copy of that on
    *     its word, and nobody gives it up
+   * @param ownRemoval as {@link Coverage#unagreedRemoval}
    */
   record Inventory(
-      long id, int layoutVersion, Boundary removed, Ranges present, Ranges cold, Ranges doubtful)
+      long id,
+      int layoutVersion,
+      Boundary removed,
+      Ranges present,
+      Ranges cold,
+      Ranges doubtful,
+      Boundary ownRemoval)
       implements Message {
     @Override
     public WireWriter writeTo(WireWriter out) {
       Type.INVENTORY.writeTo(out).int64(id).varint(layoutVersion);
-      return doubtful.writeTo(cold.writeTo(present.writeTo(removed.writeTo(out))));
+      doubtful.writeTo(cold.writeTo(present.writeTo(removed.writeTo(out))));
+      return ownRemoval.writeTo(out);
     }
 
     /** All that it has, or may turn out to have. */

@@ -5,6 +5,7 @@ import io.tidemark.history.Message.Inventory;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -266,16 +267,37 @@ public final class SeriesPolicy {
   }
 
   /**
-   * A removal that counts only as far as no node has any of it: a lane's {@link
-   * Coverage#unagreedRemoval}, or the start of an archive in the store. Up to 0.3.0, owners
-   * computed the windows before that start again if {@code keep} was raised. Entries whose loss was
-   * accepted are absent everywhere too, and show no removal.
+   * A removal that counts only as far as no node has any of it: what most of a lane's holders have
+   * removed, or the start of an archive in the store. Up to 0.3.0, owners computed the windows
+   * before that start again if {@code keep} was raised. Entries whose loss was accepted are absent
+   * everywhere too, and show no removal.
    */
   Optional<Boundary> removedEverywhere(
       Sources sources, Optional<Boundary> startOfStore, Ranges inStore) {
     return catalog.id().kind() == SeriesKind.LANE
-        ? endOfAbsent(catalog.coverage().unagreedRemoval(), sources, inStore, rules.lost(number))
+        ? endOfAbsent(removedByMost(sources), sources, inStore, rules.lost(number))
         : startOfStore.flatMap(limit -> endOfAbsent(limit, sources, inStore, Ranges.NONE));
+  }
+
+  /**
+   * How far this disk and most holders show a {@link Coverage#unagreedRemoval}. One disk's word is
+   * not enough, since the others may have kept that history, and lost it.
+   */
+  private Boundary removedByMost(Sources sources) {
+    Boundary own = catalog.coverage().unagreedRemoval();
+    Boundary none = catalog.id().kind().origin();
+    int[] holders = rules.properNodes(number);
+    return IntStream.of(holders)
+        .mapToObj(
+            node ->
+                node == context.host().self()
+                    ? own
+                    : sources.lastOf(node).map(Inventory::ownRemoval).orElse(none))
+        .sorted(Comparator.comparingLong(Boundary::position).reversed())
+        .skip(holders.length / 2)
+        .findFirst()
+        .map(own::orEarlier)
+        .orElse(own);
   }
 
   /**

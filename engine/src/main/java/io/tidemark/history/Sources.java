@@ -172,11 +172,14 @@ final class Sources {
     return nodes.filter(this::isAnotherMember).allMatch(answers::containsKey);
   }
 
+  /** What that node said last, if anything. */
+  Optional<Inventory> lastOf(int node) {
+    return Optional.ofNullable(answers.get(node)).map(Answer::inventory);
+  }
+
   /** What that node said to the latest survey, if anything. */
   Optional<Inventory> latest(int node) {
-    return Optional.ofNullable(answers.get(node))
-        .map(Answer::inventory)
-        .filter(inventory -> inventory.id() == surveyId);
+    return lastOf(node).filter(inventory -> inventory.id() == surveyId);
   }
 
   private boolean isAnotherMember(int node) {

@@ -104,7 +104,13 @@ public final class HistoryDecoders implements FuzzTarget {
               ExcerptReader.read(catalog, fetch, 0, 1 << 20, 1 << 20),
               ExcerptReader.read(catalog, fetch, 0, 1 << 20, 4),
               new Message.Inventory(
-                  1, 2, coverage.end(), coverage.present(), coverage.cold(), coverage.gaps()))) {
+                  1,
+                  2,
+                  coverage.end(),
+                  coverage.present(),
+                  coverage.cold(),
+                  coverage.gaps(),
+                  coverage.removed()))) {
         byte[] bytes = message.toBytes(catalog.id());
         bytes[0] = MESSAGE;
         seeds.add(bytes);

@@ -13,6 +13,7 @@ import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.recovery.loss.DiskLoss;
+import io.tidemark.result.Status;
 import io.tidemark.testkit.world.NodeProgram;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -138,7 +139,7 @@ class RaisedKeepTest {
     requireAllWholeWithoutTheOldWindow();
   }
 
-  /** A limit: both stories leave one trimmed disk, and two without any history. */
+  /** Both stories leave one trimmed disk, and two without any history. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theOnlyDiskThatIsLeftCannotShowWhetherTheOthersHadRemovedItToo(boolean haveAllRemoved) {
@@ -147,7 +148,26 @@ class RaisedKeepTest {
     restartWithout(2, "history/");
     world.runFor(40 * SECOND);
 
-    assertThat(askForOldWindow(0)).isInstanceOf(Answer.Removed.class);
+    assertThat(askForOldWindow(0)).isNotInstanceOfAny(Answer.Removed.class, Answer.OneResult.class);
+    assertThat(missing(0)).isNotEmpty();
+
+    for (int turn = 0; turn < 8; turn++) {
+      for (Node node : nodes) {
+        node.considerGone(Set.of(), DiskLoss.Declaration.ACCEPT_LOSS, turn > 0, loss -> {});
+      }
+      world.runFor(SECOND);
+    }
+    IntStream.range(0, 3).forEach(this::requireWhole);
+    assertThat(((Answer.OneResult) askForOldWindow(0)).result().totalsStatus())
+        .isEqualTo(Status.INCOMPLETE);
+  }
+
+  @Test
+  void whatMostHoldersHaveRemovedCountsAsRemovedThoughTheThirdIsEmptiedAtOnce() {
+    trimThenStartWith("0", 0, 1, 2);
+    restartWithout(2, "");
+
+    requireAllWholeWithoutTheOldWindow();
   }
 
   /** A backup has the oldest history, and what followed it has been removed everywhere. */
