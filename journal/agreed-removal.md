@@ -56,7 +56,7 @@ The simulator now also changes `keep`, and holds each 410 to a value that was in
 | An accepted loss inside a stretch that one node had once removed counted as a removal, and ended all earlier history | Such a gap no longer counts, in nodes and in the audit |
 | A manifest's start can pass pieces that the uploader may not delete yet. Each upload then began the next at once: 579 objects in a simulated minute, instead of 192 | Only pieces that may be deleted hurry it |
 
-One guess stays. If one node of 0.3.0 removed a stretch by itself, and every other copy of a part of it is lost without a record, that passes for a removal.
+One guess stayed, [until most holders had to show the removal](bugs/loss-passes-for-removal-after-upgrade.md). If one node of 0.3.0 removed a stretch by itself, and every other copy of a part of it is lost without a record, that passes for a removal.
 We tried it (`RaisedKeepTest.theOnlyDiskThatIsLeftCannotShowWhetherTheOthersHadRemovedItToo`): the answer is a 410, whether or not the other two had removed the stretch before they lost their history.
 Their own removals were the only record of that. A gap beside a surviving record is no proof either, since a holder that joined or was emptied after the removal has one too. Calling all such gaps losses would leave those clusters never whole, so it stays as [a limit](../docs/reference/guarantees.md#what-remains-impossible).
 Reading found no way for a frozen, given-up or unconfirmed node to delete early, since it stops `keep` before the changes that it knows. So deleting needs no permit.

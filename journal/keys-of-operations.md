@@ -30,7 +30,7 @@ A script that changes something keeps its key in its change, as before. That is 
 ## What it costs
 
 - While a lane has no majority, no barrier passes. Nobody can then tell whether a file was sent, and `send` says so.
-- The record of a loss has no keys. A node that starts from it asks a peer for them. A restore from the cold store starts without any.
+- The record of a loss has no keys. A node that starts from it asks a peer for them. A restore [reads them from the cold store](keys-in-the-cold-store.md).
 - The table is written whole with `members/layout`, twice a minute by default. It is bounded by 64,000 uses for each kind of operation, and half of that for one token.
 
 ## What a review found

@@ -34,3 +34,7 @@ That case no longer compares the owners before the word. All four cases now comp
 
 **Tests.** `UnstoredFinalsInLossTest`. One node is emptied 300 ms before the other two, so that it hears their gossip.
 With a horizon of 10 s, totals had been marked from 7 s earlier than if all three are emptied at once.
+
+**The killed survivor, read again.** Its disk is the same whether the lost lane's feed had reached it with no event, or had stopped before one. So a loss can keep such a final only if something was written before it was served.
+That puts a sync between each idle window and its readers, to keep a few empty windows from being called `incomplete` after a loss, and was not built. No two finals differ through it.
+`UnstoredFinalsInLossTest.theyAreLostIfTheSurvivorIsKilledBeforeTheWord` shows it, and is expected to fail.

@@ -20,3 +20,7 @@ A change in place takes a current folder, so it is no rehearsal: the node writes
 **What is left.** A restore whose parent has not been declared ended has the same steps as a rehearsal. That is in [the guarantees](../../docs/reference/guarantees.md#what-remains-impossible).
 
 **Test.** `NewIdentityTest.aSnapshotFromBeforeAChangeInPlaceIsAnOldCopy` and `aSnapshotFromBeforeARestoreIsAnOldCopyOnceItsIdentityHasEnded`. Without the fix both gave a final 0 for a payment of 900, with marks and with notes. Seed 100 passes.
+
+**Why the rest has no fix.** Take a stopped cluster, restore copies of its folders on its own machines, save an event there, and start the first folders again.
+If the restore was a rehearsal, the manual promises that they go on. If it was real, they have been reverted. Disks, marks, store and commands are the same in both, so only an operator's word differs, and that is `identities --end`.
+Ending the parent by default would stop every cluster that is rehearsed as the manual says. `NewIdentityTest.aSnapshotFromBeforeARestorePassesForCurrentUntilItsIdentityHasEnded` shows it, and is expected to fail.

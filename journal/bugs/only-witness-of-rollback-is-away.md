@@ -17,3 +17,6 @@ A longer `away_after` makes the wait longer.
 So do holders whose snapshots were restored to new volumes. The argument above still holds for [a revert in place](reverted-snapshots-give-wrong-finals.md) without `mark_dir` that takes the notes back too.
 
 **Test.** `CopiedFoldersTest.noFinalIsWrongWhileTheOnlyNodeThatKnowsOfLostEntriesIsAway`.
+
+**Waiting after a new boot, read again.** A power cut that leaves one machine dead also gives every other a new boot id. So that rule would stop finals for one dead node, which `survive` forbids. A cold store that does not answer is the same case.
+No rule can wait in the one run and go on in the other, so for a bare revert there is no fix. The `BARE_SNAPSHOT` cases of `CopiedFoldersTest` stay expected to fail.

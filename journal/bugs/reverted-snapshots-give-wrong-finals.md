@@ -3,7 +3,7 @@
 **[A limit](../../docs/reference/guarantees.md#what-remains-impossible)** for a revert in place that takes the note back too and boots the machine, while nothing that answers knows better.
 
 **How it shows.** Two of a lane's three holders save an event of 1,200 cents while the third is cut off. Both disks are then reverted to earlier block snapshots, and `mark_dir` is unset.
-If no other running node has heard of the event, its window is final with 0. The same happens if one disk is reverted, and the event's bytes are damaged on the other.
+If no other running node has heard of the event, its window is final with 0. One revert with damage to the other copy did the same, and [now waits](one-revert-and-one-damaged-entry-give-final-zero.md).
 
 **Found by.** It is what [the seal](../copied-folders.md) has left of [two-rolled-back-drops-new-events](two-rolled-back-drops-new-events.md),
 [only-witness-of-rollback-is-away](only-witness-of-rollback-is-away.md) and [rot-and-backup-lose-event](rot-and-backup-lose-event.md). All are beyond assumption 1 of the guarantees.
@@ -49,7 +49,7 @@ From T on, every node that can be heard has the same blocks, drives, clocks and 
 So they act alike. The first run has only a power cut and one silent node, so its windows from t to T must become final (Progress), and they have no event. The second gives the same finals.
 Only a write outside H and W before each receipt makes the runs differ. That is `mark_dir`, or one more holder, to which the same argument then applies.
 
-If one holder is reverted and the other's copy is damaged, the first run has that same damage in an entry that never left its leader. For a snapshot of a running machine's memory, the first run has a pause in place of the power cut.
+For a snapshot of a running machine's memory, the first run has a pause in place of the power cut.
 There the `uevent` could tell, on a hypervisor that changes the id. It was not built, for these reasons, which are from reading:
 
 - Java 17 can't open a netlink socket, so each node would need a child such as `udevadm monitor`, or the right to read the kernel's log.
@@ -63,4 +63,4 @@ The job that notes a batch makes one more write, to memory, and no receipt waits
 When most holders of a lane restart together, it makes two requests of the cold store. If that does not answer, its receipts and finals wait for 3 s.
 
 **Tests.** In `CopiedFoldersTest`, the cases `SNAPSHOT_ON_A_NEW_VOLUME` and `theColdStoreShowsThatEveryMachineHasGoneBack`. `FolderGuardTest`, `DrivesTest`, `MemoryNotesTest`, and `BackupsTest` on real processes.
-These show the rest, and are expected to fail: the two `BARE_SNAPSHOT` cases in `CopiedFoldersTest`, and `JournalDamageTest.norToSuchASnapshotWithoutMarkDir`.
+These show the rest, and are expected to fail: the two `BARE_SNAPSHOT` cases in `CopiedFoldersTest`.

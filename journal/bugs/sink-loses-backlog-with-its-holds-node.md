@@ -26,5 +26,5 @@ All 36,228 records counted on three nodes, and all 37,907 on six. Finals were 3 
 Finals wait for the furthest spare's hold, which moves later by the way there. They also wait while a task changes nodes. A task that can't reach a running spare delays them by up to a horizon, and so does a hold that nobody lifted before all nodes stopped.
 The limit of 1,024 holds of a token on a node now bounds all the partitions of a connector, and not those of a task.
 
-**What it does not cover.** A hold is confirmed before it is saved, so one that was first placed just before a power cut may be gone. A stand-in that leads a lane has no spare,
+**What it does not cover.** A hold [was confirmed before it was saved](hold-is-confirmed-before-it-is-saved.md). A stand-in that leads a lane has no spare,
 and keeps it back only [while the home is heard](pause-loses-hold.md), so the sink then depends on the other spares' lanes.

@@ -23,3 +23,5 @@ One test there, and one in `ReadinessTest`, had expected a provisional answer fo
 
 **Cost.** The windows between the frontier and the preview's give 503, where they were too low or even right. That includes those that the exact shards were fed in full before memory ran short.
 Until a preview has caught up, that owner gives no provisional results at all. Nor does an overloaded owner that is short of memory and over 2 s behind.
+
+**Why the look-up stays.** An owner that has a resend, and whose feed has not brought the first copy, has the same state as one for whose event there is no earlier copy. It can only give both as not final, or refuse every look-up in a stall.

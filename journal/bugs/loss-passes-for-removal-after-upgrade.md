@@ -1,0 +1,16 @@
+# A loss passed for a removal after an upgrade
+
+**Found by.** A reviewer of [the agreed removal](../agreed-removal.md). It was listed as a limit.
+
+**How it showed.** Under 0.3.0 one node's own `keep` had removed history that the others kept. After the upgrade their copies vanished before it had copied that back. The history, and all before it, then read as 410.
+
+**Cause.** Old folders record no agreed time. One disk's own removal counted as the cluster's once no member had those entries.
+
+**Fix.** A node's inventory now says how far it has removed by itself. The removal counts only as far as most of the lane's holders show one. Anything else is a gap: nodes are not whole, and `recover` marks its windows incomplete.
+Requiring every holder was rejected, since one disk that is replaced during an upgrade would then need an operator.
+
+**What is left.** If most holders had removed it, and the only one that kept it loses its disk, it is a 410. The audit of stopped folders still goes by each folder's own removal.
+
+**Cost.** If all had removed it, and most then lose their disks before they have met, an operator must accept the loss of history that was not wanted. An inventory has one more boundary.
+
+**Tests.** `RaisedKeepTest.theOnlyDiskThatIsLeftCannotShowWhetherTheOthersHadRemovedItToo` required the 410, and now forbids it. `whatMostHoldersHaveRemovedCountsAsRemovedThoughTheThirdIsEmptiedAtOnce` has the other side.
