@@ -20,7 +20,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** All clocks agree after a loss, and are minutes behind what is left of the history. */
+/** All clocks agree after a loss, and are far behind what is left of the history. */
 @Tag("slow")
 class SlowClocksInLossTest extends LossStories {
   private record HostWithStore(Host real, Optional<ObjectStore> coldStore)
@@ -34,7 +34,7 @@ class SlowClocksInLossTest extends LossStories {
     long window = save(0, "paid", 1200);
     assertThat(finalSum(window, 0)).isEqualTo(1200);
     List.of(0, 1).forEach(this::empty);
-    restartWithClocksOffBy(-300 * SECOND);
+    restartWithClocksOffBy(-80 * SECOND);
 
     assertThatItWaitsForTheClocksAndThenMarks(window, Set.of(0, 1));
   }
@@ -54,7 +54,7 @@ class SlowClocksInLossTest extends LossStories {
     world.machines().forEach(SimulatedMachine::crash);
     world.machines().forEach(machine -> machine.disk().wipe());
     store.suffer(SimulatedStore.Trouble.NONE);
-    restartWithClocksOffBy(-300 * SECOND);
+    restartWithClocksOffBy(-80 * SECOND);
     nodes[1].foundAgain(nodes[2].status().foundCode(), NamedStore.anyWith(identity), any -> {});
     world.runFor(3 * SECOND);
 
@@ -62,7 +62,10 @@ class SlowClocksInLossTest extends LossStories {
   }
 
   private void assertThatItWaitsForTheClocksAndThenMarks(long window, Set<Integer> lost) {
-    runTheCommand(lost, 1);
+    // By the end they have passed every frontier, and are as slow as ever.
+    for (int turn = 0; turn < 4; turn++) {
+      runTheCommand(lost, 1);
+    }
     assertThat(records().list()).isEmpty();
     assertThat(consider(0, lost, Declaration.DRY_RUN).blocker().orElseThrow())
         .contains("clock is behind the cluster's history");

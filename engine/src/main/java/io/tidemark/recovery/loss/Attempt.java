@@ -61,6 +61,7 @@ final class Attempt {
   private final LossRecords records;
   private final Calls.Group calls;
   private final RetriedStoreReads coldReads;
+  private final ClockObjections clocks;
   private final Consumer<RecordsNotice> inForce;
   private final NavigableMap<Integer, Report> reports = new TreeMap<>();
   private final Set<Integer> asked = new HashSet<>();
@@ -92,6 +93,7 @@ final class Attempt {
     reported = host.layout();
     this.calls = calls.group(this::end);
     coldReads = new RetriedStoreReads(host);
+    clocks = new ClockObjections(host);
   }
 
   /** The absent nodes are asked too. One that has just come back takes part, and loses nothing. */
@@ -417,7 +419,7 @@ final class Attempt {
   /** A parent that still runs may have uploaded since the clock was read, so it is read again. */
   private Optional<String> slowClock(long passedMicros, LossPlan plan) {
     long nowMicros = Math.max(passedMicros, node.clock().passedMicros());
-    return ClockObjections.behindFrontier(
+    return clocks.behindFrontier(
         host.layout().cluster().name(host.self()),
         nowMicros + 2 * host.layout().settings().maxUncertaintyMicros(),
         plan.provenMicros());

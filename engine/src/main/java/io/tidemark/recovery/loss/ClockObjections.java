@@ -1,6 +1,6 @@
 package io.tidemark.recovery.loss;
 
-import io.tidemark.cluster.Cluster;
+import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.survey.PeerStatus;
 import io.tidemark.time.Micros;
@@ -21,13 +21,28 @@ final class ClockObjections {
   private static final String NEEDS_CLOCKS =
       "A loss is recorded only while all clocks agree, since the record says until when events may be lost. ";
 
-  private ClockObjections() {}
+  /** The loop's clock may run this much faster than the true time. */
+  private static final double MAX_DRIFT = 0.001;
 
-  /** {@code frontierMicros} is the latest that those nodes have, on the scale of their clocks. */
-  static Optional<String> among(Cluster cluster, List<PeerStatus> seen, long frontierMicros) {
+  private final Host host;
+
+  /** A frontier that a clock was behind, and when that was by the loop's clock. */
+  private long provenMicros = Micros.BEGINNING;
+
+  private long provenAtMicros;
+
+  ClockObjections(Host host) {
+    this.host = host;
+  }
+
+  /**
+   * @param baseMicros the time to which those clocks are relative
+   * @param frontierMicros the latest that those nodes have
+   */
+  Optional<String> among(List<PeerStatus> seen, long baseMicros, long frontierMicros) {
     Map<String, Stamp> clocks = new TreeMap<>();
     for (PeerStatus one : seen) {
-      String name = cluster.name(one.node());
+      String name = host.layout().cluster().name(one.node());
       if (one.clock() == null || !one.clockTrusted()) {
         return Optional.of(
             NEEDS_CLOCKS + "That of %s is not trusted. Its status says why.".formatted(name));
@@ -45,19 +60,31 @@ final class ClockObjections {
             clocks.entrySet(), Comparator.comparingLong(one -> one.getValue().latest()));
     long apartMicros = ahead.getValue().earliest() - behind.getValue().latest();
     return apartMicros <= Timing.REFRESH_MICROS
-        ? behindFrontier(behind.getKey(), behind.getValue().latest(), frontierMicros)
+        ? behindFrontier(behind.getKey(), baseMicros + behind.getValue().latest(), frontierMicros)
         : Optional.of(
             NEEDS_CLOCKS
                 + "That of %s is %d ms ahead of that of %s. Repair the wrong one."
                     .formatted(ahead.getKey(), apartMicros / Micros.MILLI, behind.getKey()));
   }
 
-  /** A frontier is a time that had passed, so a clock whose {@code latest} is earlier is slow. */
-  static Optional<String> behindFrontier(String node, long latest, long frontierMicros) {
-    return frontierMicros <= latest + Timing.REFRESH_MICROS
-        ? Optional.empty()
-        : Optional.of(
-            "A loss is not recorded while a clock is behind the cluster's history, since the record says until when events may be lost. That of %s is at least %d ms behind. Repair the clocks."
-                .formatted(node, (frontierMicros - latest) / Micros.MILLI));
+  /**
+   * A frontier is a time that had passed, so a clock whose {@code latest} is earlier is slow. It is
+   * just as slow once it has reached that frontier, so the time that has gone by since is added.
+   */
+  Optional<String> behindFrontier(String node, long latest, long frontierMicros) {
+    long nowMicros = host.loop().nowMicros();
+    long passedMicros = provenMicros + (long) ((nowMicros - provenAtMicros) * (1 - MAX_DRIFT));
+    if (frontierMicros > passedMicros) {
+      provenMicros = frontierMicros;
+      provenAtMicros = nowMicros;
+      passedMicros = frontierMicros;
+    }
+    if (passedMicros <= latest + Timing.REFRESH_MICROS) {
+      provenMicros = Micros.BEGINNING;
+      return Optional.empty();
+    }
+    return Optional.of(
+        "A loss is not recorded while a clock is behind the cluster's history, since the record says until when events may be lost. That of %s is at least %d ms behind. Repair the clocks."
+            .formatted(node, (passedMicros - latest) / Micros.MILLI));
   }
 }

@@ -33,6 +33,7 @@ public final class LossHandling {
 
   private final Host host;
   private final LongSupplier estimateMicros;
+  private final ClockObjections clocks;
   private final ChangeLog changes;
   private final Gossip gossip;
   private final FencedLanes lanes;
@@ -51,6 +52,7 @@ public final class LossHandling {
       History history,
       LossAgreement agreement) {
     this.host = host;
+    clocks = new ClockObjections(host);
     this.estimateMicros = estimateMicros;
     this.changes = changes;
     this.gossip = gossip;
@@ -106,7 +108,7 @@ public final class LossHandling {
                     silent,
                     stranded.isEmpty() ? 0 : host.layout().holdersPerLane() - heard.size())
                 .or(() -> listConflict(heard.keySet()))
-                .or(() -> clockObjection(seen, remains))
+                .or(() -> clocks.among(seen, estimateMicros.getAsLong(), remains.passedMicros()))
                 .or(agreement::coldProblem),
             agreement
                 .refusalOf(telling.run())
@@ -238,11 +240,6 @@ public final class LossHandling {
             peer ->
                 "No loss can be recorded while the lists of members differ, as those of %s and %s do. Empty the disks of the nodes on the smaller side, and name them too."
                     .formatted(cluster.name(host.self()), cluster.name(peer)));
-  }
-
-  private Optional<String> clockObjection(List<PeerStatus> seen, Remains remains) {
-    long frontierMicros = remains.passedMicros() - estimateMicros.getAsLong();
-    return ClockObjections.among(host.layout().cluster(), seen, frontierMicros);
   }
 
   private Optional<String> blocker(
