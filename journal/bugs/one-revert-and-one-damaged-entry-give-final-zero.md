@@ -7,7 +7,7 @@
 **Cause.** A damaged entry was given up once the other holders said that they lacked it. The reverted one said so too.
 We had [called that a limit](rot-and-backup-lose-event.md), since an entry that never left its leader leaves the same bytes. But that only shows that the two cases must be treated alike. Both can wait.
 
-**Fix.** Each answer says whether its disk is proven: it has a mark in `mark_dir`, or has caught up since its process started. `SetAsideTail` keeps waiting if all of these hold:
+**Fix.** Each answer says whether its disk is proven: it has a mark in `mark_dir`, or has caught up since its machine was booted (`CaughtUpNote`). `SetAsideTail` keeps waiting if all of these hold:
 
 - The fault lies in what this node is known to have synced, so it is no torn write.
 - Some entry from there on has events, or its header can't be read.
@@ -20,9 +20,12 @@ The lane then waits until another holder has gone past the entry, or `recover` m
 | Mark the time incomplete without an operator | It would accept a loss while the disk that has the event may yet be put back |
 | Wait for every synced entry | An idle lane's last entry would stop finals, though it has no event |
 | Wait only if the header shows events | A bad sector takes the header too |
-| Count the note's twin in memory as proof | No receipt waits for it, so it may lack just that write |
+| Trust only a process that has caught up itself | Built first. Clause 157 of the check kills all nodes under load and flips a journal's last byte, which would then have needed an operator now and then |
+| Take any twin of the note in memory as proof | The first start after a boot makes one, so a second start would end the wait |
 
-**Cost.** Without `mark_dir`, an operator is needed if a journal's newest entries are damaged or cut off, no other disk has them, and a quorum has restarted. A power cut alone, or damage alone, needs none. A fetched entry has one more field.
+**What is left.** No receipt waits for the note in memory. So a node that dies before it has noted its last write, and is reverted to just before that without a boot, still counts as proven.
+
+**Cost.** Without `mark_dir`, an operator is needed if a journal's newest entries are damaged or cut off, no other disk has them, and enough other holders' machines have been booted. A new container counts as a boot. A power cut alone, or damage alone, needs none. A fetched entry has one more field.
 
 **Tests.** `JournalDamageTest.norToSuchASnapshotWithoutMarkDir` was expected to fail, and now has three cases.
-`UnreadableLogsTest.aDamagedEntryThatNoOtherHolderEverHadIsGivenUp` required the lane to go on with the very bytes of this bug. It now requires that with `mark_dir`, and with holders that ran on, and otherwise after the operator's word.
+`UnreadableLogsTest.aDamagedEntryThatNoOtherHolderEverHadIsGivenUp` required the lane to go on with the very bytes of this bug. It now requires that with `mark_dir`, with holders that ran on or were only killed, and otherwise after the operator's word.

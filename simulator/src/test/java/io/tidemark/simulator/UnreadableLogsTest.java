@@ -244,6 +244,7 @@ class UnreadableLogsTest {
   enum Proof {
     THEY_RAN_ON,
     MARK_DIR,
+    NO_BOOT,
     OPERATOR
   }
 
@@ -252,12 +253,16 @@ class UnreadableLogsTest {
   @EnumSource
   void aDamagedEntryThatNoOtherHolderEverHadIsGivenUp(Proof proof) throws IOException {
     boot(3);
-    if (proof == Proof.MARK_DIR) {
-      world.machines().forEach(SimulatedMachine::crash);
-      world.machines().forEach(machine -> machine.disk().addMarkDevice());
-      world.machines().forEach(SimulatedMachine::start);
-      world.runFor(15 * SECOND);
+    world.machines().forEach(SimulatedMachine::crash);
+    for (SimulatedMachine machine : world.machines()) {
+      machine.disk().addNoteDevice();
+      machine.disk().addMemoryForNotes();
+      if (proof == Proof.MARK_DIR) {
+        machine.disk().addMarkDevice();
+      }
+      machine.start();
     }
+    world.runFor(15 * SECOND);
     world.network().isolate(0);
     for (String id : List.of("first", "second", "third")) {
       submit(0, id);
@@ -265,13 +270,17 @@ class UnreadableLogsTest {
     }
     List<SimulatedMachine> stopped =
         proof == Proof.THEY_RAN_ON ? List.of(world.machine(0)) : world.machines();
-    stopped.forEach(SimulatedMachine::crash);
+    stopped.forEach(proof == Proof.NO_BOOT ? SimulatedMachine::kill : SimulatedMachine::crash);
     world.network().heal();
     damageEntryOf(0, "second");
 
     stopped.forEach(SimulatedMachine::start);
     world.runFor(20 * SECOND);
     if (proof == Proof.OPERATOR) {
+      // The notes that they have made since the boot prove nothing.
+      stopped.forEach(SimulatedMachine::kill);
+      stopped.forEach(SimulatedMachine::start);
+      world.runFor(20 * SECOND);
       assertThat(nodes[0].status().copies().missing())
           .anyMatch(line -> line.contains("journal has lost entry"));
       nodes[0].considerGone(Set.of(), DiskLoss.Declaration.ACCEPT_LOSS, false, loss -> {});

@@ -59,6 +59,7 @@ public final class FolderGuard implements JournalWatch.Listener {
 
   private SyncedMark notedUpTo = SyncedMark.START;
   private boolean isNoting;
+  private boolean hasNotedCatchingUp;
   private boolean hasWarnedOfNote;
   private boolean hasAgreedTime;
   private LongSupplier passedMicros = () -> Micros.BEGINNING;
@@ -118,6 +119,9 @@ public final class FolderGuard implements JournalWatch.Listener {
         change(Standing.UNPROVEN, finding.standing);
         change(Standing.CURRENT, finding.standing);
       }
+    }
+    if (finding == FolderFinding.NONE && CaughtUpNote.exists(outer)) {
+      logs.values().forEach(LaneLog::noteCaughtUp);
     }
     isNoted = holdsEntries();
     if (isNoted) {
@@ -231,6 +235,8 @@ public final class FolderGuard implements JournalWatch.Listener {
     SyncedMark proven = isHolder && now == FolderFinding.NONE ? facts.synced() : SyncedMark.START;
     long leastSerial = isHolder ? SealNote.leastSerial(agreedMicros()) : 0;
     hasAgreedTime |= leastSerial > 0;
+    boolean notesCatchingUp = mayNoteCatchingUp();
+    hasNotedCatchingUp |= notesCatchingUp;
     worker.attempt(
         () -> {
           clusterFile.requireFolder();
@@ -242,6 +248,9 @@ public final class FolderGuard implements JournalWatch.Listener {
           }
           Seal renewed = last.renew(host.disk(), facts, leastSerial);
           Optional<String> unnoted = isHolder ? note(renewed) : Optional.empty();
+          if (notesCatchingUp) {
+            CaughtUpNote.write(outer);
+          }
           return () -> {
             unnoted.ifPresent(this::warnOfNote);
             isNoted |= isHolder;
@@ -261,7 +270,15 @@ public final class FolderGuard implements JournalWatch.Listener {
   private boolean isRenewalDue() {
     long ageMicros = host.loop().nowMicros() - renewedAtMicros;
     return ageMicros >= RENEW_PERIOD_MICROS
+        || (!hasNotedCatchingUp && mayNoteCatchingUp())
         || (!hasAgreedTime && holdsEntries() && SealNote.leastSerial(agreedMicros()) > 0);
+  }
+
+  private boolean mayNoteCatchingUp() {
+    return journalNote.isPresent()
+        && finding == FolderFinding.NONE
+        && holdsEntries()
+        && logs.values().stream().filter(LaneLog::isHeldHere).allMatch(LaneLog::hasCaughtUp);
   }
 
   /** A node whose clock is not trusted still learns the time from committed frontiers. */
