@@ -478,8 +478,10 @@ class HistoryTest {
   @Test
   void aRemovalThatWasNeverAgreedCountsOnlyOnceEveryDiskHasSaidThatItLacksThat()
       throws IOException {
-    appendEntries(node.lane(), 100);
-    node.history.removeBefore(SeriesKind.LANE, 50 * SECOND);
+    for (TestNode holder : List.of(node, cluster.node(1))) {
+      appendEntries(holder.lane(), 100);
+      holder.history.removeBefore(SeriesKind.LANE, 50 * SECOND);
+    }
     cluster.runSeconds(1);
     cluster.away.add(9);
     TestNode restarted = cluster.restart(0);
@@ -491,6 +493,18 @@ class HistoryTest {
     cluster.runSeconds(1);
     assertThat(restarted.lane().coverage().removed()).isEqualTo(boundary(40));
     assertThat(restarted.history.foundRemovedBeforeMicros()).isEqualTo(39 * SECOND + 1);
+  }
+
+  @Test
+  void whatOnlyOneHolderRemovedAndNobodyHasIsLacked() throws IOException {
+    appendEntries(node.lane(), 100);
+    node.history.removeBefore(SeriesKind.LANE, 50 * SECOND);
+    cluster.runSeconds(1);
+    TestNode restarted = cluster.restart(0);
+    cluster.runSeconds(40);
+
+    assertThat(restarted.history.lacking(LANE)).isEqualTo(Ranges.of(0, 40));
+    assertThat(restarted.history.foundRemovedBeforeMicros()).isEqualTo(Micros.BEGINNING);
   }
 
   @Test
