@@ -32,6 +32,7 @@ public final class AlertsTask extends SourceTask {
   private final FirstOffset.Store startOffset;
   private final FirstOffset.Store firstOffset;
   private ConnectorOptions options;
+  private OpenTransaction transaction;
   private @Nullable TidemarkClient client;
   private @Nullable AlertReader alerts;
 
@@ -62,12 +63,17 @@ public final class AlertsTask extends SourceTask {
   @Override
   public void start(Map<String, String> values) {
     options = new ConnectorOptions(ConnectorOptions.SOURCE, values);
+    transaction = new OpenTransaction(values);
     client = options.tryToConnect();
   }
 
   @Override
   public @Nullable List<SourceRecord> poll() throws InterruptedException {
     progressWatch.done();
+    return transaction.poll(this::read);
+  }
+
+  private @Nullable List<SourceRecord> read() throws InterruptedException {
     if (alerts == null || alerts.end() != null) {
       Thread.sleep(ConnectorOptions.CONNECT_AGAIN_MS);
       tryToSubscribe();
@@ -197,6 +203,7 @@ public final class AlertsTask extends SourceTask {
   /** A paused task is not polled again. */
   @Override
   public void commitRecord(SourceRecord record, @Nullable RecordMetadata metadata) {
+    transaction.committed(record);
     if (isProgress(record)) {
       progressWatch.done();
     }

@@ -44,6 +44,7 @@ public final class FinalsTask extends SourceTask {
       new ProgressWatch(CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS), LOG::error);
   private final FirstOffset.Store firstOffset;
   private ConnectorOptions options;
+  private OpenTransaction transaction;
   private TidemarkClient client;
   private String topic;
   private String progressTopic;
@@ -67,6 +68,7 @@ public final class FinalsTask extends SourceTask {
   @SuppressWarnings("NullAway.Init") // The client and its windows are used only once poll has them.
   public void start(Map<String, String> values) {
     options = new ConnectorOptions(ConnectorOptions.SOURCE, values);
+    transaction = new OpenTransaction(values);
     topic = options.getString(ConnectorOptions.TOPIC);
     progressTopic = options.progressTopic();
     stage =
@@ -93,6 +95,10 @@ public final class FinalsTask extends SourceTask {
   @Override
   public @Nullable List<SourceRecord> poll() throws InterruptedException {
     progressWatch.done();
+    return transaction.poll(this::read);
+  }
+
+  private @Nullable List<SourceRecord> read() throws InterruptedException {
     if (client == null) {
       Thread.sleep(ConnectorOptions.CONNECT_AGAIN_MS);
       tryToConnect();
@@ -173,6 +179,7 @@ public final class FinalsTask extends SourceTask {
   /** A paused task is not polled again. */
   @Override
   public void commitRecord(SourceRecord record, @Nullable RecordMetadata metadata) {
+    transaction.committed(record);
     if (progressTopic.equals(record.topic())) {
       progressWatch.done();
     }
