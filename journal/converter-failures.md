@@ -31,7 +31,7 @@ The failed offsets get 3,000 bytes. Those that don't fit, and the backlog of 0.3
 
 Such a task polls on, for a record that it can read. A converter with no address among its settings is not waited for, since a lone bad record would delay finals for nothing.
 This wait ends once a record is `tidemark.max.pause.ms` old, which the horizon covers. A longer one would turn all records behind a bad one into letters.
-One trial stands for a second, so an outage's first second can still make a letter of a record that was never sent.
+One trial stood for a second at first, which [made letters in an outage's first second](bugs/outage-after-a-bad-record-makes-letters.md).
 
 ## What a second reading found
 

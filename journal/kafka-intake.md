@@ -47,7 +47,7 @@ Three of the old checks sent private requests to chosen brokers. The faults of t
 | A leader that does not know that it is deposed | Each replica's epoch | Any broker describes the topics, so another leader is soon named. The admin client is then replaced, since it would keep to the old one |
 | Records that wait for a stuck follower | The log's end, asked for as a debugging replica | A leader names the record with the highest timestamp only once that is replicated |
 
-The last is [weaker than before](bugs/unreplicated-record-goes-unnoticed.md). `describeProducers` fills most of the gap, for idempotent producers. `describeLogDirs` needs a right on the whole cluster, and was not tried.
+The last was [weaker than before](bugs/unreplicated-record-goes-unnoticed.md), and [has been replaced](intake-keeps-counting.md#where-a-log-ends). `describeProducers` fills most of the gap, for idempotent producers. `describeLogDirs` needs a right on the whole cluster, and was not tried.
 Whether each partition has a task is no longer asked of the group: that each has a hold was checked already, and says more.
 
 ## What a review found

@@ -20,3 +20,4 @@ Watching the leaders of `__transaction_state` would be narrower, but needs a rig
 A live broker that the worker can't reach stalls finals, even if it has none of the sink's partitions.
 
 **What it does not cover.** Brokers before Kafka 4.0 don't list fenced ones, so there a task that starts after the fencing sees only missing replicas. No such broker was run.
+No fix is possible there: if the fenced broker has no replica of the intake's topics, those brokers give a consumer the same answers as a cluster that never had it. The task could only wait 35 s longer after every start.

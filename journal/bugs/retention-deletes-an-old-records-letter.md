@@ -8,6 +8,8 @@
 
 **Fix.** The letter of a record that is over a day old gets the present time, and the header `tidemark.timestamp`. Newer ones stay as they were, since programs may read a record's time from its letter.
 
-**Test.** `PendingLettersTest.onlyTheLetterOfAnOldRecordIsStampedAnewSoThatRetentionKeepsIt`.
+That left the same fault in a topic with a retention of under a day, as a tester found by reading. So the limit is now also half of the topic's retention. If the intake may not read that, every letter gets the present time.
 
-**Cost.** A letter may still go up to a day sooner than its topic's retention says.
+**Tests.** `LetterWriterTest`, and `IntakeFaultsTest.aLetterKeepsItsRecordsTimestampOnlyIfItsTopicsRetentionLeavesItTime`.
+
+**Cost.** A letter may still go up to a day sooner than its topic's retention says, but stays for half of that.

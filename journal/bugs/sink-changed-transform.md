@@ -13,6 +13,9 @@ That was undone, since [a harmless, orderly change failed a healthy sink](orderl
 **Fix.** [The intake](../kafka-intake.md) refuses transforms. Each offset has a hash of the converters and the mapping of names, and a task that stops in order adds the offset before which it has sent all that it ever will.
 A task with another hash starts only if the committed offset has passed that or, after a crash, the end of the log. So an orderly change passes, also under load, unless a refused record still waits for its look-up after 2 s. Then the change is refused, with the way out.
 
-**What it does not cover.** Of a converter's settings, the hash has only those that are `true` or `false`, since others may be passwords or addresses. The sink of 0.3.0 left no hash.
+In 0.4.0 the hash had only those settings of a converter that are `true` or `false`, since others may be passwords or addresses. A second hash now has all others, except for values with `://` and for names that speak of access to a registry: credentials, hosts, timeouts and caches.
+A hash of those too would keep an intake from starting after a crash once its password had expired. Offsets of 0.4.0 have no second hash, and are judged by the first.
 
-**Tests.** `BookmarksTest`, `IntakeOptionsTest`, and on real workers `WorkerVersionsTest`.
+**What no fix can cover.** The sink of 0.3.0 left no hash. Its offsets have the same bytes whichever settings made its events, and an event under another id can't be looked up. Refusing them all would refuse every upgrade after a crash.
+
+**Tests.** `BookmarksTest`, `ConverterFormatTest`, `IntakeOptionsTest`, and on real workers `WorkerVersionsTest`.

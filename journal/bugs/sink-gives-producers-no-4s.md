@@ -16,3 +16,4 @@ An interruption is a question that fails or takes over 1 s, as before. It is now
 with brokers that need over 1 s for a question, or polls that take over 4 s.
 
 **What it can't do.** A producer that needs longer than 4 s, or that alone is cut off, is covered only by `tidemark.hold.ms`. So is trouble without an election that lasts under 1 s, or under 4 s while the task is held up.
+No fix is possible for a producer that is slower. Until its record arrives, every answer of Kafka's is the same as if it had none, and its timeouts are known only to itself. A longer wait for all is what `tidemark.hold.ms` sets.

@@ -8,6 +8,6 @@
 
 **Fix.** [The intake](../kafka-intake.md) copies each offset to a second consumer group, in the same transaction as any letters, and never begins before that copy. A reset can move an offset on, but not back. To read a topic again takes another name.
 
-**What it does not cover.** Whoever resets the second group too, or lets both expire, has a new intake.
+**What it does not cover.** Whoever resets the second group too, or lets both expire, has a new intake. No fix is possible: Kafka and the cluster are then just as they are for an intake that has never run, once retention has removed the letters, and such an intake must read the topic from its start.
 
 **Tests.** `LongerIgnoreListTest.aRecordThatHasItsLetterIsNotReadAgainAfterACrashOrAReset`, `BookmarksTest`, and on a real broker `KafkaCommandTest`.

@@ -16,8 +16,8 @@ final class InProcessIntake implements AutoCloseable {
     Map<String, String> values = new HashMap<>(more);
     values.put("name", "in");
     values.put("kafka.bootstrap.servers", kafka.bootstrap());
-    values.put("tidemark.nodes", String.join(",", cluster.addresses()));
-    values.put("errors.deadletterqueue.topic.name", "dead");
+    values.putIfAbsent("tidemark.nodes", String.join(",", cluster.addresses()));
+    values.putIfAbsent("errors.deadletterqueue.topic.name", "dead");
     KafkaIntake intake =
         KafkaIntake.start(
             new IntakeOptions(values) {

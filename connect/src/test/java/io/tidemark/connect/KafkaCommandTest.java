@@ -43,6 +43,7 @@ class KafkaCommandTest {
   private final List<Process> started = new ArrayList<>();
   private KafkaFixture kafka;
   private LocalCluster cluster;
+  private String brokers;
 
   @AfterEach
   void stopAll() throws IOException {
@@ -102,7 +103,7 @@ class KafkaCommandTest {
   }
 
   @Test
-  void aRefusalWithoutATopicOrALetterThatIsTooLargeEndsItAndLosesNothing() throws Exception {
+  void aRefusalWithoutATopicEndsItAndALetterThatIsTooLargeWaitsAndNothingIsLost() throws Exception {
     try (Ledger ledger = startKafkaAndACluster()) {
       var small = new NewTopic("small", 1, (short) 1).configs(Map.of("max.message.bytes", "200"));
       ledger.admin.createTopics(List.of(small)).all().get();
@@ -110,9 +111,17 @@ class KafkaCommandTest {
 
       assertThat(intake("--set=transforms=cast").waitFor()).isEqualTo(2);
       assertThat(intake("--dead-letters=").waitFor()).isEqualTo(1);
-      assertThat(intake("--dead-letters=small").waitFor()).isEqualTo(1);
+      Process waiting = intake("--dead-letters=small");
+      while (!Files.readString(dir.resolve("log")).contains("does not take the dead letter")) {
+        Thread.sleep(100);
+      }
+      ledger.write("events", 0, "shop", "{'kind': 'authorization', 'amount': 7}");
+      assertThat(ledger.amounts("shop")).containsExactly(7L);
+      waiting.destroy();
+      waiting.waitFor();
+      assertThat(ledger.offsets("in").get(new TopicPartition("events", 0)).offset()).isZero();
       intake();
-      ledger.awaitCommitted("in", 1);
+      ledger.awaitCommitted("in", 2);
 
       assertThat(Files.readString(dir.resolve("log")))
           .containsSubsequence(
@@ -152,6 +161,51 @@ class KafkaCommandTest {
   }
 
   @Test
+  void onlyTheProducersCredentialsNeedRightsOnTheLettersAndTheirTransactions() throws Exception {
+    String login = "org.apache.kafka.common.security.plain.PlainLoginModule required %s;";
+    String settings =
+        """
+        authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+        allow.everyone.if.no.acl.found=true
+        super.users=User:ANONYMOUS
+        sasl.enabled.mechanisms=PLAIN
+        listener.name.sasl.plain.sasl.jaas.config=%s
+        """
+            .formatted(login.formatted("user_reader=\"r\" user_writer=\"w\""));
+    try (Ledger ledger = startKafkaAndACluster(settings)) {
+      brokers = kafka.saslBootstrap();
+      kafka.createTopic("dead", 1);
+      var writer =
+          new AccessControlEntry("User:writer", "*", AclOperation.WRITE, AclPermissionType.ALLOW);
+      var ids = new ResourcePattern(ResourceType.TRANSACTIONAL_ID, "c", PatternType.PREFIXED);
+      var letters = new ResourcePattern(ResourceType.TOPIC, "dead", PatternType.LITERAL);
+      ledger
+          .admin
+          .createAcls(List.of(new AclBinding(ids, writer), new AclBinding(letters, writer)))
+          .all()
+          .get();
+      while (ledger.admin.describeAcls(AclBindingFilter.ANY).values().get().size() < 2) {
+        Thread.sleep(100);
+      }
+      ledger.write("events", 0, "shop", "{}");
+
+      Process intake =
+          intake(
+              "--set=kafka.security.protocol=SASL_PLAINTEXT",
+              "--set=kafka.sasl.mechanism=PLAIN",
+              "--set=kafka.sasl.jaas.config="
+                  + login.formatted("username=\"reader\" password=\"r\""),
+              "--set=producer.override.sasl.jaas.config="
+                  + login.formatted("username=\"writer\" password=\"w\""));
+
+      while (ledger.letters().isEmpty()) {
+        assertThat(intake.isAlive()).as(Files.readString(dir.resolve("log"))).isTrue();
+        Thread.sleep(200);
+      }
+    }
+  }
+
+  @Test
   void twoIntakesWithLikeNamesKeepOutOfEachOthersGroups() throws Exception {
     try (Ledger ledger = startKafkaAndACluster()) {
       ledger.write("events", 0, "shop", "{'kind': 'signal'}");
@@ -172,6 +226,7 @@ class KafkaCommandTest {
 
   private Ledger startKafkaAndACluster(String brokerSettings) throws Exception {
     kafka = new KafkaFixture(dir.resolve("kafka"), brokerSettings);
+    brokers = kafka.bootstrap();
     var spec = new LocalSpec(dir.resolve("cluster")).nodes(1).settings(Map.of("horizon", "10m"));
     cluster = LocalCluster.start(spec).awaitReady();
     kafka.createTopic("events", PARTITIONS);
@@ -225,7 +280,7 @@ class KafkaCommandTest {
             System.getProperty("java.class.path"),
             KafkaCommand.class.getName(),
             "--config=" + config,
-            "--brokers=" + kafka.bootstrap(),
+            "--brokers=" + brokers,
             "--topics=events",
             "--url=" + cluster.address(0));
     command.command().addAll(List.of(more));

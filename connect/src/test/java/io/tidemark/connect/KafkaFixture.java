@@ -26,7 +26,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.storage.StringConverter;
 
-/** One or two real brokers and Connect workers, each in a process of its own. */
+/** Up to three real brokers and two Connect workers, each in a process of its own. */
 final class KafkaFixture implements AutoCloseable {
   /** Undoes the only change of a broker's times. */
   static final String DEFAULT_BROKER = "group.initial.rebalance.delay.ms=3000";
@@ -45,9 +45,11 @@ final class KafkaFixture implements AutoCloseable {
   private final CuttableLink replicationLink;
 
   private final int secondBrokerPort;
-  private final int secondReplicationPort;
+  private final int thirdBrokerPort;
+  private final int saslPort;
   private final Process broker;
   private Process secondBroker;
+  private Process thirdBroker;
   private int compilerLevel = 1;
   private final Process[] workers = new Process[2];
 
@@ -64,10 +66,11 @@ final class KafkaFixture implements AutoCloseable {
     this.release = release;
     this.dir = Files.createDirectories(dir);
     brokerPort = Ports.findFree(9);
+    thirdBrokerPort = Ports.findFree(2);
+    saslPort = Ports.findFree(1);
     controllerPort = brokerPort + 1;
     int replicationPort = brokerPort + 2;
     secondBrokerPort = brokerPort + 3;
-    secondReplicationPort = brokerPort + 4;
     controllerLink = new CuttableLink(brokerPort + 5, controllerPort);
     replicationLink = new CuttableLink(brokerPort + 6, replicationPort);
     restPort = brokerPort + 7;
@@ -104,6 +107,11 @@ final class KafkaFixture implements AutoCloseable {
     return "127.0.0.1:" + brokerPort;
   }
 
+  /** The first broker listens there if it was given settings for a listener named SASL. */
+  String saslBootstrap() {
+    return "127.0.0.1:" + saslPort;
+  }
+
   void createTopic(String name, int partitions) throws Exception {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap()))) {
       admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1))).all().get();
@@ -133,20 +141,40 @@ final class KafkaFixture implements AutoCloseable {
   }
 
   void startSecondBroker() throws IOException {
-    secondBroker =
-        start(
-            "second-broker",
-            """
+    secondBroker = startBroker("second", 1, secondBrokerPort, controllerLink.port());
+  }
+
+  void startThirdBroker() throws IOException {
+    thirdBroker = startBroker("third", 2, thirdBrokerPort, controllerPort);
+  }
+
+  /** Other brokers reach it at the next port. */
+  private Process startBroker(String name, int id, int port, int wayToController)
+      throws IOException {
+    return start(
+        name + "-broker",
+        """
         process.roles=broker
-        node.id=1
-        log.dirs=second-data
+        node.id=%d
+        log.dirs=%s-data
         listeners=PLAINTEXT://127.0.0.1:%d,BROKER://127.0.0.1:%d
         listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,BROKER:PLAINTEXT
         inter.broker.listener.name=BROKER
         controller.listener.names=CONTROLLER
         controller.quorum.voters=0@127.0.0.1:%d
         """
-                .formatted(secondBrokerPort, secondReplicationPort, controllerLink.port()));
+            .formatted(id, name, port, port + 1, wayToController));
+  }
+
+  /** The first segment of a partition's log on the second broker. */
+  Path logOnSecondBroker(String topic, int partition) {
+    return dir.resolve("second-data/%s-%d/%020d.log".formatted(topic, partition, 0));
+  }
+
+  /** In order, so that it hands its partitions over. */
+  void stopSecondBroker() {
+    secondBroker.destroy();
+    secondBroker.onExit().join();
   }
 
   /** From the controller only. Clients and the first broker still reach it. */
@@ -339,12 +367,21 @@ final class KafkaFixture implements AutoCloseable {
     killWorker(0);
     killWorker(1);
     killSecondBroker();
+    if (thirdBroker != null) {
+      thirdBroker.destroyForcibly().onExit().join();
+    }
     broker.destroyForcibly().onExit().join();
     controllerLink.close();
     replicationLink.close();
   }
 
   private Process start(String role, String properties) throws IOException {
+    if (properties.contains("listener.name.sasl.")) {
+      properties =
+          properties
+              .replace("listeners=", "listeners=SASL://" + saslBootstrap() + ",")
+              .replace("protocol.map=", "protocol.map=SASL:SASL_PLAINTEXT,");
+    }
     if (release != null) {
       // Before 3.9, a controller may not advertise an address.
       properties =

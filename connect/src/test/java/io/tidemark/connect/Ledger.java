@@ -82,7 +82,12 @@ final class Ledger implements AutoCloseable {
 
   /** Those that are committed. */
   List<ConsumerRecord<String, String>> letters() {
-    var only = List.of(new TopicPartition("dead", 0));
+    return committedIn("dead");
+  }
+
+  /** In the topic's first partition. */
+  List<ConsumerRecord<String, String>> committedIn(String topic) {
+    var only = List.of(new TopicPartition(topic, 0));
     try (var consumer =
         new KafkaConsumer<>(
             Map.of("bootstrap.servers", kafka.bootstrap(), "isolation.level", "read_committed"),
@@ -105,6 +110,29 @@ final class Ledger implements AutoCloseable {
 
   Map<TopicPartition, OffsetAndMetadata> offsets(String name) throws Exception {
     return admin.listConsumerGroupOffsets("connect-" + name).partitionsToOffsetAndMetadata().get();
+  }
+
+  /** Of the intake named "in". It is 0 until that has any. */
+  int members() throws Exception {
+    boolean exists =
+        admin.listGroups().all().get().stream()
+            .anyMatch(group -> group.groupId().equals("connect-in"));
+    return exists
+        ? admin
+            .describeConsumerGroups(List.of("connect-in"))
+            .all()
+            .get()
+            .get("connect-in")
+            .members()
+            .size()
+        : 0;
+  }
+
+  void awaitFinalOfThePresent() throws Exception {
+    long window = windowOfThePresent();
+    while (!isFinal(window, Duration.ofSeconds(5))) {
+      Thread.sleep(100);
+    }
   }
 
   /** Until the offsets of all that intake's partitions add up to so many records. */

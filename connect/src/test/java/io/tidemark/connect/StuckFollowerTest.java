@@ -8,7 +8,6 @@ import io.tidemark.result.Result;
 import io.tidemark.result.Stage;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -93,9 +92,7 @@ class StuckFollowerTest {
 
   @Test
   void theHoldWaitsForAProducerThatIsNotIdempotent(@TempDir Path dir) throws Exception {
-    long count = countOfAnUnreplicatedRecord(dir, false, false);
-
-    KnownBug.expectFailure("unreplicated-record-goes-unnoticed", () -> assertThat(count).isOne());
+    assertThat(countOfAnUnreplicatedRecord(dir, false, false)).isOne();
   }
 
   /** Unless the partition is empty, it has a record with a later timestamp. */
@@ -160,7 +157,10 @@ class StuckFollowerTest {
   private static long send(KafkaProducer<String, String> producer) {
     producer.partitionsFor("events");
     long time = System.currentTimeMillis() * Micros.MILLI;
-    String value = "{\"kind\": \"signal\", \"earliest\": %d, \"latest\": %d}".formatted(time, time);
+    // A producer that is not idempotent writes it again once its request has timed out.
+    String value =
+        "{\"id\": \"%d\", \"kind\": \"signal\", \"earliest\": %1$d, \"latest\": %1$d}"
+            .formatted(time);
     producer.send(new ProducerRecord<>("events", "m42", value));
     return time;
   }

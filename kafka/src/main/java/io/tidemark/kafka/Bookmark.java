@@ -3,6 +3,7 @@ package io.tidemark.kafka;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -15,26 +16,32 @@ import org.jspecify.annotations.Nullable;
  * @param offset each record before it counts, or has its letter
  * @param judgedBefore the same for the records before this, but a letter may be missing. Only 0.3.0
  *     sets it, which wrote letters ahead of its offset
- * @param mappingHash the {@link EventRecords#mappingHash} of the last task, if one has noted it
+ * @param mapping that of the last task, if one has noted it
  * @param sentBefore no task has sent a record from this offset on. It is known only if the last one
  *     gave the partition up in order, or has a converter
  * @param unconverted {@link OffsetRuns} of records that no task's converter has read, and that so
  *     were never sent. Some may be missing
+ * @param leaderEpoch that of the last record before the offset, by which Kafka tells where the log
+ *     has been cut back since. It is in the metadata, beside its topic's id: a consumer that finds
+ *     a deleted topic's epoch in Kafka's own field would wait for the new topic to reach it
  */
 record Bookmark(
     long offset,
     @Nullable TopicId topic,
     @Nullable SendLimit limit,
     long judgedBefore,
-    @Nullable Long mappingHash,
+    @Nullable Mapping mapping,
     @Nullable Long sentBefore,
-    String unconverted) {
-  static final Bookmark NONE = new Bookmark(0, null, null, 0, null, null, "");
+    String unconverted,
+    Optional<Integer> leaderEpoch) {
+  static final Bookmark NONE = new Bookmark(0, null, null, 0, null, null, "", Optional.empty());
 
   private static final Pattern JUDGED = Pattern.compile("tidemark judged (\\d+)");
   private static final Pattern TOPIC = Pattern.compile("tidemark topic (\\S+) ([^\\s;]+)");
   private static final Pattern SENT = Pattern.compile("tidemark sent (-?\\d+) (-?\\d+) (-?\\d+)");
   private static final Pattern MAPPING = Pattern.compile("tidemark mapping (-?\\d+)");
+  private static final Pattern SETTINGS = Pattern.compile("tidemark settings (-?\\d+)");
+  private static final Pattern EPOCH = Pattern.compile("tidemark epoch (\\d+)");
   private static final Pattern STOPPED = Pattern.compile("tidemark stopped (\\d+)");
   private static final Pattern UNCONVERTED = Pattern.compile("tidemark unconverted ([0-9a-z+,]+)");
 
@@ -47,14 +54,16 @@ record Bookmark(
     Matcher sent = SENT.matcher(text);
     Matcher unconverted = UNCONVERTED.matcher(text);
     Long judged = find(JUDGED, text);
+    Long mapping = find(MAPPING, text);
     return new Bookmark(
         committed.offset(),
         topic.find() ? new TopicId(topic.group(1), topic.group(2)) : null,
         sent.find() ? new SendLimit(number(sent, 1), number(sent, 2), number(sent, 3)) : null,
         judged == null ? 0 : judged,
-        find(MAPPING, text),
+        mapping == null ? null : new Mapping(mapping, find(SETTINGS, text)),
         find(STOPPED, text),
-        unconverted.find() ? unconverted.group(1) : "");
+        unconverted.find() ? unconverted.group(1) : "",
+        Optional.ofNullable(find(EPOCH, text)).map(Long::intValue));
   }
 
   private static @Nullable Long find(Pattern pattern, String text) {
@@ -83,9 +92,13 @@ record Bookmark(
               + " "
               + limit.otherSettingsUntilMicros());
     }
-    if (mappingHash != null) {
-      parts.add("tidemark mapping " + mappingHash);
+    if (mapping != null) {
+      parts.add("tidemark mapping " + mapping.hash());
+      if (mapping.settingsHash() != null) {
+        parts.add("tidemark settings " + mapping.settingsHash());
+      }
     }
+    leaderEpoch.ifPresent(epoch -> parts.add("tidemark epoch " + epoch));
     if (sentBefore != null) {
       parts.add("tidemark stopped " + sentBefore);
     }
@@ -97,6 +110,13 @@ record Bookmark(
 
   /** The same, if it is of that topic. Otherwise only its limit holds, which goes by time. */
   Bookmark on(TopicId current) {
-    return current.replaces(topic) ? new Bookmark(0, current, limit, 0, null, null, "") : this;
+    return current.replaces(topic)
+        ? new Bookmark(0, current, limit, 0, null, null, "", Optional.empty())
+        : this;
+  }
+
+  /** None if it is of another Kafka cluster, whose elections are not this one's. */
+  Optional<Integer> leaderEpochOn(TopicId current) {
+    return current.equals(topic) ? leaderEpoch : Optional.empty();
   }
 }

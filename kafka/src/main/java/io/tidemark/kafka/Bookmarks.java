@@ -10,10 +10,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -37,12 +39,16 @@ final class Bookmarks {
 
   private static final class Place {
     final TopicId topic;
+    final LeaderEpochs epochs;
 
     /** As last committed. */
     long offset;
 
     /** The first record that the task has yet to deal with. */
     long next;
+
+    /** The offset after the last record that it has polled. */
+    long polledBefore;
 
     long judgedBefore;
 
@@ -67,7 +73,8 @@ final class Bookmarks {
     /** When it last had both groups show that a task with this mapping is at work. */
     long announcedAtMicros = Micros.BEGINNING;
 
-    Place(TopicId topic) {
+    Place(TopicId topic, Optional<Integer> leaderEpoch) {
+      epochs = new LeaderEpochs(leaderEpoch);
       this.topic = topic;
     }
 
@@ -80,7 +87,7 @@ final class Bookmarks {
 
   private final KafkaOffsets kafka;
   private final long settingsHash;
-  private final long mappingHash;
+  private final Mapping mapping;
   private final boolean hasConverter;
   private final Map<TopicPartition, Place> places = new HashMap<>();
 
@@ -88,11 +95,11 @@ final class Bookmarks {
    * A record that a converter fails on can't be looked up. So a task that has one commits just
    * which records it has {@link #converted}, before it sends them.
    */
-  Bookmarks(KafkaOffsets kafka, long settingsHash, long mappingHash, boolean hasConverter) {
+  Bookmarks(KafkaOffsets kafka, long settingsHash, Mapping mapping, boolean hasConverter) {
     this.hasConverter = hasConverter;
     this.kafka = kafka;
     this.settingsHash = settingsHash;
-    this.mappingHash = mappingHash;
+    this.mapping = mapping;
   }
 
   Set<TopicPartition> opened() {
@@ -120,7 +127,7 @@ final class Bookmarks {
                 Bookmark.of(own.get(partition)).on(topic),
                 Bookmark.of(copies.get(partition)).on(topic),
                 requireNonNull(ends.get(partition)));
-        kafka.seek(partition, place.offset);
+        kafka.seek(partition, place.offset, place.epochs.before(place.offset));
         places.put(partition, place);
       }
     } catch (ConnectException ours) {
@@ -136,7 +143,7 @@ final class Bookmarks {
       Bookmark own,
       Bookmark copy,
       CompletableFuture<Long> end) {
-    boolean hasCopy = copy.mappingHash() != null || copy.limit() != null;
+    boolean hasCopy = copy.mapping() != null || copy.limit() != null;
     boolean isMovedBack = hasCopy && own.offset() < copy.offset();
     if (isMovedBack) {
       LOG.warn(
@@ -146,8 +153,11 @@ final class Bookmarks {
           copy.offset());
     }
     Bookmark last = isMovedBack || (hasCopy && own.topic() == null) ? copy : own;
-    Place place = new Place(topic);
-    place.offset = isMovedBack ? copy.offset() : own.offset();
+    long offset = isMovedBack ? copy.offset() : own.offset();
+    // An operator who moves an offset on means to skip whatever comes before it.
+    Place place =
+        new Place(topic, offset == last.offset() ? last.leaderEpochOn(topic) : Optional.empty());
+    place.offset = offset;
     place.next = place.offset;
     place.judgedBefore = last.judgedBefore();
     place.limit = last.limit();
@@ -159,10 +169,10 @@ final class Bookmarks {
     } else if (last.limit() != null) {
       place.inheritedBefore = end;
     }
-    Long lastMapping = last.mappingHash();
+    Mapping lastMapping = last.mapping();
     place.isMappingUnknown = lastMapping == null && last.limit() != null;
     if (lastMapping != null
-        && lastMapping != mappingHash
+        && mapping.differsFrom(lastMapping)
         && place.offset < place.inheritedBefore.join()) {
       throw new ConnectException(
           ("A converter, %s or %s has changed, but offsets %d to %d of %s may have been sent as other events, and could count twice."
@@ -197,10 +207,34 @@ final class Bookmarks {
     place.next = Math.max(place.next, next);
   }
 
-  /** The log was cut back, and has other records from that offset on. */
-  void rewind(TopicPartition partition, long offset) {
+  /**
+   * Takes note of a poll's records. Returns whether the log was cut back, so that they stand in the
+   * places of others that were read before.
+   */
+  boolean polled(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records) {
     Place place = place(partition);
-    place.next = offset;
+    ConsumerRecord<byte[], byte[]> first = records.get(0);
+    boolean isCutBack = first.offset() < Math.max(place.next, place.polledBefore);
+    if (isCutBack) {
+      LOG.warn(
+          "Kafka has lost the end of {}. The intake goes on at offset {}.",
+          partition,
+          first.offset());
+      rewind(place, first.offset(), place.epochs.isNew(first));
+    }
+    records.forEach(place.epochs::add);
+    place.polledBefore = records.get(records.size() - 1).offset() + 1;
+    return isCutBack;
+  }
+
+  /** Unless the records from there on are known to be new, some may have been sent. */
+  private static void rewind(Place place, long offset, boolean areNew) {
+    if (areNew) {
+      place.sentBefore = Math.min(place.sentBefore, offset);
+      place.inheritedBefore = place.inheritedBefore.thenApply(end -> Math.min(end, offset));
+    }
+    place.epochs.forgetFrom(offset);
+    place.next = Math.min(place.next, offset);
     place.offset = Math.min(place.offset, offset);
     place.judgedBefore = Math.min(place.judgedBefore, offset);
     place.unconverted.tailSet(offset).clear();
@@ -291,12 +325,14 @@ final class Bookmarks {
   }
 
   /**
-   * Commits those offsets, together with the letters of the refused records that they pass.
+   * Commits those offsets.
    *
+   * @param letters has those of the refused records that they pass, if there are any
    * @param isLast whether the task sends no more of these partitions
    * @throws RetriableException if Kafka may have taken all of it, or none
    */
-  void commit(Map<TopicPartition, Long> offsets, List<DeadLetter> letters, boolean isLast) {
+  void commit(
+      Map<TopicPartition, Long> offsets, @Nullable LetterTransaction letters, boolean isLast) {
     Map<TopicPartition, Bookmark> next = new HashMap<>();
     offsets.forEach(
         (partition, offset) -> {
@@ -307,17 +343,17 @@ final class Bookmarks {
       return;
     }
     try {
-      if (letters.isEmpty()) {
+      if (letters == null) {
         kafka.commit(toCommit(next));
       } else {
-        kafka.commitWithLetters(toCommit(next), letters);
+        letters.commit(toCommit(next));
       }
       next.forEach(
           (partition, bookmark) -> {
             place(partition).offset = bookmark.offset();
             place(partition).unconverted.headSet(bookmark.offset()).clear();
           });
-      if (letters.isEmpty()) {
+      if (letters == null) {
         kafka.commitCopies(toCommit(next));
       }
     } catch (ConnectException ours) {
@@ -333,9 +369,10 @@ final class Bookmarks {
         place.topic,
         limit,
         place.judgedBefore,
-        place.isMappingUnknown ? null : mappingHash,
+        place.isMappingUnknown ? null : mapping,
         isLast || hasConverter ? place.allSentBefore() : null,
-        OffsetRuns.format(place.unconverted.tailSet(offset)));
+        OffsetRuns.format(place.unconverted.tailSet(offset)),
+        place.epochs.before(offset));
   }
 
   private static Map<TopicPartition, OffsetAndMetadata> toCommit(

@@ -1,28 +1,43 @@
 package io.tidemark.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Commits offsets, and writes dead letters. One law keeps a record from having two letters, or from
  * counting once it has one: <b>a letter is written in the same transaction as the offset that
- * passes its record.</b> So a record that is delivered again has no letter.
+ * passes its record.</b> So a record that is delivered again has no letter. While letters can't be
+ * written, only those offsets wait.
  */
 final class Committer {
+  private static final Logger LOG = LoggerFactory.getLogger(Committer.class);
+
   private static final long LETTER_PERIOD_MICROS = 100 * Micros.MILLI;
   private static final long TOPIC_PERIOD_MICROS = Micros.SECOND;
+
+  private static final long RETRY_MICROS = Micros.SECOND;
+
+  /** Only an operator can help such a letter, and each try aborts those of other partitions. */
+  private static final long RETRY_REFUSED_MICROS = 10 * Micros.SECOND;
 
   /** Of one transaction, which must end well within its timeout. */
   static final int MAX_LETTERS = 5_000;
@@ -36,12 +51,28 @@ final class Committer {
     }
   }
 
+  /**
+   * Letters, and the offsets that pass just their records.
+   *
+   * @param hasMore whether it leaves out some that are due
+   */
+  private record Shipment(
+      List<DeadLetter> letters,
+      Map<TopicPartition, Long> offsets,
+      boolean hasMore,
+      LetterTransaction transaction) {}
+
   private final KafkaOffsets kafka;
   private final Bookmarks bookmarks;
   private final LateRecords late;
   private final boolean hasLetterTopic;
   private final Consumer<Set<TopicPartition>> startOver;
-  private long lettersAtMicros = Micros.BEGINNING;
+
+  /** When each partition may try again whose letter Kafka has refused. */
+  private final Map<TopicPartition, Long> refusedUntilMicros = new HashMap<>();
+
+  private @Nullable Shipment shipment;
+  private long nextLettersAtMicros = Micros.BEGINNING;
   private long askedAtMicros = Micros.BEGINNING;
 
   /** The open question for the topics' ids, and the partitions that were open when it was put. */
@@ -111,28 +142,89 @@ final class Committer {
   /** Commits up to each partition's first record that is refused. */
   void commit() {
     bookmarks.askAgain();
-    commit(onTheirTopics(bookmarks.opened(), false), false, false);
+    bookmarks.commit(beforeLetters(onTheirTopics(bookmarks.opened(), false)), null, false);
   }
 
-  /** Writes those that no undecided record comes before, some at a time. */
+  /**
+   * Writes those that no undecided record comes before, some at a time. It never waits for their
+   * topic.
+   */
   void writeLetters() {
-    if (MovingHold.monotonicMicros() - lettersAtMicros < LETTER_PERIOD_MICROS) {
-      return;
+    long nowMicros = MovingHold.monotonicMicros();
+    if (shipment == null && nowMicros >= nextLettersAtMicros) {
+      nextLettersAtMicros = nowMicros + LETTER_PERIOD_MICROS;
+      refusedUntilMicros.values().removeIf(untilMicros -> untilMicros <= nowMicros);
+      ship(late.withLetters());
     }
-    lettersAtMicros = MovingHold.monotonicMicros();
-    Set<TopicPartition> due = new HashSet<>();
-    settled(late.withLetters())
-        .forEach(
-            (partition, offset) -> {
-              for (DeadLetter first : late.lettersBefore(partition, offset)) {
-                requireLetterTopic(first);
-                due.add(partition);
-                break;
-              }
-            });
-    if (!due.isEmpty()) {
-      boolean hasMore = commit(onTheirTopics(due, false), true, false);
-      lettersAtMicros = hasMore ? Micros.BEGINNING : MovingHold.monotonicMicros();
+    if (shipment != null && shipment.transaction().written().isDone()) {
+      finish(shipment, false);
+    }
+  }
+
+  private void ship(Set<TopicPartition> partitions) {
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    List<DeadLetter> letters = new ArrayList<>();
+    long bytes = 0;
+    boolean hasMore = false;
+    Map<TopicPartition, Long> settled = settled(partitions);
+    settled.keySet().removeAll(refusedUntilMicros.keySet());
+    for (var end : settled.entrySet()) {
+      for (DeadLetter letter : late.lettersBefore(end.getKey(), end.getValue())) {
+        requireLetterTopic(letter);
+        if (letters.size() >= MAX_LETTERS || bytes >= MAX_LETTER_BYTES) {
+          offsets.replace(end.getKey(), letter.record().offset());
+          hasMore = true;
+          break;
+        }
+        offsets.put(end.getKey(), end.getValue());
+        letters.add(letter);
+        bytes += letter.sizeBytes();
+      }
+    }
+    if (!letters.isEmpty()) {
+      shipment = new Shipment(letters, offsets, hasMore, kafka.writeLetters(letters));
+    }
+  }
+
+  /** Commits it once Kafka has its letters, and otherwise leaves them for another try. */
+  private void finish(Shipment sent, boolean isLast) {
+    Set<TopicPartition> partitions = sent.offsets().keySet();
+    boolean isCommitted = false;
+    try {
+      sent.transaction().written().join();
+      if (onTheirTopics(partitions, isLast).equals(partitions)) {
+        bookmarks.commit(sent.offsets(), sent.transaction(), false);
+        isCommitted = true;
+        late.written(sent.letters());
+      }
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof LetterTransaction.Refused refused) {
+        refusedUntilMicros.put(
+            refused.partition, MovingHold.monotonicMicros() + RETRY_REFUSED_MICROS);
+      }
+      LOG.error(
+          "Dead letters wait, and so do the offsets of {}. Records go on counting. {}",
+          partitions,
+          IntakeTask.describe(requireNonNull(e.getCause())));
+    } finally {
+      shipment = null;
+      long pauseMicros = !isCommitted ? RETRY_MICROS : sent.hasMore() ? 0 : LETTER_PERIOD_MICROS;
+      nextLettersAtMicros = MovingHold.monotonicMicros() + pauseMicros;
+      if (!isCommitted) {
+        sent.transaction().abort();
+        if (sent.transaction().mayHaveCommitted()) {
+          // Only the committed offsets can tell whether those letters were written.
+          startOver.accept(partitions);
+        }
+      }
+    }
+  }
+
+  /** The task has dropped records of those partitions, so no letter on its way may pass them. */
+  void forget(Set<TopicPartition> partitions) {
+    if (shipment != null && !Collections.disjoint(shipment.offsets().keySet(), partitions)) {
+      shipment.transaction().abort();
+      shipment = null;
     }
   }
 
@@ -150,39 +242,42 @@ final class Committer {
 
   /** For partitions of which the task sends no more. */
   void commitLast(Set<TopicPartition> partitions) {
-    if (!partitions.isEmpty()) {
-      commit(onTheirTopics(partitions, true), hasLetterTopic, true);
+    if (partitions.isEmpty()) {
+      return;
     }
+    if (hasLetterTopic && !Collections.disjoint(late.withLetters(), partitions)) {
+      var deadline =
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(false, KafkaAdmin.TIMEOUT_MS, TimeUnit.MILLISECONDS);
+      if (finishBefore(deadline)) {
+        ship(partitions);
+        finishBefore(deadline);
+      }
+    }
+    Set<TopicPartition> open = new HashSet<>(partitions);
+    open.retainAll(bookmarks.opened());
+    bookmarks.commit(beforeLetters(onTheirTopics(open, true)), null, true);
   }
 
-  /** Returns whether it has left out letters that it could have written. */
-  private boolean commit(Set<TopicPartition> partitions, boolean withLetters, boolean isLast) {
+  /** Returns whether no shipment is on its way any more. */
+  private boolean finishBefore(CompletableFuture<Boolean> deadline) {
+    if (shipment != null) {
+      var answered = shipment.transaction().written().handle((done, failure) -> true);
+      if (answered.applyToEither(deadline, isAnswered -> isAnswered).join()) {
+        finish(shipment, true);
+      }
+    }
+    return shipment == null;
+  }
+
+  private Map<TopicPartition, Long> beforeLetters(Set<TopicPartition> partitions) {
     Map<TopicPartition, Long> offsets = settled(partitions);
-    List<DeadLetter> letters = new ArrayList<>();
-    long bytes = 0;
-    boolean hasMore = false;
-    for (var offset : offsets.entrySet()) {
-      for (DeadLetter letter : late.lettersBefore(offset.getKey(), offset.getValue())) {
-        if (!withLetters || letters.size() >= MAX_LETTERS || bytes >= MAX_LETTER_BYTES) {
-          offset.setValue(letter.record().offset());
-          hasMore = true;
-          break;
-        }
-        letters.add(letter);
-        bytes += letter.sizeBytes();
-      }
-    }
-    try {
-      bookmarks.commit(offsets, letters, isLast);
-    } catch (ConnectException e) {
-      if (!letters.isEmpty()) {
-        // Only the committed offsets can tell whether those letters were written.
-        startOver.accept(partitions);
-      }
-      throw e;
-    }
-    late.written(letters);
-    return hasMore;
+    offsets.replaceAll(
+        (partition, end) -> {
+          Iterator<DeadLetter> due = late.lettersBefore(partition, end).iterator();
+          return due.hasNext() ? due.next().record().offset() : end;
+        });
+    return offsets;
   }
 
   /** For each partition, the offset before which every record is saved or has a letter to write. */

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.config.ConfigDef;
@@ -55,8 +56,14 @@ final class ConverterFormat implements RecordFormat {
   /** What a converter is given. */
   private record Input(ConsumerRecord<byte[], byte[]> record, byte[] bytes) {}
 
-  /** For so long, one trial of a new converter stands for all. */
+  /** For so long, a trial of a new converter that has failed stands for all. */
   private static final long TRIAL_MICROS = Micros.SECOND;
+
+  /** Names of settings that say how to reach a registry, and that must be free to change. */
+  private static final Pattern OF_ACCESS =
+      Pattern.compile(
+          "(?i)passw|secret|token|credential|auth|ssl|tls|sasl|jaas|store|user|access|api.?key|private"
+              + "|url|host|port$|endpoint|region|proxy|header|timeout|retr|cache|^schemas\\.enable$");
 
   /** They say that a registry of schemas is out of reach, and nothing about the record. */
   private static final List<Class<? extends Exception>> OUTAGES =
@@ -74,9 +81,14 @@ final class ConverterFormat implements RecordFormat {
   private final Supplier<Converter> factory;
   private final Converter converter;
   private final String description;
+  private final Map<String, String> otherSettings = new TreeMap<>();
+  private final boolean keepsNulls;
   private @Nullable Input lastRead;
   private long triedAtMicros = Micros.BEGINNING;
   private boolean passedTrial;
+
+  /** An outage may have begun since, so a trial that was passed no longer stands. */
+  private boolean hasFailedSinceTrial;
 
   /** A worker's class loader also finds the converters of its other plugins. */
   ConverterFormat(String setting, String className, Map<String, Object> settings) {
@@ -85,13 +97,16 @@ final class ConverterFormat implements RecordFormat {
     // Without an address it has no registry to wait for.
     passedTrial =
         settings.values().stream().noneMatch(value -> String.valueOf(value).contains("://"));
-    // Any other setting may be an address or a password, which must be free to change.
+    keepsNulls = RecordFormat.keepsNulls(settings);
     Map<String, String> switches = new TreeMap<>();
     settings.forEach(
         (name, value) -> switches.put(name, String.valueOf(value).trim().toLowerCase(Locale.ROOT)));
     switches.values().retainAll(List.of("true", "false"));
     switches.remove("schemas.enable");
-    description = converter.getClass().getName() + switches;
+    description = converter.getClass().getName() + switches + (keepsNulls ? " with nulls" : "");
+    settings.forEach((name, value) -> otherSettings.put(name, String.valueOf(value).trim()));
+    otherSettings.keySet().removeIf(OF_ACCESS.asPredicate().or(switches::containsKey));
+    otherSettings.values().removeIf(value -> value.contains("://"));
   }
 
   private static Converter make(String setting, String className, Map<String, Object> settings) {
@@ -117,7 +132,8 @@ final class ConverterFormat implements RecordFormat {
     List<Member> members = new ArrayList<>();
     if (converted.value() instanceof Struct struct) {
       for (Field field : struct.schema().fields()) {
-        members.add(new Member(field.name(), valueOf(struct.get(field), field.schema())));
+        Object value = keepsNulls ? struct.getWithoutDefault(field.name()) : struct.get(field);
+        members.add(new Member(field.name(), valueOf(value, field.schema())));
       }
     } else if (converted.value() instanceof Map<?, ?> map) {
       Schema whole = converted.schema();
@@ -149,6 +165,7 @@ final class ConverterFormat implements RecordFormat {
           throw new RetriableException("The converter can't read records now. " + causes, e);
         }
       }
+      hasFailedSinceTrial = true;
       throw new Failure(e, () -> worksAnew() && !reads(converter, input));
     }
   }
@@ -172,7 +189,12 @@ final class ConverterFormat implements RecordFormat {
    * only if its registry answers.
    */
   private boolean worksAnew() {
-    if (lastRead != null && triedAtMicros < MovingHold.monotonicMicros() - TRIAL_MICROS) {
+    boolean isDue =
+        passedTrial
+            ? hasFailedSinceTrial
+            : triedAtMicros < MovingHold.monotonicMicros() - TRIAL_MICROS;
+    if (lastRead != null && isDue) {
+      hasFailedSinceTrial = false;
       try {
         Converter fresh = factory.get();
         passedTrial = reads(fresh, lastRead);
@@ -232,6 +254,11 @@ final class ConverterFormat implements RecordFormat {
   @Override
   public String description() {
     return description;
+  }
+
+  @Override
+  public Map<String, String> otherSettings() {
+    return otherSettings;
   }
 
   @Override

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a record as an event, by the rules of {@code POST /v1/events}. Its id, key, amount and
- * {@code sent} depend only on the record and the {@link #mappingHash}, and not on the moment of
+ * {@code sent} depend only on the record and the {@link #mapping}, and not on the moment of
  * delivery. So a record that is delivered again can't count twice.
  */
 final class EventRecords implements AutoCloseable {
@@ -64,19 +64,22 @@ final class EventRecords implements AutoCloseable {
     Map<String, Object> settings = options.originalsWithPrefix(setting + ".");
     return switch (name.replaceAll("^org\\.apache\\.kafka\\..*\\.|Converter$", "")) {
       case "Json" ->
-          new JsonFormat(!options.text(setting + ".schemas.enable").equalsIgnoreCase("false"));
+          new JsonFormat(
+              !options.text(setting + ".schemas.enable").equalsIgnoreCase("false"),
+              RecordFormat.keepsNulls(settings));
       case "", "String", "ByteArray" ->
           setting.equals(VALUE_CONVERTER)
-              ? new JsonFormat(false)
+              ? new JsonFormat(false, false)
               : new ConverterFormat(setting, StringConverter.class.getName(), settings);
       default -> new ConverterFormat(setting, name, settings);
     };
   }
 
-  /** Of the settings by which one task may make another event of a record than the next. */
-  long mappingHash() {
-    return KeyHash.hash(
-        keys.description() + " " + values.description() + " " + new TreeMap<>(renames) + kind);
+  Mapping mapping() {
+    return new Mapping(
+        KeyHash.hash(
+            keys.description() + " " + values.description() + " " + new TreeMap<>(renames) + kind),
+        KeyHash.hash(keys.otherSettings() + " " + values.otherSettings()));
   }
 
   boolean hasConverter() {

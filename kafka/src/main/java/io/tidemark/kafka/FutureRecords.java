@@ -87,6 +87,9 @@ final class FutureRecords {
         throw new RetriableException("The wait for a record's time was interrupted.", e);
       }
       prepareFor(events);
+      // That reading may be a slower node's. The task sends those that it has waited for, and
+      // tries again while the node with the hold finds them early.
+      sendUntilMicros = Math.max(sendUntilMicros, lastMicros);
     }
   }
 

@@ -57,6 +57,12 @@ public class IntakeOptions extends TidemarkOptions {
   /** By default Kafka lets a transaction stay open for 60 s, and looks for such every 10 s. */
   private static final int DEFAULT_MAX_PAUSE_MS = 70_000;
 
+  /** One step may wait for several calls that each time out. */
+  private static final int MIN_POLL_INTERVAL_MS = 60_000;
+
+  /** Kafka's default. */
+  private static final int MAX_POLL_INTERVAL_MS = 300_000;
+
   /** For a task to start, join its group and begin on the backlog. */
   private static final long RESTART_MS = 15_000;
 
@@ -95,7 +101,7 @@ public class IntakeOptions extends TidemarkOptions {
               ConfigDef.Type.SHORT,
               null,
               Importance.LOW,
-              "For that topic, if it has to be made. By default, the brokers decide.")
+              "For that topic, if it has to be made. By default 3, or as many as there are brokers.")
           .define(
               TIME,
               ConfigDef.Type.STRING,
@@ -271,6 +277,10 @@ public class IntakeOptions extends TidemarkOptions {
     settings.put("max.poll.records", 4_000);
     // A new partition delays all finals until the consumer has noticed it.
     settings.put("metadata.max.age.ms", 1_000);
+    // A task whose thread is stuck moves no hold, so it loses its partitions within the horizon.
+    settings.put(
+        "max.poll.interval.ms",
+        Math.max(MIN_POLL_INTERVAL_MS, Math.min(MAX_POLL_INTERVAL_MS, getInt(MAX_PAUSE_MS))));
     settings.putAll(given(CONSUMER));
     FIXED.forEach(fixed -> settings.put(fixed.name(), fixed.value()));
     settings.put("group.id", group());

@@ -63,6 +63,7 @@ final class IntakeTask {
 
   private long reviewedAtMicros = Micros.BEGINNING;
   private long connectAtMicros = Micros.BEGINNING;
+  private long stuckSinceMicros = Micros.NEVER;
 
   /** Null until a node has answered. */
   private @Nullable TidemarkClient client;
@@ -80,7 +81,7 @@ final class IntakeTask {
     progress = new StreamProgress<>(slackMicros);
     ends = new EndOffsetWatch(kafka, progress, all -> requireNonNull(hold).requireFor(all));
     long settingsHash = SendLimit.hash(options.getList(IntakeOptions.IGNORE), options.time());
-    bookmarks = new Bookmarks(kafka, settingsHash, events.mappingHash(), events.hasConverter());
+    bookmarks = new Bookmarks(kafka, settingsHash, events.mapping(), events.hasConverter());
     failures = new ConverterFailures(options, bookmarks);
     late =
         new LateRecords(
@@ -146,6 +147,7 @@ final class IntakeTask {
     if (batch.isEmpty()) {
       failures.endWait();
     }
+    committer.forget(partitions);
     late.revoked(partitions);
     bookmarks.forget(partitions);
     partitions.stream().filter(assigned::contains).forEach(progress::assigned);
@@ -160,8 +162,10 @@ final class IntakeTask {
   /** Only for partitions that are {@link #wanted}. */
   void add(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> polled) {
     long first = polled.get(0).offset();
-    if (first < bookmarks.next(partition)) {
-      bookmarks.rewind(partition, first);
+    if (bookmarks.polled(partition, polled)) {
+      batch.removeIf(record -> record.offset() >= first && partitionOf(record).equals(partition));
+      committer.forget(Set.of(partition));
+      late.cutBack(partition, first);
     }
     batch.addAll(polled);
   }
@@ -174,16 +178,27 @@ final class IntakeTask {
    */
   void work() {
     reviewDeparted();
+    stuckSinceMicros = Math.min(stuckSinceMicros, MovingHold.monotonicMicros());
     try {
       String obstacle = obstacle();
       if (obstacle == null) {
         deliver();
+        stuckSinceMicros = Micros.NEVER;
       } else if (!batch.isEmpty()) {
         throw new RetriableException(obstacle);
       }
     } finally {
+      // These waits end by themselves, and another task would begin them anew.
+      if (isReady() && (late.isFull() || failures.awaitsASign())) {
+        stuckSinceMicros = Micros.NEVER;
+      }
       moveHold();
     }
+  }
+
+  /** Since when it has been without a hold, or has failed to deal with its records. Or never. */
+  long stuckSinceMicros() {
+    return stuckSinceMicros;
   }
 
   void commit() {

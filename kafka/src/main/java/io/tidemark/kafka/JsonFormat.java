@@ -38,8 +38,10 @@ final class JsonFormat implements RecordFormat {
   private record Members(List<Member> all) {}
 
   private final boolean hasEnvelope;
+  private final boolean keepsNulls;
 
-  JsonFormat(boolean hasEnvelope) {
+  JsonFormat(boolean hasEnvelope, boolean keepsNulls) {
+    this.keepsNulls = keepsNulls;
     this.hasEnvelope = hasEnvelope;
   }
 
@@ -62,7 +64,7 @@ final class JsonFormat implements RecordFormat {
 
   @Override
   public String description() {
-    return hasEnvelope ? "envelope" : "json";
+    return !hasEnvelope ? "json" : keepsNulls ? "envelope with nulls" : "envelope";
   }
 
   private Content read(String part, byte @Nullable [] bytes) {
@@ -136,7 +138,7 @@ final class JsonFormat implements RecordFormat {
     return JsonInput.valueAt(in);
   }
 
-  private static List<Member> underSchema(List<Member> written, Map<?, ?> schema) {
+  private List<Member> underSchema(List<Member> written, Map<?, ?> schema) {
     Map<String, Map<?, ?>> fields = new HashMap<>();
     if (schema.get("fields") instanceof List<?> listed) {
       for (Object each : listed) {
@@ -155,11 +157,11 @@ final class JsonFormat implements RecordFormat {
     return members;
   }
 
-  private static @Nullable Object typed(@Nullable Object written, @Nullable Object declared) {
+  private @Nullable Object typed(@Nullable Object written, @Nullable Object declared) {
     if (!(declared instanceof Map<?, ?> schema)) {
       return written;
     }
-    Object value = written != null ? written : schema.get("default");
+    Object value = written != null || keepsNulls ? written : schema.get("default");
     String name = String.valueOf(schema.get("name"));
     if (value == null) {
       return null;

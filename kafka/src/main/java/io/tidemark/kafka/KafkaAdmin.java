@@ -20,6 +20,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,22 @@ final class KafkaAdmin {
     return known != null
         ? CompletableFuture.completedFuture(known)
         : plain(client.describeCluster().clusterId()).whenComplete((id, failure) -> clusterId = id);
+  }
+
+  CompletableFuture<Integer> countBrokers() {
+    return plain(client.describeCluster().nodes()).thenApply(Collection::size);
+  }
+
+  CompletableFuture<Integer> countMembers(String group) {
+    return plain(client.describeConsumerGroups(List.of(group)).all())
+        .thenApply(groups -> requireNonNull(groups.get(group)).members().size());
+  }
+
+  /** It takes the right {@code DescribeConfigs}. */
+  CompletableFuture<Long> numericSetting(String topic, String name) {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    return plain(client.describeConfigs(List.of(resource)).all())
+        .thenApply(all -> Long.valueOf(requireNonNull(all.get(resource)).get(name).value()));
   }
 
   /** All that the intake is to read, and that exist. */

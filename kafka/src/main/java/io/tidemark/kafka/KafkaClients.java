@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -45,10 +46,11 @@ final class KafkaClients implements KafkaOffsets {
 
   KafkaClients(IntakeOptions options) {
     this.options = options;
+    var logEnds = new LogEnds();
     consumer = newConsumer(options.group());
     copier = newConsumer(options.group() + COPIES_SUFFIX);
     admin = new KafkaAdmin(options);
-    ends = new PartitionEnds(admin);
+    ends = new PartitionEnds(admin, logEnds);
     letters = new LetterWriter(options, admin);
   }
 
@@ -60,6 +62,11 @@ final class KafkaClients implements KafkaOffsets {
 
   Consumer<byte[], byte[]> consumer() {
     return consumer;
+  }
+
+  /** Of the consumer group. */
+  CompletableFuture<Integer> countMembers() {
+    return admin.countMembers(options.group());
   }
 
   void requireRightToWriteLetters() {
@@ -121,8 +128,8 @@ final class KafkaClients implements KafkaOffsets {
   }
 
   @Override
-  public void seek(TopicPartition partition, long offset) {
-    consumer.seek(partition, offset);
+  public void seek(TopicPartition partition, long offset, Optional<Integer> leaderEpoch) {
+    consumer.seek(partition, new OffsetAndMetadata(offset, leaderEpoch, ""));
   }
 
   @Override
@@ -157,9 +164,8 @@ final class KafkaClients implements KafkaOffsets {
   }
 
   @Override
-  public void commitWithLetters(
-      Map<TopicPartition, OffsetAndMetadata> offsets, List<DeadLetter> refused) {
-    letters.write(refused, offsets, List.of(consumer.groupMetadata(), copier.groupMetadata()));
+  public LetterTransaction writeLetters(List<DeadLetter> refused) {
+    return letters.write(refused, () -> List.of(consumer.groupMetadata(), copier.groupMetadata()));
   }
 
   @Override

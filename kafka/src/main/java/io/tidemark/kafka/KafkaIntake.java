@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -29,12 +30,14 @@ public final class KafkaIntake implements AutoCloseable {
   private final IntakeOptions options;
   private final KafkaClients kafka;
   private final IntakeTask intake;
+  private final Membership membership;
   private long committedAtMicros = MovingHold.monotonicMicros();
   private long complainedAtMicros = Micros.BEGINNING;
 
   private KafkaIntake(IntakeOptions options, KafkaClients kafka) {
     this.options = options;
     this.kafka = kafka;
+    membership = new Membership(kafka::countMembers);
     intake = new IntakeTask(options, kafka, Runtime.getRuntime().maxMemory());
   }
 
@@ -92,6 +95,7 @@ public final class KafkaIntake implements AutoCloseable {
   /** Polls once, and deals with the records. It throws only if an operator must help. */
   public void step() {
     kafka.requireRightToWriteLetters();
+    leaveOrJoin();
     Consumer<byte[], byte[]> consumer = kafka.consumer();
     Set<TopicPartition> wanted = intake.wanted();
     Set<TopicPartition> unwanted = new HashSet<>(consumer.assignment());
@@ -99,7 +103,7 @@ public final class KafkaIntake implements AutoCloseable {
     consumer.pause(unwanted);
     consumer.resume(wanted);
     try {
-      ConsumerRecords<byte[], byte[]> polled = consumer.poll(POLL);
+      ConsumerRecords<byte[], byte[]> polled = poll(consumer);
       polled.partitions().forEach(partition -> intake.add(partition, polled.records(partition)));
       intake.work();
       intake.openAssigned();
@@ -118,6 +122,27 @@ public final class KafkaIntake implements AutoCloseable {
         LOG.warn("The intake waits. {}", IntakeTask.describe(e));
       }
     }
+  }
+
+  private void leaveOrJoin() {
+    if (!membership.update(intake.stuckSinceMicros(), MovingHold.monotonicMicros())) {
+      return;
+    }
+    if (membership.isMember()) {
+      LOG.warn("The task takes partitions again.");
+      subscribe();
+    } else {
+      LOG.warn("The task is stuck, so it gives its partitions to the others.");
+      kafka.replaceConsumer();
+    }
+  }
+
+  private ConsumerRecords<byte[], byte[]> poll(Consumer<byte[], byte[]> consumer) {
+    if (membership.isMember()) {
+      return consumer.poll(POLL);
+    }
+    LockSupport.parkNanos(POLL.toNanos());
+    return ConsumerRecords.empty();
   }
 
   /** Hands its partitions over. Their holds stay until a horizon has passed. */

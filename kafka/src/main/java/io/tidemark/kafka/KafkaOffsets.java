@@ -2,6 +2,7 @@ package io.tidemark.kafka;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -57,7 +58,10 @@ interface KafkaOffsets {
   /** The first offset that no poll has passed yet, or -1 if that is not known. */
   long position(TopicPartition partition);
 
-  void seek(TopicPartition partition, long offset);
+  /**
+   * If the log has lost records of that epoch since, the consumer goes back to where it was cut.
+   */
+  void seek(TopicPartition partition, long offset, Optional<Integer> leaderEpoch);
 
   /** No consumer has been given a record from these offsets on. Each comes from its own leader. */
   Map<TopicPartition, CompletableFuture<Long>> highWatermarks(Set<TopicPartition> partitions);
@@ -76,8 +80,8 @@ interface KafkaOffsets {
 
   void commitCopies(Map<TopicPartition, OffsetAndMetadata> offsets);
 
-  /** Both of those, and the letters, in one transaction. */
-  void commitWithLetters(Map<TopicPartition, OffsetAndMetadata> offsets, List<DeadLetter> letters);
+  /** It does not wait. The last such transaction must have been committed or aborted. */
+  LetterTransaction writeLetters(List<DeadLetter> letters);
 
   /** Those of them that a broker says don't exist. None if no answer comes in time. */
   default Set<TopicPartition> deletedAmong(Set<TopicPartition> partitions) {

@@ -230,11 +230,27 @@ final class LateRecords {
 
   /** Their next task gets these records again. */
   void revoked(Set<TopicPartition> partitions) {
-    Predicate<Kept> gone = kept -> partitions.contains(kept.partition());
+    drop(kept -> partitions.contains(kept.partition()));
+    partitions.forEach(each -> dropLettersFrom(each, 0));
+  }
+
+  /** Kafka has lost these records, and given their offsets to others. */
+  void cutBack(TopicPartition partition, long offset) {
+    drop(kept -> kept.partition().equals(partition) && kept.late().record().offset() >= offset);
+    dropLettersFrom(partition, offset);
+  }
+
+  private void drop(Predicate<Kept> gone) {
     waiting.removeIf(gone);
     undecided.removeIf(gone);
     round.removeIf(lookUp -> gone.test(lookUp.kept()));
-    partitions.forEach(each -> written(List.copyOf(lettersBefore(each, Long.MAX_VALUE))));
+  }
+
+  private void dropLettersFrom(TopicPartition partition, long offset) {
+    NavigableMap<Long, DeadLetter> all = letters.get(partition);
+    if (all != null) {
+      written(List.copyOf(all.tailMap(offset).values()));
+    }
   }
 
   /** The same offsets, but none beyond a record that is undecided. */

@@ -1,17 +1,22 @@
 package io.tidemark.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.tidemark.time.Micros;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -22,6 +27,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -42,26 +49,41 @@ final class LetterWriter {
   private static final String TIMESTAMP_HEADER = "tidemark.timestamp";
   private static final long OLD_MS = TimeUnit.DAYS.toMillis(1);
 
+  private static final int USUAL_REPLICAS = 3;
+  private static final long RETENTION_PERIOD_MICROS = 60 * Micros.SECOND;
+
   private final KafkaAdmin admin;
   private final String name;
   private final String group;
-  private final NewTopic topic;
+  private final String topic;
+  private final @Nullable Short replicas;
   private final Map<String, Object> settings = new HashMap<>();
+
+  /** It has the producer, except from a transaction's last letter until that ends. */
+  private final ExecutorService background =
+      Executors.newSingleThreadExecutor(
+          work -> {
+            var thread = new Thread(work, "tidemark-letters");
+            thread.setDaemon(true);
+            return thread;
+          });
 
   /** About its own transactional id, which Kafka does not know yet, and may forbid. */
   private CompletableFuture<?> firstQuestion = new CompletableFuture<>();
 
   /** Null until the first letter, and after a failure. */
-  private @Nullable Producer<byte[], byte[]> producer;
+  private volatile @Nullable Producer<byte[], byte[]> producer;
+
+  /** A letter with a younger timestamp stays for at least half of its topic's retention. */
+  private long oldMs;
+
+  private long askedForRetentionAtMicros = Micros.BEGINNING;
 
   LetterWriter(IntakeOptions options, KafkaAdmin admin) {
     this.admin = admin;
     name = options.text(IntakeOptions.NAME);
-    topic =
-        new NewTopic(
-            options.getString(IntakeOptions.LETTER_TOPIC),
-            Optional.of(1),
-            Optional.ofNullable(options.getShort(IntakeOptions.LETTER_REPLICAS)));
+    topic = options.getString(IntakeOptions.LETTER_TOPIC);
+    replicas = options.getShort(IntakeOptions.LETTER_REPLICAS);
     // If a task dies in a transaction, the next one gets no offset until that has timed out.
     settings.put("transaction.timeout.ms", 10_000);
     settings.put("max.block.ms", KafkaAdmin.TIMEOUT_MS);
@@ -75,10 +97,22 @@ final class LetterWriter {
     String id = group + "-" + UUID.randomUUID();
     settings.put("transactional.id", id);
     if (options.hasLetterTopic()) {
-      // Its readers expect it from the start. Any failure shows again with the first letter.
-      admin.client().createTopics(List.of(topic));
+      // The producer may have other credentials than the consumer.
+      Admin asProducer = Admin.create(options.producer());
       firstQuestion =
-          KafkaAdmin.plain(admin.client().describeTransactions(List.of(id)).description(id));
+          KafkaAdmin.plain(asProducer.describeTransactions(List.of(id)).description(id));
+      var unused =
+          firstQuestion.whenCompleteAsync((found, failure) -> asProducer.close(Duration.ZERO));
+      background.execute(this::makeTopicEarly);
+    }
+  }
+
+  /** Its readers expect it from the start. */
+  private void makeTopicEarly() {
+    try {
+      requireTopic();
+    } catch (KafkaException e) {
+      LOG.warn("{} The intake tries again with the first letter.", e.getMessage());
     }
   }
 
@@ -92,75 +126,123 @@ final class LetterWriter {
     }
   }
 
-  /**
-   * @throws ConnectException if Kafka will never take one of the letters
-   * @throws KafkaException if it may have taken all, or nothing
-   */
-  void write(
-      List<DeadLetter> letters,
-      Map<TopicPartition, OffsetAndMetadata> offsets,
-      List<ConsumerGroupMetadata> groups) {
-    var refusal = new AtomicReference<ConnectException>();
-    try {
-      Producer<byte[], byte[]> open = open();
-      open.beginTransaction();
-      // First, so that a task that was thrown out of its group writes nothing.
-      groups.forEach(group -> open.sendOffsetsToTransaction(offsets, group));
-      for (DeadLetter letter : letters) {
-        open.send(
-            recordOf(letter, topic.name(), name),
-            (place, failure) -> noteRefusal(letter, failure, refusal));
+  /** See {@link KafkaOffsets#writeLetters}. */
+  LetterTransaction write(List<DeadLetter> letters, Supplier<List<ConsumerGroupMetadata>> groups) {
+    var written = CompletableFuture.runAsync(() -> send(letters), background);
+    return new LetterTransaction() {
+      private boolean mayHaveCommitted;
+
+      @Override
+      public CompletableFuture<Void> written() {
+        return written;
       }
-      open.commitTransaction();
-    } catch (KafkaException | IllegalStateException e) {
-      abandon();
-      ConnectException refused = refusal.get();
-      throw refused != null ? refused : new KafkaException(e);
-    }
+
+      @Override
+      public void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+        Producer<byte[], byte[]> open = requireNonNull(producer);
+        try {
+          groups.get().forEach(each -> open.sendOffsetsToTransaction(offsets, each));
+          mayHaveCommitted = true;
+          open.commitTransaction();
+        } catch (KafkaException | IllegalStateException e) {
+          throw new KafkaException(e);
+        }
+      }
+
+      @Override
+      public boolean mayHaveCommitted() {
+        return mayHaveCommitted;
+      }
+
+      @Override
+      public void abort() {
+        background.execute(LetterWriter.this::abandon);
+      }
+    };
   }
 
-  private static void noteRefusal(
-      DeadLetter letter, @Nullable Exception failure, AtomicReference<ConnectException> first) {
-    if (failure instanceof RecordTooLargeException
+  private void send(List<DeadLetter> letters) {
+    Producer<byte[], byte[]> open = open();
+    followRetention();
+    open.beginTransaction();
+    var all = new CompletableFuture<Void>();
+    var left = new AtomicInteger(letters.size());
+    for (DeadLetter letter : letters) {
+      if (all.isDone()) {
+        break;
+      }
+      var unused =
+          open.send(
+              recordOf(letter, topic, name, oldMs),
+              (place, failure) -> {
+                if (failure != null) {
+                  all.completeExceptionally(
+                      isRefusal(failure)
+                          ? new LetterTransaction.Refused(letter, failure)
+                          : failure);
+                } else if (left.decrementAndGet() == 0) {
+                  all.complete(null);
+                }
+              });
+    }
+    all.orTimeout(KafkaAdmin.TIMEOUT_MS, TimeUnit.MILLISECONDS).join();
+  }
+
+  private static boolean isRefusal(Exception failure) {
+    return failure instanceof RecordTooLargeException
         || failure instanceof RecordBatchTooLargeException
         || failure instanceof InvalidRecordException
-        || failure instanceof InvalidTimestampException) {
-      first.compareAndSet(
-          null,
-          new ConnectException(
-              "Kafka does not take the dead letter for offset %d of %s. Put the cause right, and start again. %s"
-                  .formatted(letter.record().offset(), letter.partition(), failure.getMessage()),
-              failure));
+        || failure instanceof InvalidTimestampException;
+  }
+
+  private void followRetention() {
+    long nowMicros = MovingHold.monotonicMicros();
+    if (nowMicros < askedForRetentionAtMicros + RETENTION_PERIOD_MICROS) {
+      return;
     }
+    askedForRetentionAtMicros = nowMicros;
+    oldMs =
+        admin
+            .numericSetting(topic, TopicConfig.RETENTION_MS_CONFIG)
+            .thenApply(retentionMs -> retentionMs < 0 ? OLD_MS : Math.min(OLD_MS, retentionMs / 2))
+            .exceptionally(unknown -> 0L)
+            .join();
   }
 
   private Producer<byte[], byte[]> open() {
-    if (producer == null) {
+    Producer<byte[], byte[]> open = producer;
+    if (open == null) {
       requireTopic();
-      producer = newProducer();
+      open = newProducer();
+      producer = open;
       try {
-        producer.initTransactions();
+        open.initTransactions();
       } catch (TimeoutException e) {
         throw new KafkaException(
             "No broker begins a transaction. With fewer than three, lower their transaction.state.log.replication.factor and transaction.state.log.min.isr.",
             e);
       }
     }
-    return producer;
+    return open;
   }
 
   private Producer<byte[], byte[]> newProducer() {
     return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
   }
 
+  /** Without the consumer's right to see or make the topic, it is left to the producer. */
   private void requireTopic() {
     try {
-      if (admin.describe(List.of(topic.name())).join().isEmpty()) {
-        KafkaAdmin.plain(admin.client().createTopics(List.of(topic)).all()).join();
+      if (admin.describe(List.of(topic)).join().isEmpty()) {
+        int copies =
+            replicas != null ? replicas : Math.min(USUAL_REPLICAS, admin.countBrokers().join());
+        var made = new NewTopic(topic, 1, (short) copies);
+        KafkaAdmin.plain(admin.client().createTopics(List.of(made)).all()).join();
       }
     } catch (CompletionException e) {
-      if (!(e.getCause() instanceof TopicExistsException)) {
-        throw new KafkaException("There is no topic '%s'. %s".formatted(topic.name(), e), e);
+      if (!(e.getCause() instanceof TopicExistsException
+          || e.getCause() instanceof AuthorizationException)) {
+        throw new KafkaException("There is no topic '%s'. %s".formatted(topic, e.getCause()), e);
       }
     }
   }
@@ -168,7 +250,7 @@ final class LetterWriter {
   /** A new producer of the same id ends the transaction, sooner than its timeout would. */
   private void abandon() {
     if (producer != null) {
-      close();
+      closeProducer();
       try (Producer<byte[], byte[]> next = newProducer()) {
         next.initTransactions();
       } catch (KafkaException e) {
@@ -181,10 +263,11 @@ final class LetterWriter {
    * A letter keeps its record's timestamp, unless Kafka's retention may delete it at once by that,
    * or the topic may refuse it.
    */
-  static ProducerRecord<byte[], byte[]> recordOf(DeadLetter letter, String topic, String name) {
+  static ProducerRecord<byte[], byte[]> recordOf(
+      DeadLetter letter, String topic, String name, long oldMs) {
     ConsumerRecord<byte[], byte[]> record = letter.record();
     long ageMs = System.currentTimeMillis() - record.timestamp();
-    Long timestamp = ageMs >= 0 && ageMs < OLD_MS ? record.timestamp() : null;
+    Long timestamp = ageMs >= 0 && ageMs < oldMs ? record.timestamp() : null;
     var written =
         new ProducerRecord<>(
             topic, null, timestamp, record.key(), record.value(), record.headers());
@@ -206,8 +289,14 @@ final class LetterWriter {
   }
 
   void close() {
-    if (producer != null) {
-      producer.close(Duration.ZERO);
+    background.execute(this::closeProducer);
+    background.shutdown();
+  }
+
+  private void closeProducer() {
+    Producer<byte[], byte[]> open = producer;
+    if (open != null) {
+      open.close(Duration.ZERO);
       producer = null;
     }
   }

@@ -7,7 +7,6 @@ import static java.util.stream.Collectors.toSet;
 
 import io.tidemark.kafka.KafkaOffsets.End;
 import io.tidemark.kafka.KafkaOffsets.Replicas;
-import io.tidemark.time.Micros;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -25,7 +23,6 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 
 /**
@@ -37,24 +34,21 @@ import org.apache.kafka.common.config.TopicConfig;
 final class PartitionEnds {
   private static final long ASK_AGAIN_MS = 20;
 
-  /** By Kafka's defaults, a leader has dropped a replica by then that does not copy. */
-  private static final long DROPPED_MICROS = 45 * Micros.SECOND;
-
   private record Leader(Uuid topic, int broker) {}
 
   /** A high watermark, and when it was first seen. */
   private record Standing(End end, long sinceMicros) {}
 
   private final KafkaAdmin admin;
-  private final ProducerWatch producers;
+  private final LogEnds logEnds;
   private final Map<TopicPartition, Leader> leaders = new ConcurrentHashMap<>();
   private final Map<TopicPartition, Standing> standing = new ConcurrentHashMap<>();
   private volatile Map<TopicPartition, TopicPartitionInfo> all = Map.of();
   private volatile boolean hasNewLeader;
 
-  PartitionEnds(KafkaAdmin admin) {
+  PartitionEnds(KafkaAdmin admin, LogEnds logEnds) {
     this.admin = admin;
-    producers = new ProducerWatch(admin);
+    this.logEnds = logEnds;
   }
 
   /** See {@link KafkaOffsets#subscribed}. */
@@ -128,19 +122,16 @@ final class PartitionEnds {
   }
 
   private CompletableFuture<Void> requireEnough(String topic, int inSync) {
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    return plain(
-            requireNonNull(
-                admin.client().describeConfigs(List.of(resource)).values().get(resource)))
+    return admin
+        .numericSetting(topic, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG)
         .handle(
-            (settings, failure) -> {
+            (needed, failure) -> {
               if (failure != null) {
                 throw new KafkaException(
                     "A replica of %s is out of sync. To see whether enough are left, the intake needs the right DescribeConfigs on that topic. %s"
                         .formatted(topic, failure));
               }
-              String needed = settings.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG).value();
-              if (inSync < Integer.parseInt(needed)) {
+              if (inSync < needed) {
                 throw new KafkaException(
                     "A partition of %s has %d replicas in sync, and takes records only with %s."
                         .formatted(topic, inSync, needed));
@@ -179,7 +170,7 @@ final class PartitionEnds {
         .thenCompose(due -> awaitReplicated(partitions, askedAtMicros));
   }
 
-  /** Those that a follower could be holding up, and that have not moved since the last question. */
+  /** Those that have not moved since the last question. */
   private Map<TopicPartition, End> standingStill(
       Map<TopicPartition, End> ends, long askedAtMicros) {
     Map<TopicPartition, End> still = new HashMap<>();
@@ -188,8 +179,7 @@ final class PartitionEnds {
           Standing before = standing.get(partition);
           if (before == null || !before.end().equals(end)) {
             standing.put(partition, new Standing(end, askedAtMicros));
-          } else if (before.sinceMicros() != askedAtMicros
-              && requireNonNull(all.get(partition)).isr().size() > 1) {
+          } else if (before.sinceMicros() != askedAtMicros && end.leaderEpoch() >= 0) {
             still.put(partition, end);
           }
         });
@@ -197,54 +187,28 @@ final class PartitionEnds {
   }
 
   private CompletableFuture<List<TopicPartition>> withRecordsBeyond(Map<TopicPartition, End> ends) {
-    return list(ends.keySet(), OffsetSpec.maxTimestamp())
-        .thenCompose(
-            newest ->
-                byTimestamps(ends, newest)
-                    .thenCombine(
-                        producers.withRecordsBeyond(ends, withoutThatSign(newest)),
-                        (some, more) ->
-                            Stream.concat(some.stream(), more.stream()).distinct().toList()));
-  }
-
-  /** Those in which a record of the present would not change what {@link #byTimestamps} sees. */
-  private static Set<TopicPartition> withoutThatSign(
-      Map<TopicPartition, ListOffsetsResultInfo> newest) {
-    long nowMs = System.currentTimeMillis();
-    return newest.entrySet().stream()
-        .filter(each -> each.getValue().offset() < 0 || each.getValue().timestamp() > nowMs)
-        .map(Map.Entry::getKey)
-        .collect(toSet());
-  }
-
-  /**
-   * A leader names the record with the highest timestamp only once that is replicated. It names
-   * none either if the log is empty, or is all in remote storage.
-   */
-  private CompletableFuture<List<TopicPartition>> byTimestamps(
-      Map<TopicPartition, End> ends, Map<TopicPartition, ListOffsetsResultInfo> newest) {
-    List<TopicPartition> hidden =
-        ends.keySet().stream().filter(each -> isHidden(each, newest)).toList();
-    return list(hidden, OffsetSpec.earliest())
+    Map<Integer, Map<TopicPartition, Integer>> byLeader = new HashMap<>();
+    ends.forEach(
+        (partition, end) ->
+            byLeader
+                .computeIfAbsent(
+                    requireNonNull(leaders.get(partition)).broker(), any -> new HashMap<>())
+                .put(partition, end.leaderEpoch()));
+    Map<TopicPartition, Long> found = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            byLeader.entrySet().stream()
+                .map(
+                    led ->
+                        logEnds
+                            .find(admin.client(), led.getKey(), led.getValue())
+                            .thenAccept(found::putAll))
+                .toArray(CompletableFuture<?>[]::new))
         .thenApply(
-            starts ->
-                starts.entrySet().stream()
-                    .filter(
-                        start ->
-                            start.getValue().offset()
-                                < requireNonNull(ends.get(start.getKey())).offset())
+            answered ->
+                found.entrySet().stream()
+                    .filter(end -> end.getValue() > requireNonNull(ends.get(end.getKey())).offset())
                     .map(Map.Entry::getKey)
                     .toList());
-  }
-
-  private boolean isHidden(
-      TopicPartition partition, Map<TopicPartition, ListOffsetsResultInfo> newest) {
-    long nowMicros = MovingHold.monotonicMicros();
-    if (requireNonNull(newest.get(partition)).offset() >= 0) {
-      standing.computeIfPresent(partition, (same, last) -> new Standing(last.end(), nowMicros));
-      return false;
-    }
-    return nowMicros - requireNonNull(standing.get(partition)).sinceMicros() < DROPPED_MICROS;
   }
 
   private CompletableFuture<Map<TopicPartition, ListOffsetsResultInfo>> list(

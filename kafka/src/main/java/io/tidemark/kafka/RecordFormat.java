@@ -1,6 +1,7 @@
 package io.tidemark.kafka;
 
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,16 @@ interface RecordFormat {
   /** Its value is one that {@link io.tidemark.json.JsonInput#valueAt} can give. */
   record Member(String name, @Nullable Object value) {}
 
+  /** Whether a converter's settings say that a schema's default does not stand in for a null. */
+  static boolean keepsNulls(Map<String, Object> settings) {
+    return String.valueOf(settings.get("replace.null.with.default"))
+            .trim()
+            .equalsIgnoreCase("false")
+        || String.valueOf(settings.get("ignore.default.for.nullables"))
+            .trim()
+            .equalsIgnoreCase("true");
+  }
+
   /** Those of the record's value, in their order and with any repeats. */
   List<Member> members(ConsumerRecord<byte[], byte[]> record);
 
@@ -20,6 +31,11 @@ interface RecordFormat {
 
   /** Differs for formats that may read the same bytes in other ways. It has no secret. */
   String description();
+
+  /** What else may change how it reads them. None is a secret. */
+  default Map<String, String> otherSettings() {
+    return Map.of();
+  }
 
   /** Whether it may fail on a record that it has read before. */
   default boolean mayFail() {

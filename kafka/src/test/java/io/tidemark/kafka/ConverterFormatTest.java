@@ -103,11 +103,47 @@ class ConverterFormatTest {
 
   @Test
   void aConvertersSwitchesArePartOfTheMappingAndItsPasswordIsNot() {
-    long hash = records(Map.of()).mappingHash();
+    Mapping hash = records(Map.of()).mapping();
 
-    assertThat(records(Map.of("value.converter.password", "x")).mappingHash()).isEqualTo(hash);
-    assertThat(records(Map.of("value.converter.use.latest", "true")).mappingHash())
-        .isNotEqualTo(hash);
+    assertThat(records(Map.of("value.converter.password", "x")).mapping()).isEqualTo(hash);
+    assertThat(records(Map.of("value.converter.use.latest", "true")).mapping()).isNotEqualTo(hash);
+  }
+
+  @Test
+  void soIsAnyOtherSettingThatDoesNotSayHowToReachARegistry() {
+    Mapping plain = records(Map.of()).mapping();
+
+    for (String access :
+        List.of(
+            "basic.auth.user.info",
+            "schema.registry.url",
+            "ssl.key.password",
+            "bearer.auth.token")) {
+      assertThat(records(Map.of("value.converter." + access, "x")).mapping()).isEqualTo(plain);
+    }
+    for (String meaning :
+        List.of("value.converter.use.schema.id", "key.converter.converter.encoding")) {
+      Mapping changed = records(Map.of(meaning, "UTF-16")).mapping();
+      assertThat(changed.differsFrom(plain)).isTrue();
+      assertThat(changed.hash()).as("as 0.4.0 noted it").isEqualTo(plain.hash());
+    }
+  }
+
+  @Test
+  void aNullStaysNullIfTheConverterIsToldSo() {
+    Schema device = SchemaBuilder.string().optional().defaultValue("till").build();
+    Schema schema =
+        SchemaBuilder.struct().field("kind", Schema.STRING_SCHEMA).field("device", device);
+    assertThat(read(() -> new Struct(schema).put("kind", "signal")).device()).isEqualTo("till");
+
+    Event event =
+        records(Map.of("value.converter.replace.null.with.default", "false"))
+            .toEvent(
+                Records.of(0, 0, 1, "shop", ""),
+                Settings.DEFAULTS,
+                io.tidemark.cluster.Schema.EMPTY);
+
+    assertThat(event.device()).isNull();
   }
 
   @Test

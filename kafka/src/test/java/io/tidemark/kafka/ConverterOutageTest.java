@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.errors.RetriableException;
@@ -165,6 +166,20 @@ class ConverterOutageTest extends TaskFixture {
         new EventRecords(Records.options(typedSettings(Map.of())))
             .toEvent(both.get(1), layout.settings(), layout.schema());
     assertThat(isSaved(event)).isTrue();
+  }
+
+  @Test
+  void anOutageJustAfterABadRecordMakesNoLetterOfASoundOne() throws Exception {
+    Task sink = typed(Map.of());
+    put(sink, of("a"), of("bad"));
+    registry = Set.of();
+    var sound = List.of(of("b"));
+
+    assertThatThrownBy(() -> sink.put(sound)).hasMessageContaining("out of reach");
+    registry = Set.of("a", "b");
+    put(sink, sound);
+
+    assertThat(deadLettersOnceCommitted(sink)).singleElement().asString().contains("No schema bad");
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.tidemark.event.Receipt;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -71,16 +72,16 @@ class DeadLettersTest extends TaskFixture {
   }
 
   @Test
-  void aDeadLetterThatKafkaDoesNotTakeStopsTheTaskBeforeItsRecord() throws Exception {
+  void aCommitOfLettersThatKafkaForbidsStopsTheTaskBeforeItsRecord() throws Exception {
     startCluster(1);
     Task sink = sink(Map.of(), 0);
     put(sink, plain(0, now()), record(0, now(), Map.of("kind", "neither")), plain(0, now()));
     sink.commit();
     assertThat(committedOffset(0)).isEqualTo(1);
 
-    beforeLetters = failWith(new ConnectException("too large"));
+    beforeLetters = failWith(new ConnectException("no right"));
 
-    assertThatThrownBy(() -> awaitDeadLetters(sink, 1)).hasMessage("too large");
+    assertThatThrownBy(() -> awaitDeadLetters(sink, 1)).hasMessage("no right");
     sink.handOver(List.of(partition(0)));
     assertThat(committedOffset(0)).isEqualTo(1);
   }

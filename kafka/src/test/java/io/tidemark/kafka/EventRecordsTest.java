@@ -168,6 +168,16 @@ class EventRecordsTest {
   }
 
   @Test
+  void noDefaultStandsInIfTheConverterIsToldToKeepNulls() {
+    settings.put("value.converter", JSON);
+    long replacing = hashOf(settings);
+    settings.put("value.converter.replace.null.with.default", "false");
+
+    assertMalformed(inEnvelope("'type': 'int32', 'default': 12", payment("null")), "amount");
+    assertThat(hashOf(settings)).isNotEqualTo(replacing);
+  }
+
+  @Test
   void aNumberIsAnAmountOnlyIfItsSchemaSaysThatItIsWhole() {
     settings.put("value.converter", JSON);
 
@@ -251,7 +261,7 @@ class EventRecordsTest {
   }
 
   private static long hashOf(Map<String, String> settings) {
-    return new EventRecords(Records.options(settings)).mappingHash();
+    return new EventRecords(Records.options(settings)).mapping().hash();
   }
 
   private static String payment(String amount) {

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
@@ -15,6 +17,12 @@ class FakeOffsets implements KafkaOffsets {
   final Map<TopicPartition, OffsetAndMetadata> copies = new HashMap<>();
   final Map<TopicPartition, Long> seeks = new HashMap<>();
   final List<String> letters = new ArrayList<>();
+
+  Optional<Integer> soughtEpoch = Optional.empty();
+
+  /** What the letters' topic answers. */
+  Function<List<DeadLetter>, CompletableFuture<Void>> letterTopic =
+      any -> CompletableFuture.completedFuture(null);
 
   /** That of every topic. Null once they are deleted. */
   TopicId topic = new TopicId("kafka", "first");
@@ -37,8 +45,9 @@ class FakeOffsets implements KafkaOffsets {
   }
 
   @Override
-  public void seek(TopicPartition partition, long offset) {
+  public void seek(TopicPartition partition, long offset, Optional<Integer> leaderEpoch) {
     seeks.put(partition, offset);
+    soughtEpoch = leaderEpoch;
   }
 
   @Override
@@ -76,8 +85,33 @@ class FakeOffsets implements KafkaOffsets {
   }
 
   @Override
-  public void commitWithLetters(
-      Map<TopicPartition, OffsetAndMetadata> offsets, List<DeadLetter> written) {
+  public LetterTransaction writeLetters(List<DeadLetter> refused) {
+    CompletableFuture<Void> written = letterTopic.apply(refused);
+    return new LetterTransaction() {
+      private boolean isAsked;
+
+      @Override
+      public CompletableFuture<Void> written() {
+        return written;
+      }
+
+      @Override
+      public void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+        isAsked = true;
+        commitWithLetters(offsets, refused);
+      }
+
+      @Override
+      public boolean mayHaveCommitted() {
+        return isAsked;
+      }
+
+      @Override
+      public void abort() {}
+    };
+  }
+
+  void commitWithLetters(Map<TopicPartition, OffsetAndMetadata> offsets, List<DeadLetter> written) {
     committed.putAll(offsets);
     copies.putAll(offsets);
     written.forEach(letter -> letters.add(letter.reason()));

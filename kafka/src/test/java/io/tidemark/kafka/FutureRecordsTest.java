@@ -4,9 +4,12 @@ import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.server.local.LocalCluster;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.connect.connector.Task;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +100,28 @@ class FutureRecordsTest extends TaskFixture {
         .singleElement()
         .asString()
         .endsWith(" 0.0");
+  }
+
+  /** The second reading is as far behind the first as another node's may be. */
+  @Test
+  void aRecordThatWasWaitedForIsSentThoughTheNextReadingIsEarlier() throws Exception {
+    startCluster(1);
+    TidemarkClient client = client();
+    long due = readLatest(client) + 4 * SECOND;
+    var events = List.of(eventOf(stamped(0, due), List.of()));
+    var future = new FutureRecords(client);
+    future.prepareFor(events);
+    var isStepped = new AtomicBoolean();
+
+    future.awaitNearlyDue(
+        events,
+        () -> {
+          if (!isStepped.getAndSet(true)) {
+            cluster.faults().jumpClock(0, -900);
+          }
+        });
+
+    assertThat(future.judge(events.get(0))).isNull();
   }
 
   @Test

@@ -81,6 +81,13 @@ class IntakeOptionsTest {
   }
 
   @Test
+  void aTaskThatNoLongerPollsLosesItsPartitionsWithinTheLongestPause() {
+    assertThat(options(Map.of()).consumer()).containsEntry("max.poll.interval.ms", 70_000);
+    assertThat(options(Map.of("tidemark.max.pause.ms", "0")).consumer())
+        .containsEntry("max.poll.interval.ms", 60_000);
+  }
+
+  @Test
   void oneMessageNamesAllThatDoesNotFitTheDefaultHorizon() {
     IntakeOptions options = options(Map.of("consumer.override.session.timeout.ms", "45000"));
 

@@ -6,7 +6,9 @@ import io.tidemark.client.Held;
 import io.tidemark.client.TidemarkClient;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.kafka.connect.connector.Task;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +43,8 @@ class LateBacklogTest extends TaskFixture {
     var beforeTheOutage =
         SendLimit.first(SendLimit.hash(List.of(), FilingTime.ARRIVAL), sent - 2 * horizon);
     committed.put(
-        partition(0), new Bookmark(0, null, beforeTheOutage, 0, null, null, "").toCommit());
+        partition(0),
+        new Bookmark(0, null, beforeTheOutage, 0, null, null, "", Optional.empty()).toCommit());
     Task sink = sink(Map.of(), 0);
     Thread.sleep(1_000);
 

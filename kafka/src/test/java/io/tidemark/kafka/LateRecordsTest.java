@@ -256,6 +256,20 @@ class LateRecordsTest {
   }
 
   @Test
+  void recordsThatKafkaHasLostLeaveTheirOffsetsToTheNewOnes() {
+    add(4);
+    late.advance();
+    List.of(0, 2).forEach(decided -> asked.get(decided).complete(NEVER_SAVED));
+    List.of(1, 3).forEach(open -> asked.get(open).complete(new Answer.Unavailable("Busy.")));
+    late.advance();
+
+    late.cutBack(PARTITION, 2);
+    answerRounds(NEVER_SAVED);
+
+    assertThat(dead()).containsExactly(0L, 1L);
+  }
+
+  @Test
   void largeRecordsFillTheRoomSooner() {
     roomBytes = 512 << 20;
     add(LateRecords.ALWAYS_KEPT);

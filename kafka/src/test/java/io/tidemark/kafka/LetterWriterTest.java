@@ -24,6 +24,7 @@ class LetterWriterTest {
   private static ProducerRecord<byte[], byte[]> letterOfARecordAt(long timestampMs) {
     var record = Records.of(0, 7, timestampMs, "shop", "{}");
     record.headers().add("till", new byte[] {7});
-    return LetterWriter.recordOf(new DeadLetter(record, "past-horizon: Too old."), "dead", "in");
+    return LetterWriter.recordOf(
+        new DeadLetter(record, "past-horizon: Too old."), "dead", "in", 86_400_000);
   }
 }

@@ -3,12 +3,16 @@ package io.tidemark.kafka;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.Held;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.testkit.KnownBug;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.connector.Task;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -110,6 +114,39 @@ class MissedHoldsTest extends TaskFixture {
       put(healthy);
       put(late);
     }
+  }
+
+  /** The second process knows of a new topic, and has not been given its partition yet. */
+  @Test
+  void aProcessOfTheSameNameWithOtherTopicsLeavesANewTopicCovered() throws Exception {
+    startCluster(1);
+    Task first = sink(HOLD, 0);
+    var ofTheNewTopic =
+        new FakeOffsets() {
+          @Override
+          public Set<TopicPartition> subscribed() {
+            return Set.of(partition(1));
+          }
+        };
+    var second = new IntakeTask(Records.options(settings(HOLD)), ofTheNewTopic, 0);
+    stops.add(second::close);
+    second.start();
+    long written = now();
+
+    TidemarkClient client = client();
+    String name = new MovingHold(client, "kafka/test").nameOf(partition(0));
+    while (client.findHold(0, name).get().orElse(0) < written + 3 * SECOND) {
+      Thread.sleep(100);
+      second.work();
+      put(first);
+      // The frontier follows whichever has moved the hold last.
+      Thread.sleep(100);
+    }
+    long frontier = ((Held.At) client.holdAsFarAs(0, "probe", 0).get()).from();
+
+    KnownBug.expectFailure(
+        "intakes-of-one-name-share-a-hold",
+        () -> assertThat(frontier).isLessThanOrEqualTo(written));
   }
 
   /** A node that does not answer yet is taken to have a hold at the beginning of time. */

@@ -16,6 +16,16 @@ final class Records {
   /** The key and the value have ' in place of ". */
   static ConsumerRecord<byte[], byte[]> of(
       int partition, long offset, long timestampMillis, String key, String value) {
+    return of(partition, offset, timestampMillis, key, value, Optional.empty());
+  }
+
+  static ConsumerRecord<byte[], byte[]> of(
+      int partition,
+      long offset,
+      long timestampMillis,
+      String key,
+      String value,
+      Optional<Integer> leaderEpoch) {
     return new ConsumerRecord<>(
         "events",
         partition,
@@ -27,7 +37,7 @@ final class Records {
         bytes(key),
         bytes(value),
         new RecordHeaders(),
-        Optional.empty());
+        leaderEpoch);
   }
 
   private static byte[] bytes(String text) {

@@ -117,7 +117,7 @@ abstract class TaskFixture {
         }
 
         @Override
-        public void commitWithLetters(
+        void commitWithLetters(
             Map<TopicPartition, OffsetAndMetadata> next, List<DeadLetter> written) {
           requireMember();
           beforeLetters.run();
@@ -173,6 +173,10 @@ abstract class TaskFixture {
 
     Set<TopicPartition> wanted() {
       return task.wanted();
+    }
+
+    long stuckSinceMicros() {
+      return task.stuckSinceMicros();
     }
 
     void commit() {
