@@ -40,6 +40,7 @@ A record that waits for a follower lies between the high watermark and the log's
 | **OffsetForLeaderEpoch through the admin client's private driver** | A worker's client may lose that method |
 
 For its own epoch a leader answers with its log's end, and any consumer may ask. 0.3.0 used the same driver, but posed as a replica.
+A first version built the request with a method whose parameter has since moved to another package. `WorkerVersionsTest` showed that, as a task that refused to start.
 
 ## Where the epoch is kept
 

@@ -90,13 +90,11 @@ final class LogEnds {
     @Override
     public Collection<RequestAndKeys<TopicPartition>> buildRequest(
         int to, Set<TopicPartition> asked) {
-      var topics = new OffsetForLeaderTopicCollection();
+      Map<String, OffsetForLeaderTopic> byName = new HashMap<>();
       for (TopicPartition partition : asked) {
-        OffsetForLeaderTopic topic = topics.find(partition.topic());
-        if (topic == null) {
-          topic = new OffsetForLeaderTopic().setTopic(partition.topic());
-          topics.add(topic);
-        }
+        OffsetForLeaderTopic topic =
+            byName.computeIfAbsent(
+                partition.topic(), name -> new OffsetForLeaderTopic().setTopic(name));
         int epoch = requireNonNull(leaderEpochs.get(partition));
         topic
             .partitions()
@@ -106,6 +104,8 @@ final class LogEnds {
                     .setLeaderEpoch(epoch)
                     .setCurrentLeaderEpoch(epoch));
       }
+      // Its add() names a class that is in another package in older clients.
+      var topics = new OffsetForLeaderTopicCollection(byName.values().iterator());
       return List.of(
           new RequestAndKeys<>(OffsetsForLeaderEpochRequest.Builder.forConsumer(topics), asked));
     }
