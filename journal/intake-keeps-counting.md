@@ -46,6 +46,11 @@ A first version built the request with a method whose parameter has since moved 
 
 Kafka has a field for it beside each offset. But a consumer that reads or commits that field ignores all metadata with a lower epoch from then on. A commit can land on a topic that was made again, whose epochs begin at 0, and would stop it. In the metadata's text, the epoch is used only beside its own topic's id.
 
+## Tried together
+
+Two commands read 12,876 records from three brokers and a producer that was not idempotent. Every twentieth was bad. In turn, the letters' only broker was killed, an intake was killed, the node was paused for 25 s, and all brokers and intakes were killed and lost their logs' last 12 s.
+Each of the 12,198 records that Kafka had at the end counted once or, if it was bad, had one letter. That was one run.
+
 ## A record that Kafka has deleted
 
 No letter is possible for a record that retention removed before the intake read it. Its bytes are gone, and so is the answer to whether its offset was a record at all, an aborted one or a transaction's marker.
