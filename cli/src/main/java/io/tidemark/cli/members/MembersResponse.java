@@ -53,7 +53,7 @@ public record MembersResponse(JsonNode json) {
   }
 
   /** The addresses of the nodes that answered. */
-  List<String> answering() {
+  public List<String> answering() {
     return nodes().stream()
         .filter(node -> node.get("answered").asBoolean())
         .map(node -> node.get("http").asText())

@@ -191,14 +191,23 @@ final class BackupRestore {
   }
 
   private static Optional<String> unheard(MembersClient client, MembersResponse members) {
-    if (members.urls().stream().allMatch(url -> waitsToBeFounded(client.only(url)))) {
-      throw new SetupException(ALL_EMPTY);
-    }
+    requireSomeCluster(client, members);
     return members.silent().isEmpty()
         ? Optional.empty()
         : Optional.of(
             "There is no answer from %s. Start each, with its backup or with an empty folder. For one that was removed after the backup, or has no machine, run `tidemark recover lost NODE` instead."
                 .formatted(String.join(", ", members.silent())));
+  }
+
+  /** Nodes that belong to no cluster can record no loss. */
+  static void requireSomeCluster(MembersClient client, MembersResponse members) {
+    if (members.answering().stream().allMatch(url -> waitsToBeFounded(client.only(url)))) {
+      throw new SetupException(
+          members.silent().isEmpty()
+              ? ALL_EMPTY
+              : "Every node that answers has an empty data folder. Start %s, or if no folder is left, first run `tidemark recover cold-store`."
+                  .formatted(String.join(", ", members.silent())));
+    }
   }
 
   private static boolean waitsToBeFounded(MembersClient node) {

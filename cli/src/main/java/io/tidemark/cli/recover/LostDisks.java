@@ -23,6 +23,7 @@ final class LostDisks {
     }
     // Finds the other nodes before the first one leaves.
     situation.members();
+    BackupRestore.requireSomeCluster(situation.client(), situation.members());
     var loss = situation.lossOf(nodes);
     RemoveGoneMembers.Forecast forecast = loss.forecast();
     return new Plan(

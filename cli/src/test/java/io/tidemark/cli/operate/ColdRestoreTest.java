@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -81,6 +82,35 @@ class ColdRestoreTest {
       saveAFinal(node, "new");
       assertThatTheAuditPasses(cluster, s3.url(), 2);
     }
+  }
+
+  @Test
+  void aFounderWithoutAMachineIsGivenUpOnceTheOthersHaveTheStoredIdentity() throws Exception {
+    String url = "file:" + root.resolve("store");
+    LocalCluster cluster = start(4, url);
+    String node = cluster.address(0);
+    String absent = cluster.cluster().name(3);
+    String stored = saveAFinal(node, "stored");
+    JsonNode totals = calls.get(node + stored).get("totals");
+    uploadAll(cluster);
+    cluster.nodes().forEach(cluster::wipe);
+    for (int number : List.of(0, 1, 2)) {
+      cluster.startNode(number);
+      until(() -> calls.get(cluster.address(number) + "/v1/status").hasNonNull("found_code"));
+    }
+    assertThat(recover("lost", absent, "--url", node).err())
+        .contains("first run `tidemark recover cold-store`");
+
+    var waiting = new FutureTask<>(() -> recover("cold-store", "--cold", url, "--url", node));
+    new Thread(waiting).start();
+    for (int number : List.of(0, 1, 2)) {
+      until(() -> calls.get(cluster.address(number) + "/v1/status").hasNonNull("identity"));
+    }
+    recovered("lost", absent, "--url", node);
+
+    until(() -> totals.equals(calls.get(node + stored).get("totals")));
+    assertThat(waiting.get().err()).contains("run `tidemark recover lost NODE`");
+    saveAFinal(node, "new");
   }
 
   @Test

@@ -31,6 +31,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Two polls at once can't both succeed. Each needs the consent of the other's node, and a node
  * gives its own poll up before it consents. It does so for a node with a lower number.
+ *
+ * <p>A poll for the identity in a cold store goes on without members that stay silent. It begins no
+ * lane, so its nodes are only empty members of that cluster. The record of their loss then needs
+ * each other member, or an operator's word that it is gone.
  */
 public final class FoundingPoll {
   private static final Logger LOG = LoggerFactory.getLogger(FoundingPoll.class);
@@ -221,7 +225,11 @@ public final class FoundingPoll {
       return;
     }
     if (host.loop().nowMicros() >= untilMicros) {
-      end(poll, noAnswerFrom(poll.silent));
+      if (poll.identity == poll.offer) {
+        end(poll, noAnswerFrom(poll.silent));
+      } else {
+        decide(poll);
+      }
       return;
     }
     poll.silent.stream()
