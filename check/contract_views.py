@@ -289,6 +289,7 @@ def one_name(v: Visitor) -> Evidence:
         return run_sql(v.cluster, view("v", "COUNT(*) AS n", step, 86400, "key", "n > 0", "amount > 0"))["v"]
 
     since, subscriber = define(86400), Subscriber(v.cluster, "v")
+    v.save([v.event("before")])
     subscriber.listen()
     yield bool(subscriber.place) and define(1) > since, "no place, or the same since"
     v.save([v.event("after")])
@@ -298,7 +299,9 @@ def one_name(v: Visitor) -> Evidence:
         web.eventually(lambda: any("closing" in alert for alert in subscriber.alerts))
     got = [(alert["version"], *alert["key"], alert["grade"], "closing" in alert) for alert in subscriber.alerts]
     yield same("the last alerts", got[-2:], [(2, "after", "certain", False), (2, "after", "none", True)])
-    yield same("the versions and keys with alerts", {alert[:2] for alert in got}, {(2, "after")})
+    yield same("the first alert, which is of the day so far", got[0], (1, "before", "certain", False))
+    keys = {(1, "before"), (2, "before"), (2, "after")}
+    yield same("the versions and keys with alerts", {alert[:2] for alert in got}, keys)
 
 
 def replaced_under_load(v: Visitor) -> Evidence:

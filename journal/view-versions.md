@@ -4,6 +4,8 @@ Replacing a view had 30 bugs. Two were open: [raised keys never cleared](bugs/re
 [The old design](replacing-a-view.md) let two views share a window, cut windows short, and left HTTP, Kafka and each Java program to find the next view by themselves.
 The options here were weighed by reading, only the chosen ones were built, and nothing was timed.
 
+[Grading the open step](grading-the-open-step.md) has since changed one choice here: a last window is cut short again.
+
 ## Two times for each view
 
 A saved view counts from `since`, and has the windows that end after `from`. Between the two it is built beside the old one. The old one's `until` is the new one's `from`, and a further statement can only bring an `until` forward, to a time after its own proposal. So no final is taken back.

@@ -7,7 +7,7 @@
 **Fix.** That window now ends where the new view begins ([why so](../replacing-a-view.md#a-last-window-that-is-cut-short)). Owners, the audit and the simulation's model each compute it in their own way.
 The simulation's seed 8 found a flaw in the first version: owners went on grading after that window, which lacks the ends of the stamps that straddle the cut, and halted.
 
-Since 0.4.0 that holds only for the statements of earlier releases. [New versions cut no window](../view-versions.md), and `sql` names the time that none grades.
+0.4.0 cut no window, so [the bug came back](shorter-step-leaves-payments-ungraded.md) for that release.
 
 **Tests.** `ViewEdgesTest.aPaymentInALongOpenStepIsGradedThoughAShorterStepReplacesIt` and the one after it, `ViewReadersTest.aDayThatIsCutShortIsGivenToThoseWhoStartByItsEndAndToNoOthers`, `ViewAuditTest.theLogsGiveTheWindowsThatWereCutShort`, and clause 141 of `check/`.
 

@@ -178,6 +178,13 @@ class ClientTest(unittest.TestCase):
         with self.client(node).alerts("v") as stream:
             self.assertEqual(stream.position, "p0")
 
+    def test_a_stream_from_now_keeps_a_result_that_comes_first(self):
+        node = self.node(events("id: r1\ndata: 1\n\nid: r2\ndata: 2\n\nid: e\nevent: end\ndata:{}\n\n"))
+
+        with self.client(node).alerts("v", end=5) as stream:
+            self.assertIsNone(stream.position)
+            self.assertEqual(list(stream), [1, 2])
+
     def test_a_stream_that_is_resumed_at_its_end_is_empty(self):
         self.assertEqual(list(self.client(self.node((204, "", ""))).finals(end=5, position="e")), [])
 

@@ -43,17 +43,22 @@ class Stream(Generic[T]):
         self._on_position, self._on_incomplete = on_position, on_incomplete
         self._reported = self.position
         self._events = self._follow(math.inf if has_start or self.position else addresses.patience_s)
+        self._unread: list[_Event] = []
         if not has_start and not self.position:
             # The first event says what "now" is. Whatever the caller sends from here on is in the stream.
-            self.position = next(self._events).id
-            self._report()
+            first = next(self._events)
+            if first.type == "position":
+                self.position = first.id
+                self._report()
+            else:
+                self._unread.append(first)
 
     def __iter__(self) -> Self:
         return self
 
     def __next__(self) -> T:
         self._report()
-        for event in self._events:
+        while event := self._unread.pop() if self._unread else next(self._events, None):
             self.position = event.id or self.position
             if not event.type:
                 result: T = event.data
@@ -66,6 +71,7 @@ class Stream(Generic[T]):
         raise StopIteration
 
     def close(self) -> None:
+        self._unread.clear()
         self._events.close()
 
     def __enter__(self) -> Self:

@@ -307,7 +307,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/view"
         - {name: value, in: path, required: true, schema: {type: string}}
-        - {name: window_end, in: query, description: "A multiple of the view's step, after its `since`. By default, that of the newest final window.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: window_end, in: query, description: "An edge of the view's step after its `since`, or the end of a replaced version's last window. By default, that of the newest final window.", schema: {$ref: "#/components/schemas/Time"}}
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/local"
         - {name: fresh, in: query, description: "The open window, as `/v1/views/read` gives it. It goes with no other parameter.", schema: {type: boolean, default: false}}
@@ -566,7 +566,7 @@ paths:
                   restarted: {type: array, items: {type: string}, description: The views whose counts these statements have started again.}
                   ungraded:
                     type: array
-                    description: For those views, the time before `since` whose events no version grades, if there is any.
+                    description: For each new view whose name was dropped earlier, the time before `since` whose events no version grades.
                     items: {type: object, properties: {view: {type: string}, from: {type: integer, format: int64}, until: {type: integer, format: int64}}}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -997,7 +997,7 @@ components:
           name: {type: string}
           version: {type: integer}
           sql: {type: string}
-          first_window_end: {$ref: "#/components/schemas/Time", description: Earlier windows are those of a view that it has replaced.}
+          first_window_end: {$ref: "#/components/schemas/Time", description: Earlier windows are those of earlier versions.}
           since: {$ref: "#/components/schemas/Time", description: Events with earlier midpoints are left out.}
           step: {type: integer, format: int64, description: "From one window's end to the next, in microseconds."}
           size: {type: integer, format: int64, description: "A window's length, in microseconds."}

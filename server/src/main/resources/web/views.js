@@ -42,9 +42,13 @@ function describe({ name, size, step, since, sql, per_event }) {
   if (byId("view-sql").textContent !== sql) say("view-sql", sql);
 }
 
+// A name's alerts go on through its versions, and so does the chosen key if it still fits.
 function chooseView(view) {
   if (JSON.stringify(view) === JSON.stringify(feed?.view)) return;
-  feed = view && { view, alerts: [], seen: 0, from: 0, next: 0, incomplete: false };
+  const isSameName = view && view.name === feed?.view.name;
+  const key = isSameName && plot && JSON.stringify(view.key) === JSON.stringify(feed.view.key) && !view.per_event ? plot.key : null;
+  const value = byId("plot-value").value;
+  feed = isSameName ? { ...feed, view } : view && { view, alerts: [], seen: 0, from: 0, next: 0, incomplete: false };
   plot = null;
   if (!view) return;
   describe(view);
@@ -53,43 +57,49 @@ function chooseView(view) {
     ...view.key.map((column) => html("input", { "aria-label": column, placeholder: column, size: 14 })),
   );
   byId("plot-value").replaceChildren(...view.values.map((name) => html("option", {}, name)));
-  redraw("alerts", []);
+  redraw("alerts", feed.alerts.map(rowOf));
   ["alerts-note", "plot", "plot-result"].forEach((id) => say(id, ""));
   byId("plot-form").hidden = Boolean(view.per_event);
   say("plot-note", view.per_event ? "Choose an alert." : "Choose an alert, or type a key.");
+  if (key) chooseKey(key);
+  if (key && view.values.includes(value)) byId("plot-value").value = value;
 }
 
 export async function refreshAlerts(frontier) {
   const asked = feed;
   if (!asked || !frontier) return;
-  const { name, first_window_end, step, offset, key, per_event } = asked.view;
-  const to = frontier - ((frontier - offset) % step) + 1;
+  // The stream knows which version has which window, so this asks by time alone.
+  const { name, step } = asked.view;
+  const to = frontier + 1;
   const from = Math.max(asked.next, frontier - Math.min(RECENT_MICROS, MOST_WINDOWS * step));
-  const first = Math.max(from, first_window_end);
-  const events = first < to ? await getEvents(`/v1/views/${name}/alerts?from=${first}&to=${to}`) : [];
+  const events = from < to ? await getEvents(`/v1/views/${name}/alerts?from=${from}&to=${to}`) : [];
   if (asked !== feed) return;
   // A hidden tab asks nothing, and the list must have no gap.
-  const skips = Math.ceil((asked.next - offset) / step) * step + offset < from;
+  const skips = asked.next < from;
   if (skips) Object.assign(feed, { alerts: [], seen: 0, from });
-  const all = events.filter(({ type }) => type === "message").map(({ data }) => data);
-  // The last window of a view that it has replaced may have other keys.
-  const alerts = all.filter((alert) => ("id" in alert ? per_event : !per_event && alert.key.length === key.length));
+  const alerts = events.filter(({ type }) => type === "message").map(({ data }) => data);
   feed.next = Math.max(from, to);
-  feed.incomplete ||= all.length < events.length;
+  feed.incomplete ||= alerts.length < events.length;
   feed.seen += alerts.length;
   feed.alerts = [...alerts.reverse(), ...feed.alerts].slice(0, MOST_ALERTS);
   if (skips || alerts.length > 0) redraw("alerts", feed.alerts.map(rowOf));
   say("alerts-note", feed.incomplete ? "Alerts may be missing or wrong: a loss of events was accepted." : extentOf(feed));
-  if (!per_event && !plot && alerts.length > 0 && typedKey().join("") === "") chooseKey(alerts[0].key);
+  const newest = alerts.find(hasPresentKey);
+  if (newest && !plot && typedKey().join("") === "") chooseKey(newest.key);
 }
+
+// An earlier version may have had other keys.
+const hasPresentKey = (alert) =>
+  !("id" in alert) && !alert.closing && !feed.view.per_event && alert.key.length === feed.view.key.length;
 
 // The list has only recent changes, and must not pass for all keys that have a grade.
 function extentOf({ view, alerts, seen, from }) {
-  const since = `since ${timeOfDay(Math.max(from, view.since))} UTC.`;
+  const began = view.version > 1 ? 0 : view.since;
+  const since = `since ${timeOfDay(Math.max(from, began))} UTC.`;
   const quiet = view.per_event ? "No event has had a grade" : "No grade has changed";
   const part = alerts.length < seen ? `The newest ${alerts.length} of ` : "";
   const listed = seen === 0 ? quiet : `${part}${count(seen)} ${seen === 1 ? "alert" : "alerts"}`;
-  const earlier = from > view.first_window_end ? " Earlier alerts are not listed, even if they still stand." : "";
+  const earlier = view.version > 1 || from > view.first_window_end ? " Earlier alerts are not listed, even if they still stand." : "";
   return `${listed} ${since}${earlier}`;
 }
 
@@ -100,7 +110,8 @@ const typedKey = () => [...byId("plot-key").children].map((input) => input.value
 
 function rowOf(alert) {
   const { id, key, window_end, latest, grade } = alert;
-  const name = id ? button(nameOf([key, id]), () => showEvent(alert)) : button(nameOf(key), () => chooseKey(key));
+  const ofKey = () => (hasPresentKey(alert) ? button(nameOf(key), () => chooseKey(key)) : nameOf(key));
+  const name = id ? button(nameOf([key, id]), () => showEvent(alert)) : ofKey();
   const cells = [name, timeOfDay(window_end ?? latest), tag(grade)];
   return html("tr", {}, ...cells.map((cell) => html("td", {}, cell)));
 }
@@ -112,7 +123,7 @@ function showEvent({ id, key, status, grade, values }) {
 }
 
 function chooseKey(key) {
-  plot = { view: feed.view, key: key.map(String), results: new Map(), oldest: feed.view.first_window_end };
+  plot = { view: feed.view, key: key.map(String), results: new Map(), oldest: feed.view.since + 1 };
   key.forEach((value, place) => (byId("plot-key").children[place].value = value));
   ["plot", "plot-result", "plot-note"].forEach((id) => say(id, ""));
 }
@@ -129,7 +140,7 @@ export async function refreshPlot() {
   const oldest = Math.max(asked.oldest, newest.window_end + view.step - RECENT_MICROS);
   const earlier = Array.from({ length: MOST_WINDOWS - 1 }, (_, back) => newest.window_end - (back + 1) * view.step)
     .filter((end) => end >= oldest);
-  for (const end of results.keys()) if (!earlier.includes(end)) results.delete(end);
+  for (const [end, result] of results) if (!earlier.includes(end) || !isAlike(result, newest)) results.delete(end);
   if (newest.status !== "provisional") results.set(newest.window_end, newest);
   const missing = earlier.filter((end) => !results.has(end));
   // An owner that has just started lacks the earlier windows, so the plot begins after the first that fails.
@@ -137,7 +148,7 @@ export async function refreshPlot() {
     get(`${path}?window_end=${end}&wait=1s`)
       .catch(() => null)
       .then((result) => {
-        if (!result) asked.oldest = Math.max(asked.oldest, end + 1);
+        if (!result || !isAlike(result, newest)) asked.oldest = Math.max(asked.oldest, end + 1);
         else if (result.status !== "provisional") results.set(end, result);
         // Finals are late. The next turn goes on from here.
         else missing.length = 0;
@@ -150,6 +161,11 @@ export async function refreshPlot() {
   }
 }
 
+// An earlier version may have had other windows or values.
+const isAlike = (one, other) =>
+  one.window_end - one.window_start === other.window_end - other.window_start &&
+  Object.keys(one.values).join() === Object.keys(other.values).join();
+
 function showPlot(results) {
   const { key, window_end, status, grade, values, partial } = results.at(-1);
   const numbers = Object.entries(values).map(([name, bounds]) => `${name} ${withBounds(bounds)}`);
@@ -160,7 +176,9 @@ function showPlot(results) {
     " ",
     grade === "none" ? "" : tag(grade),
   );
-  byId("plot").replaceChildren(drawPlot(results, byId("plot-value").value, plot.view.step));
+  // Until a version has a final, the newest is an earlier one's, which may lack the chosen value.
+  const value = byId("plot-value").value;
+  byId("plot").replaceChildren(value in values ? drawPlot(results, value, plot.view.step) : "");
   const usual = partial ? "The window starts before the view did." : "With perfect clocks, the line would lie in the band.";
   const incomplete = results.some((result) => result.status === "incomplete");
   say("plot-note", incomplete ? "Some of these windows are incomplete: a loss of events was accepted." : usual);

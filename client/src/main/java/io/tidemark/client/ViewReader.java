@@ -61,8 +61,9 @@ public final class ViewReader {
   }
 
   /**
-   * A key's result in the newest version's newest final window, with zeros if it was idle. While no
-   * window is final, it is that of the first, as it stands after {@code wait}.
+   * A key's result in the newest final window, with zeros if it was idle. If the newest version has
+   * none after {@code wait}, that is an earlier version's with the same key. With neither, it is
+   * the open window as it stands.
    *
    * @param key a String, a Long or an Integer for each column of GROUP BY
    * @throws IllegalArgumentException if the key does not fit the view

@@ -42,9 +42,8 @@ class ExactlyOnceStartTest {
       }
 
       kafka.setPaused("out", true);
-      AlertsStartTest.makeView(cluster, "second", "SECOND");
       client.send(Event.signal("early", "m42")).get();
-      AlertsStartTest.makeView(cluster, "third", "SECOND");
+      AlertsStartTest.makeView(cluster, "second", "SECOND");
       client.send(Event.signal("later", "m42")).get();
       kafka.restartTask("out");
       kafka.setPaused("out", false);

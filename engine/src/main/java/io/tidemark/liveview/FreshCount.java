@@ -59,7 +59,7 @@ final class FreshCount {
       ViewContext context, StepStore store, Tails tails, @Nullable KeptKeys kept, long clockMicros)
       throws IOException {
     ViewPlan plan = tails.plan;
-    long now = Math.max(Math.max(clockMicros, tails.frontier()), plan.outline.fromMicros());
+    long now = Math.max(Math.max(clockMicros, tails.frontier()), plan.beginMicros);
     Optional<StepStore.Published> stored =
         store
             .published(plan.stepOf(now) - plan.stepsInWindow() + 1)

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
+import io.tidemark.result.Heir;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewResult;
+import io.tidemark.views.LiveView;
+import io.tidemark.views.LiveViews;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -22,15 +25,17 @@ import org.jspecify.annotations.Nullable;
  * makes one page of the keys {@code after} one, or nothing if a shard has been closed meanwhile.
  */
 record RaisedKeys(ViewPlan plan, ViewShard shard, long pageBytes) {
-  /** The closing alerts of that view, which is this one or has passed its keys on to that. */
-  Optional<Answer.ViewResults> close(ViewPlan closing, @Nullable ViewKey after) throws IOException {
-    long endMicros = requireNonNull(closing.ended).closingMicros();
+  /** Its heir must be a closing one. */
+  Optional<Answer.ViewResults> close(@Nullable ViewKey after) throws IOException {
+    Heir heir = requireNonNull(plan.heir);
+    long endMicros = heir.endMicros();
+    LiveView closing = new LiveViews().decode(requireNonNull(heir.closingAs()));
     return page(plan, shard.raised(), plan.lastEndMicros, after)
         .map(
             raised ->
                 answer(
                     raised.results().stream()
-                        .map(one -> closing.live.closingAlert(one.key(), endMicros))
+                        .map(one -> closing.closingAlert(one.key(), endMicros))
                         .toList(),
                     endMicros,
                     raised.next().after()));
@@ -64,7 +69,7 @@ record RaisedKeys(ViewPlan plan, ViewShard shard, long pageBytes) {
     Optional<List<ViewResult>> counted =
         KeyReader.results(context, heir, heirs.store(), fallen, endMicros, endMicros);
     counted.ifPresent(results -> results.forEach(one -> alerts.put(one.key(), one)));
-    return counted.map(any -> answer(List.copyOf(alerts.values()), endMicros, last));
+    return counted.map(any -> heir.fromLog(answer(List.copyOf(alerts.values()), endMicros, last)));
   }
 
   private Optional<Answer.ViewResults> page(

@@ -120,7 +120,7 @@ final class Stepper {
    */
   long listRaised(ViewPlan plan) throws IOException {
     dropGrader();
-    long lastStep = plan.stepOf(plan.lastEndMicros) - 1;
+    long lastStep = plan.stepOf(plan.lastEdgeMicros) - 1;
     try (AlertLog.Window window =
         raised.new Window(plan.lastEndMicros, context.memory.jobBytes())) {
       new Grader(context, plan, store, holding, lastStep, AlertRule.never()).closeStep(window);

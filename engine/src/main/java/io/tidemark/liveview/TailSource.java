@@ -170,8 +170,10 @@ final class TailSource {
         haveCome.add(hasCome(copies.next(), archive, moment.frontier()));
       }
       // The asker may have stored events from another owner, which this one would deny.
+      // But a new view starts with none, and ahead of any frontier that is held back.
+      long startMicros = one.plan().neededFromMicros(one.plan().outline.firstEndMicros());
       outcomes.add(
-          moment.frontier() < want.fromMicros()
+          Math.max(moment.frontier(), startMicros) < want.fromMicros()
               ? want.refused("It is behind the owner that asks.")
               : new TailMessages.Outcome(
                   want.fetch(),

@@ -137,18 +137,12 @@ final class ViewAnswers {
     }
 
     private void attemptKey(ViewShard live, Query.KeyOfView one) {
-      ViewPlan plan = live.plan();
-      boolean wantsNewest = one.endMicros() == Query.KeyOfView.NEWEST;
-      long end =
-          wantsNewest
-              ? Math.max(live.lastEndMicros(), plan.outline.firstEndMicros())
-              : one.endMicros();
-      if (wantsNewest && !live.isCurrent()) {
-        if (!sleepUntil(live, live.lastEndMicros() + 1)) {
-          decline(live.whyBehind());
-        }
+      if (one.endMicros() == Query.KeyOfView.NEWEST) {
+        attemptNewest(live, one.key());
         return;
       }
+      ViewPlan plan = live.plan();
+      long end = plan.outline.endFrom(one.endMicros());
       ViewShard shard = live.covers(end) ? live : oldShard(plan, one.key(), end);
       if (shard == null || (end > shard.lastEndMicros() && sleepUntil(shard, end))) {
         return;
@@ -156,7 +150,57 @@ final class ViewAnswers {
         decline(shard.whyBehind());
         return;
       }
-      Status status = end > shard.lastEndMicros() ? Status.PROVISIONAL : statusAt(plan, end);
+      readKey(shard, one.key(), end, end <= shard.lastEndMicros());
+    }
+
+    /**
+     * While the view has no final, that of an earlier version with the same key is the newest. With
+     * neither, it gives the step of the present.
+     */
+    private void attemptNewest(ViewShard live, ViewKey key) {
+      ViewPlan plan = live.plan();
+      long firstEnd = plan.outline.firstEndMicros();
+      if (!live.isCurrent()) {
+        if (!sleepUntil(live, live.lastEndMicros() + 1)) {
+          decline(live.whyBehind());
+        }
+      } else if (live.lastEndMicros() >= firstEnd) {
+        attemptKey(
+            live, new Query.KeyOfView(query.partition(), query.view(), key, live.lastEndMicros()));
+      } else if (!sleepUntil(live, firstEnd)) {
+        ViewShard earlier = withEarlierFinal(plan);
+        if (earlier != null) {
+          readKey(earlier, key, newestEdgeOf(earlier), true);
+        } else {
+          long presentMicros = Math.max(live.storedBeforeMicros(), plan.beginMicros);
+          readKey(live, key, Math.min(firstEnd, plan.outline.endFrom(presentMicros + 1)), false);
+        }
+      }
+    }
+
+    /** Of the last version that has a final and hands its keys over. Null if it is not at hand. */
+    private @Nullable ViewShard withEarlierFinal(ViewPlan later) {
+      ViewShard shard =
+          later.handingOver == null
+              ? null
+              : shards.live(planOf(later.handingOver), query.partition());
+      if (shard == null
+          || (!shard.isCurrent() && newestEdgeOf(shard) < shard.plan().lastEdgeMicros)) {
+        return null;
+      } else if (newestEdgeOf(shard) < shard.plan().outline.firstEndMicros()) {
+        return withEarlierFinal(shard.plan());
+      }
+      return shard.covers(newestEdgeOf(shard)) ? shard : null;
+    }
+
+    private static long newestEdgeOf(ViewShard shard) {
+      return Math.min(shard.lastEndMicros(), shard.plan().lastEdgeMicros);
+    }
+
+    /** In the window of the step with that end. */
+    private void readKey(ViewShard shard, ViewKey key, long end, boolean isClosed) {
+      ViewPlan plan = shard.plan();
+      Status status = isClosed ? statusAt(plan, end) : Status.PROVISIONAL;
       long storedBefore = shard.storedBeforeMicros();
       long reached = plan.completeBeforeMicros(storedBefore);
       long claim = Math.min(reached, context.lostFromMicros(plan, query.partition(), end));
@@ -164,8 +208,8 @@ final class ViewAnswers {
           ViewJobs.Line.READ_KEYS,
           shard,
           () ->
-              KeyReader.results(context, plan, shard.store(), List.of(one.key()), end, storedBefore)
-                  .map(results -> results.get(0).with(status))
+              KeyReader.results(context, plan, shard.store(), List.of(key), end, storedBefore)
+                  .map(results -> results.get(0).with(status).cutAt(plan.lastEndMicros))
                   .map(
                       result ->
                           new Answer.ViewResults(
@@ -180,7 +224,7 @@ final class ViewAnswers {
 
     private void attemptRaised(ViewShard live, Query.Raised raised) {
       ViewPlan plan = live.plan();
-      long end = raised.from().endMicros();
+      long end = plan.outline.endFrom(raised.from().endMicros());
       if (!live.covers(end) || !live.alerts().keeps(end)) {
         decline(
             "This owner lists the raised keys of recent windows only. Begin again with the newest.");
@@ -193,7 +237,7 @@ final class ViewAnswers {
             Math.max(1, pageBytes(plan) / ViewResult.memoryBytes(plan.outline.valueNames().size()));
         var job =
             live.lists.read(
-                raised.from(),
+                new AlertPosition(end, raised.from().after()),
                 (int) Math.min(raised.limit(), mostKeys),
                 incompleteEnds(plan, query.partition()));
         if (job != null) {
@@ -201,7 +245,7 @@ final class ViewAnswers {
           read(
               ViewJobs.Line.READ_KEYS,
               live,
-              () -> requireNonNull(job.run()).map(page -> page.with(status, 0)));
+              () -> requireNonNull(job.run()).map(page -> plan.fromLog(page).with(status, 0)));
         } else if (!sleepFor(Timing.BATCH_MICROS, 0)) {
           decline("This owner is still listing the view's raised keys.");
         }
@@ -209,7 +253,7 @@ final class ViewAnswers {
     }
 
     private void attemptAlerts(ViewPlan plan, AlertPosition from) {
-      long nextEnd = plan.nextEndMicros(from.endMicros());
+      long nextEnd = plan.windows.nextEndMicros(from.endMicros());
       if (nextEnd == Micros.NEVER) {
         attemptClosing(plan, from);
         return;
@@ -234,7 +278,7 @@ final class ViewAnswers {
       long statusChangesAt = status == Status.FINAL ? lost.firstFrom(end) : lost.skip(end);
       long last =
           Math.min(
-              Math.min(shard.lastEndMicros(), plan.outline.endFrom(plan.lastEndMicros)),
+              Math.min(shard.lastEndMicros(), plan.lastEdgeMicros),
               statusChangesAt - plan.outline.stepMicros());
       // Not the next edge, since the view may yet be replaced by one with an earlier end.
       AlertPosition beyond = AlertPosition.before(last + 1);
@@ -264,13 +308,13 @@ final class ViewAnswers {
       RaisedKeys raised = raisedKeys(cleared, from);
       if (raised != null) {
         boolean mayLackKeys =
-            statusAt(cleared, cleared.lastEndMicros) != Status.FINAL
+            statusAt(cleared, cleared.lastEdgeMicros) != Status.FINAL
                 || lostStatements.times().contains(ended.untilMicros() - 1);
         ViewKey after = from.endMicros() == ended.closingMicros() ? from.after() : null;
         readAlerts(
             raised.shard(),
             mayLackKeys ? Status.INCOMPLETE : Status.FINAL,
-            () -> raised.close(plan, after));
+            () -> raised.close(after));
       }
     }
 
@@ -280,7 +324,7 @@ final class ViewAnswers {
 
     /** Null if it has answered, or will try again. */
     private @Nullable RaisedKeys raisedKeys(ViewPlan plan, AlertPosition from) {
-      ViewShard shard = shardWith(plan, plan.lastEndMicros, plan.lastEndMicros + 1, from);
+      ViewShard shard = shardWith(plan, plan.lastEdgeMicros, plan.lastEdgeMicros + 1, from);
       return shard == null ? null : new RaisedKeys(plan, shard, pageBytes(plan));
     }
 

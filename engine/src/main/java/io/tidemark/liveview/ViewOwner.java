@@ -175,11 +175,15 @@ public final class ViewOwner {
   private Answer whyUnknown(Query.OfView query) {
     return hasPassed(query.view(), host.layout().schema(), knownBeforeMicros.getAsLong())
         ? AlertSubscription.OVER
-        : new Answer.Missing(
-            "This node has not heard of that view yet.",
-            Micros.BEGINNING,
-            Micros.BEGINNING,
-            owner.computing(query.partition()));
+        : notHeardOf("that view", query);
+  }
+
+  private Answer notHeardOf(String what, Query.OfView query) {
+    return new Answer.Missing(
+        "This node has not heard of " + what + " yet.",
+        Micros.BEGINNING,
+        Micros.BEGINNING,
+        owner.computing(query.partition()));
   }
 
   private @Nullable Answer objection(ViewPlan plan, Query.OfView query) {
@@ -206,11 +210,20 @@ public final class ViewOwner {
       }
       end = raised.from().endMicros();
     } else {
-      end =
-          Math.max(view.firstEndMicros(), view.endFrom(((Query.Alerts) query).from().endMicros()));
+      end = ((Query.Alerts) query).from().endMicros();
+      if (view.endFrom(end) < Micros.NEVER) {
+        return null;
+      }
     }
-    return end >= view.firstEndMicros() && end < Micros.NEVER && end == view.endFrom(end)
-        ? null
+    if (plan.windows.has(end)) {
+      return null;
+    }
+    boolean mayBeCutThere =
+        plan.settings.windowOf(end) == end
+            && end > Math.max(view.fromMicros(), knownBeforeMicros.getAsLong())
+            && end <= present.nowMicros().getAsLong();
+    return mayBeCutThere
+        ? notHeardOf("a window that ends then", query)
         : new Answer.Invalid(
             "No window of the view ends at %d. One ends every %d microseconds, from %d on."
                 .formatted(end, view.stepMicros(), view.firstEndMicros()));
@@ -269,7 +282,7 @@ public final class ViewOwner {
               long newestEnd =
                   Math.min(
                       plan.startOf(plan.stepOf(knownBeforeMicros.getAsLong())),
-                      plan.outline.endFrom(plan.lastEndMicros));
+                      plan.lastEdgeMicros);
               return plan.neededFromMicros(Math.min(timeMicros + marginMicros, newestEnd))
                   - marginMicros;
             })

@@ -13,6 +13,7 @@ import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
+import io.tidemark.result.ViewWindows;
 import io.tidemark.time.Micros;
 import io.tidemark.views.AlertRule;
 import io.tidemark.views.LiveView;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ViewPlan {
   final ViewOutline outline;
+  final ViewWindows windows;
   final Settings settings;
   final MergedView merged;
 
@@ -47,6 +49,15 @@ final class ViewPlan {
 
   /** {@link Micros#NEVER} unless the view has ended. */
   final long lastEndMicros;
+
+  /** Where its last step ends. That is later than its last window if that is cut short. */
+  final long lastEdgeMicros;
+
+  /** Where its first statement began. Earlier versions may have further windows. */
+  final long beginMicros;
+
+  /** Null unless later alerts follow from the keys that are raised in its last window. */
+  final @Nullable Heir heir;
 
   /** The view whose raised keys it takes over in its first window. */
   final Schema.@Nullable EndedView handingOver;
@@ -71,13 +82,14 @@ final class ViewPlan {
     outline = ViewOutline.of(schema, saved);
     ended = schema.ended(saved.id()).orElse(null);
     lastEndMicros = ended == null ? Micros.NEVER : ended.lastEndMicros();
+    windows = new ViewWindows(outline, lastEndMicros);
+    lastEdgeMicros = outline.endFrom(lastEndMicros);
+    beginMicros = saved.beginMicros();
+    heir = ended == null ? null : Heir.of(schema, ended).orElse(null);
     handingOver = schema.handingOverTo(saved).orElse(null);
     cleared = ended == null ? null : schema.clearedBy(ended).orElse(null);
-    neededUntilMicros =
-        ended == null
-            ? Micros.NEVER
-            : Heir.of(schema, ended).map(Heir::endMicros).orElse(lastEndMicros);
-    cutMicros = outline.endFrom(lastEndMicros) == lastEndMicros ? Micros.NEVER : lastEndMicros;
+    neededUntilMicros = heir == null ? lastEndMicros : heir.endMicros();
+    cutMicros = lastEdgeMicros == lastEndMicros ? Micros.NEVER : lastEndMicros;
     long round = Math.max(settings.windowMicros(), settings.windowOf(Micros.SECOND));
     while (outline.stepMicros() % round != 0 || outline.offsetMicros() % round != 0) {
       round -= settings.windowMicros();
@@ -117,19 +129,8 @@ final class ViewPlan {
     return ended == null || ended.hasWindows();
   }
 
-  /** Whether later alerts follow from the keys that are raised in its last window. */
-  boolean leavesKeys() {
-    return ended != null && neededUntilMicros > lastEndMicros;
-  }
-
   boolean takesOverAt(long endMicros) {
     return handingOver != null && endMicros == outline.firstEndMicros();
-  }
-
-  /** The first end of one of its windows at or after that time, or never. */
-  long nextEndMicros(long timeMicros) {
-    long from = Math.max(timeMicros, outline.fromMicros() + 1);
-    return from > lastEndMicros ? Micros.NEVER : Math.min(outline.endFrom(from), lastEndMicros);
   }
 
   /** Whether the view has ended before the window or the alerts that the query is for. */
@@ -138,7 +139,7 @@ final class ViewPlan {
       return false;
     } else if (query instanceof Query.Alerts alerts) {
       long from = alerts.from().endMicros();
-      return nextEndMicros(from) == Micros.NEVER
+      return windows.nextEndMicros(from) == Micros.NEVER
           && (cleared == null || from > ended.closingMicros());
     }
     long endMicros =
@@ -231,15 +232,19 @@ final class ViewPlan {
     return merged.ruleAt(startOf(step + 1));
   }
 
-  /** A key's final, from its totals in the window with that end. */
+  /**
+   * A key's final, from its totals in the window with that end. A step that an earlier version
+   * still has is read only provisionally, and by the rule of this view's first window.
+   */
   ViewResult result(ViewKey key, long endMicros, ViewTotals totals) {
+    long ruleEnd = Math.max(endMicros, outline.firstEndMicros());
     return new ViewResult(
         key,
         endMicros,
         Status.FINAL,
-        totals.grade(ruleOf(stepOf(endMicros) - 1)),
+        totals.grade(ruleOf(stepOf(ruleEnd) - 1)),
         view.values(totals),
-        live.originAt(endMicros));
+        live.originAt(ruleEnd));
   }
 
   /** From when on events are needed for the alerts at that end: those of the window before too. */

@@ -284,9 +284,9 @@ final class ViewShard {
   }
 
   private boolean owesRaised() {
-    return plan.leavesKeys()
+    return plan.heir != null
         && !hasListedRaised
-        && lastEndMicros == plan.lastEndMicros
+        && lastEndMicros == plan.lastEdgeMicros
         && alerts().keeps(lastEndMicros);
   }
 

@@ -38,9 +38,12 @@ public final class AlertReplay {
     /** Whether it wants the window of the step with that end. */
     boolean has(long edgeMicros) {
       long endMicros = Math.min(edgeMicros, lastEndMicros);
-      return endMicros >= fromMicros
-          && endMicros < untilMicros
-          && edgeMicros - endMicros < view.newest().hop().stepMicros();
+      return endMicros >= fromMicros && endMicros < untilMicros && reaches(edgeMicros);
+    }
+
+    /** Whether the step with that end begins before the view ends. */
+    boolean reaches(long edgeMicros) {
+      return edgeMicros - view.newest().hop().stepMicros() < lastEndMicros;
     }
 
     /** An alert depends on the window before its own too. */
@@ -142,7 +145,8 @@ public final class AlertReplay {
             @Override
             public boolean test(int view, long endMicros, boolean isRow, boolean isAlert) {
               return (isAlert && targets.get(view).has(endMicros))
-                  || handovers.needs(view, endMicros);
+                  || (targets.get(view).reaches(endMicros)
+                      && handovers.needs(view, endOf(view, endMicros)));
             }
 
             @Override

@@ -1,5 +1,6 @@
 package io.tidemark.replay;
 
+import io.tidemark.cluster.Schema;
 import io.tidemark.result.AlertGrade;
 import io.tidemark.result.Heir;
 import io.tidemark.result.ViewKey;
@@ -7,6 +8,7 @@ import io.tidemark.result.ViewResult;
 import io.tidemark.sort.ExternalSorter;
 import io.tidemark.sort.SortKey;
 import io.tidemark.views.LiveView;
+import io.tidemark.views.LiveViews;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -41,8 +43,12 @@ final class Handovers {
         Place place = new Place(heir.endMicros(), ids.indexOf(heir.view()));
         var sorter =
             new ExternalSorter(resources.scratch(), resources.sortBytes() / targets.size());
-        Raised raised =
-            new Raised(place, targets.get(place.target()).view(), heir.isClosing(), sorter);
+        Schema.SavedView closingAs = heir.closingAs();
+        LiveView view =
+            closingAs == null
+                ? targets.get(place.target()).view()
+                : new LiveViews().decode(closingAs);
+        Raised raised = new Raised(place, view, closingAs != null, sorter);
         byLastWindow.put(new Place(targets.get(index).lastEndMicros(), index), raised);
         byHeir.put(place, raised);
       }
@@ -125,8 +131,11 @@ final class Handovers {
           return row.tail().oneOf(AlertGrade.values());
         }
         ViewResult cleared = view.closingAlert(raised, heir.endMicros());
+        // A window that is cut short has the version of its step's edge.
+        long edgeMicros =
+            view.newest().hop().stepOf(heir.endMicros() - 1) + view.newest().hop().stepMicros();
         listener.alert(
-            heir.target(), isClosing ? cleared : cleared.with(view.originAt(heir.endMicros())));
+            heir.target(), isClosing ? cleared : cleared.with(view.originAt(edgeMicros)));
       }
       return AlertGrade.NONE;
     }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A change to a running cluster. Operators ask for {@link Join}, {@link Leave}, {@link Configure}
@@ -107,19 +106,38 @@ public sealed interface MemberChange {
     /** A saved change keeps the meaning that it had in the release that saved it. */
     public enum Rules {
       /** As {@link #CUT_SHORT}, but its views begin only at the next window's edge. */
-      CUT_SHORT_AT_EDGE(null),
+      CUT_SHORT_AT_EDGE(),
 
       /** A replaced view may end within a step, and leaves its keys raised. A drop forgets it. */
       CUT_SHORT(""),
 
-      /** Versions meet at a window's edge, and raised keys are handed over or cleared. */
-      VERSIONS("#");
+      /**
+       * Versions meet at one time, and raised keys are handed over or cleared. No window is cut
+       * short, so an open step may stay ungraded.
+       */
+      WHOLE_WINDOWS("#"),
+
+      /** The same, but a version grades all events up to where the next takes over. */
+      VERSIONS("#", "+");
 
       /** Saved before the dropped names. No view has such a name. */
-      private final @Nullable String mark;
+      @SuppressWarnings("ImmutableEnumChecker") // List.of gives an immutable list.
+      private final List<String> marks;
 
-      Rules(@Nullable String mark) {
-        this.mark = mark;
+      Rules(String... marks) {
+        this.marks = List.of(marks);
+      }
+
+      /** Whether raised keys are handed over or cleared. */
+      public boolean hasVersions() {
+        return this == WHOLE_WINDOWS || this == VERSIONS;
+      }
+
+      private static Rules markedIn(List<String> names) {
+        return Stream.of(VERSIONS, WHOLE_WINDOWS, CUT_SHORT)
+            .filter(rules -> names.stream().limit(rules.marks.size()).toList().equals(rules.marks))
+            .findFirst()
+            .orElse(CUT_SHORT_AT_EDGE);
       }
     }
 
@@ -142,13 +160,8 @@ public sealed interface MemberChange {
       long clockMicros = in.int64();
       List<Field> added = in.list(Field::read);
       List<String> names = in.list(WireReader::string);
-      Rules rules =
-          names.indexOf(Rules.VERSIONS.mark) == 0
-              ? Rules.VERSIONS
-              : names.indexOf(Rules.CUT_SHORT.mark) == 0
-                  ? Rules.CUT_SHORT
-                  : Rules.CUT_SHORT_AT_EDGE;
-      List<String> rest = names.subList(rules.mark == null ? 0 : 1, names.size());
+      Rules rules = Rules.markedIn(names);
+      List<String> rest = names.subList(rules.marks.size(), names.size());
       return new Define(
           schemaVersion,
           request,
@@ -165,7 +178,7 @@ public sealed interface MemberChange {
 
     private List<String> savedNames() {
       return Stream.of(
-              Stream.ofNullable(rules.mark),
+              rules.marks.stream(),
               dropped.stream(),
               recounted.stream().map(name -> RECOUNTED + name))
           .flatMap(names -> names)

@@ -68,6 +68,11 @@ public record Schema(
       return revisions.get(revisions.size() - 1);
     }
 
+    /** Where its first statement began. That is never after its {@code from}. */
+    public long beginMicros() {
+      return revisions.get(0).fromMicros();
+    }
+
     public String name() {
       return newest().view().name();
     }
@@ -104,8 +109,18 @@ public record Schema(
    * further statement may bring it forward.
    *
    * @param lastEndMicros the end of its last window, if it has any
+   * @param rules those of the statement that has ended it
    */
-  public record EndedView(SavedView view, long untilMicros, long lastEndMicros, Ending ending) {
+  public record EndedView(
+      SavedView view,
+      long untilMicros,
+      long lastEndMicros,
+      Ending ending,
+      MemberChange.Define.Rules rules) {
+    EndedView endingAt(long until, long lastEnd) {
+      return new EndedView(view, until, lastEnd, ending, rules);
+    }
+
     public boolean hasWindows() {
       return lastEndMicros > view.fromMicros();
     }
@@ -226,7 +241,7 @@ public record Schema(
   }
 
   private Optional<String> lackOfRoom(MemberChange.Define change, int bytes) {
-    boolean hasVersions = change.rules() == MemberChange.Define.Rules.VERSIONS;
+    boolean hasVersions = change.rules().hasVersions();
     int mostSavedBytes = hasVersions ? MAX_SAVED_BYTES : MAX_PRESENT_BYTES;
     if (savedBytes + bytes > mostSavedBytes) {
       return Optional.of(

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A new view counts from its {@code since}, beside the one that it replaces. They switch at one
  * time: the old view has the windows that end by then, and the new one those that end later. That
- * time is after the proposal's, so no final is taken back.
+ * time is after the proposal's, so no final is taken back. If it lies within the old view's step,
+ * that one's last window is cut short there, so that no event stays ungraded.
  */
 final class ViewSuccession {
   final List<Field> fields;
@@ -31,6 +32,7 @@ final class ViewSuccession {
   private final Schema before;
   private final Define change;
   private final long proposedMicros;
+  private final Settings settings;
 
   /** The first edge of the cluster's windows after the change was made. */
   private final long edgeMicros;
@@ -41,6 +43,7 @@ final class ViewSuccession {
     this.before = before;
     this.change = change;
     this.proposedMicros = proposedMicros;
+    this.settings = settings;
     fields = Schema.joined(before.fields(), change.added());
     views = new ArrayList<>(before.views());
     ended = EndedViews.of(before.ended());
@@ -67,7 +70,7 @@ final class ViewSuccession {
     }
     for (SavedView old : dropped) {
       SavedView next = named(views, old.name()).orElse(null);
-      if (change.rules() == Define.Rules.VERSIONS) {
+      if (change.rules().hasVersions()) {
         end(old, next);
       } else if (next != null) {
         cutShort(old, next);
@@ -92,27 +95,62 @@ final class ViewSuccession {
 
   private void make(CompiledView view, @Nullable SavedView old) {
     lastId = Math.max(lastId + 1, proposedMicros);
-    boolean hasVersions = change.rules() == Define.Rules.VERSIONS;
-    long begin = hasVersions ? beginOf(view.name()) : beginMicros;
-    List<Revision> revisions = List.of(new Revision(lastVersionOf(view.name()) + 1, begin, view));
-    SavedView made = new SavedView(lastId, begin, begin, revisions);
-    if (old != null && change.recounted().stream().anyMatch(old::isNamed)) {
-      made = new SavedView(lastId, old.sinceMicros(), Math.max(begin, old.fromMicros()), revisions);
-    } else if (old != null && hasVersions) {
-      long switchMicros = switchMicros(old, begin, shape(made).endFrom(begin));
-      made = new SavedView(lastId, begin, switchMicros, revisions);
+    long begin = change.rules().hasVersions() ? beginOf(view.name()) : beginMicros;
+    long since = begin;
+    long from = begin;
+    ViewShape next = ViewShape.read(view.plan());
+    if (old != null && isRecounted(old)) {
+      since = old.sinceMicros();
+      from = Math.max(begin, old.fromMicros());
+    } else if (old != null && change.rules() == Define.Rules.WHOLE_WINDOWS) {
+      from = lastEdgeBy(next.endFrom(begin), old, begin);
+    } else if (old != null && change.rules() == Define.Rules.VERSIONS) {
+      // A view that has just taken over an open step needs a moment of its own to grade that.
+      boolean isJustRecounted = old.beginMicros() == begin && old.sinceMicros() < begin;
+      begin = isJustRecounted ? settings.statementBeginMicros(begin) : begin;
+      from = switchMicros(old, next, begin);
+      since = sinceOf(old, next, begin, from);
     }
-    views.add(made);
+    var revision = new Revision(lastVersionOf(view.name()) + 1, begin, view);
+    views.add(new SavedView(lastId, since, from, List.of(revision)));
+  }
+
+  /** Whether the next view goes on with its counts, and so grades its open step. */
+  private boolean isRecounted(SavedView old) {
+    return change.recounted().stream().anyMatch(old::isNamed);
   }
 
   /**
-   * Earlier views grade their open step if that ends by the new one's first edge. If none does, the
-   * new one must have that edge's window, or nobody would grade the events until then.
+   * Earlier views keep their open step if that ends by the new one's first edge, or before the new
+   * one has had a whole step. Otherwise they end as soon as a window can.
    */
-  private static long switchMicros(SavedView old, long beginMicros, long firstEdgeMicros) {
-    return LongStream.of(old.fromMicros(), shape(old).endFrom(beginMicros))
-        .filter(edge -> edge <= firstEdgeMicros)
-        .reduce(beginMicros, Math::max);
+  private long switchMicros(SavedView old, ViewShape next, long begin) {
+    long latestMicros = Math.max(next.endFrom(begin), next.endFrom(begin + 1) - 1);
+    return settings.windowOf(lastEdgeBy(latestMicros, old, begin) - 1) + settings.windowMicros();
+  }
+
+  /** Where an open step of the earlier views ends by that time, or else {@code begin}. */
+  private static long lastEdgeBy(long latestMicros, SavedView old, long begin) {
+    return LongStream.of(old.fromMicros(), shape(old).endFrom(begin))
+        .filter(edge -> edge <= latestMicros)
+        .reduce(begin, Math::max);
+  }
+
+  /**
+   * A view of events leaves the next one each event whose stamp reaches the switch. A view of
+   * windows goes by midpoints, so it must begin early enough to have those.
+   */
+  private long sinceOf(SavedView old, ViewShape next, long begin, long switchMicros) {
+    List<EndedView> earlier = ended.named(old.name());
+    SavedView last = old;
+    for (int i = earlier.size() - 1; i >= 0 && last.fromMicros() >= switchMicros; i--) {
+      last = earlier.get(i).view();
+    }
+    return shape(last).perEvent() != null
+            && last.fromMicros() < switchMicros
+            && next.perEvent() == null
+        ? Math.min(begin, switchMicros - (settings.maxUncertaintyMicros() + 1) / 2)
+        : begin;
   }
 
   /** Clocks differ, but a name's statements begin in their order. */
@@ -144,12 +182,14 @@ final class ViewSuccession {
         shape(old).perEvent() != null
             ? Ending.RAISES_NONE
             : hasSameKey ? Ending.HANDS_OVER : Ending.CLEARS;
-    ended = ended.with(new EndedView(old, Micros.NEVER, Micros.NEVER, ending));
+    ended = ended.with(new EndedView(old, Micros.NEVER, Micros.NEVER, ending, change.rules()));
+    boolean cutsShort =
+        change.rules() == Define.Rules.VERSIONS && next != null && !isRecounted(old);
     for (EndedView one : ended.named(old.name())) {
       if (one.untilMicros() > untilMicros) {
         ViewShape view = shape(one.view());
         long lastEnd = view.endFrom(untilMicros + 1) - view.stepMicros();
-        ended = ended.with(new EndedView(one.view(), untilMicros, lastEnd, one.ending()));
+        ended = ended.with(one.endingAt(untilMicros, cutsShort ? untilMicros : lastEnd));
       }
     }
   }
@@ -160,27 +200,25 @@ final class ViewSuccession {
    */
   private void cutShort(SavedView old, SavedView next) {
     long wholeEnd = shape(old).endFrom(edgeMicros);
-    ended = ended.with(new EndedView(old, wholeEnd, wholeEnd, Ending.LEAVES_RAISED));
+    ended =
+        ended.with(new EndedView(old, wholeEnd, wholeEnd, Ending.LEAVES_RAISED, change.rules()));
     long firstEnd = shape(next).endFrom(next.fromMicros() + 1);
     if (endedOf(old.name()).anyMatch(one -> one.lastEndMicros() > firstEnd)) {
       for (EndedView one : ended.named(old.name())) {
         if (one.lastEndMicros() > edgeMicros) {
-          ended = ended.with(new EndedView(one.view(), edgeMicros, edgeMicros, one.ending()));
+          ended = ended.with(one.endingAt(edgeMicros, edgeMicros));
         }
       }
     }
   }
 
   private void forget(SavedView old) {
-    var last = new EndedView(old, Micros.NEVER, Micros.NEVER, Ending.LEAVES_RAISED);
+    var last = new EndedView(old, Micros.NEVER, Micros.NEVER, Ending.LEAVES_RAISED, change.rules());
     forgotten =
         Schema.joined(
             forgotten,
             Stream.concat(endedOf(old.name()), Stream.of(last))
-                .map(
-                    one ->
-                        new EndedView(
-                            one.view(), proposedMicros, one.lastEndMicros(), one.ending()))
+                .map(one -> one.endingAt(proposedMicros, one.lastEndMicros()))
                 .toList());
     if (!ended.named(old.name()).isEmpty()) {
       ended = EndedViews.of(ended.stream().filter(one -> !one.view().isNamed(old.name())).toList());

@@ -94,25 +94,15 @@ public record ViewOutline(
 
   /** Of the view of that name that has the window with that end, or else of the present one. */
   public static Optional<ViewOutline> find(Schema schema, String name, long endMicros) {
-    Optional<ViewOutline> present = find(schema, name);
-    if (present.isEmpty() || endMicros > present.get().fromMicros) {
-      return present;
-    }
-    return schema.endedOf(name).stream()
-        .filter(old -> old.view().fromMicros() < endMicros && endMicros <= old.lastEndMicros())
-        .reduce((earlier, later) -> later)
-        .map(old -> of(schema, old.view()))
-        .or(() -> present);
+    return ViewWindows.at(schema, name, endMicros).map(ViewWindows::view);
   }
 
   /** The first end at or after that time of one of its windows or its closing alerts, or never. */
   public long nextEndMicros(long timeMicros, Schema schema) {
-    long from = Math.max(timeMicros, fromMicros + 1);
+    long end = ViewWindows.of(schema, this).nextEndMicros(timeMicros);
     Schema.EndedView ended = schema.ended(id).orElse(null);
-    if (ended == null) {
-      return endFrom(from);
-    } else if (from <= ended.lastEndMicros()) {
-      return Math.min(endFrom(from), ended.lastEndMicros());
+    if (ended == null || end != Micros.NEVER) {
+      return end;
     }
     return timeMicros <= ended.closingMicros() && schema.clearedBy(ended).isPresent()
         ? ended.closingMicros()

@@ -53,8 +53,8 @@ public enum Format {
   LANE_ENTRY(Scope.REPLICATED, 1, 3),
   /** Saved events in columns, within entries and feeds. */
   BATCH(Scope.REPLICATED, 1, 1),
-  /** What a view is compiled to. */
-  VIEW_PLAN(Scope.REPLICATED, 1, 2),
+  /** What a view is compiled to. Version 3 only adds a mark for how its statement ends a view. */
+  VIEW_PLAN(Scope.REPLICATED, 1, 3),
   HISTORY_FILE(Scope.REPLICATED, 1, 1),
   ARCHIVE_RECORD(Scope.REPLICATED, 1, 2),
 
@@ -70,7 +70,7 @@ public enum Format {
   PEER_MESSAGES(Scope.PEERS, 12, 12),
   /**
    * Views, gateways, booleans and receipts' identities need version 4. With version 5, a client or
-   * gateway is not sent the changes that it has.
+   * gateway is not sent the changes that it has, and can follow a view that has changed its step.
    */
   CLIENT_PROTOCOL(Scope.CLIENTS, 3, 5),
 

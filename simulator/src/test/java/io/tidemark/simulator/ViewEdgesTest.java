@@ -184,30 +184,34 @@ class ViewEdgesTest {
     assertThat(old.subscription.view()).isEqualTo(view());
   }
 
-  @Test
-  void aPaymentInALongOpenStepIsStillGradedWhereAnOldStatementHasCutItShort() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPaymentInALongOpenStepIsGradedThoughAShorterStepReplacesIt(boolean isOldStatement) {
     start(Map.of());
     Reader old = new Reader(define("total", 60, 100));
     world.runFor(2 * SECOND);
     pay(Event.authorization("a", "shop", 900));
     world.runFor(2 * SECOND);
-    cluster.agree(OldStatements.of(change("spent", 1, 100)));
+    MemberChange.Define shorter = change("spent", 1, 100);
+    cluster.agree(isOldStatement ? OldStatements.of(shorter) : shorter);
     world.runFor(3 * SECOND);
 
     assertThat(old.subscription.view()).isEqualTo(view());
     assertThat(old.alerted).containsExactly("shop");
-    assertThat(old.lastEndMicros).isEqualTo(view().sinceMicros());
+    assertThat(old.raisedAtMicros).isEqualTo(view().sinceMicros());
   }
 
-  @Test
-  void aWindowIsCutShortWithoutReadingItsEventsAgain() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWindowIsCutShortWithoutReadingItsEventsAgain(boolean isOldStatement) {
     start(Map.of());
     Reader old = new Reader(define("total", 60, 100));
     world.runFor(2 * SECOND);
     pay(Event.authorization("a", "shop", 900));
     world.runFor(5 * SECOND);
     long before = eventsRead();
-    cluster.agree(OldStatements.of(change("spent", 1, 100)));
+    MemberChange.Define shorter = change("spent", 1, 100);
+    cluster.agree(isOldStatement ? OldStatements.of(shorter) : shorter);
     world.runFor(3 * SECOND);
 
     assertThat(old.alerted).containsExactly("shop");
@@ -340,6 +344,7 @@ class ViewEdgesTest {
     final List<Object> alerted = new ArrayList<>();
     final AlertSubscription subscription;
     long lastEndMicros;
+    long raisedAtMicros;
 
     Reader(ViewOutline view) {
       this(view, 0);
@@ -355,7 +360,11 @@ class ViewEdgesTest {
     private void take(AlertSubscription.Batch batch) {
       batch.alerts().stream()
           .filter(alert -> alert.grade() != AlertGrade.NONE)
-          .forEach(alert -> alerted.add(alert.key().values().get(0)));
+          .forEach(
+              alert -> {
+                alerted.add(alert.key().values().get(0));
+                raisedAtMicros = alert.endMicros();
+              });
       batch.alerts().forEach(alert -> lastEndMicros = alert.endMicros());
       if (batch.end() == null) {
         subscription.next(this::take);

@@ -15,8 +15,11 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.HedgedReads;
 import io.tidemark.query.Query;
 import io.tidemark.result.AlertGrade;
+import io.tidemark.result.Status;
+import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.OldStatements;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Stamp;
@@ -101,7 +104,7 @@ class ViewVersionsTest {
   }
 
   @Test
-  void aShorterStepTakesOverAtOnceAndNoWindowIsCutShort() {
+  void aShorterStepTakesOverAtOnceAndTheOpenStepIsGradedUpToThere() {
     startOfStep(20);
     run(SQL.formatted(20, 0, "key", "total > 100"));
     Reader reader = new Reader(AlertPosition.before(0));
@@ -111,11 +114,123 @@ class ViewVersionsTest {
     run(SQL.formatted(1, 0, "key", "total > 100"));
     world.runFor(SECOND);
 
-    assertThat(reader.alerts)
-        .map(alert -> alert.version() + " " + alert.grade().code())
-        .containsExactly("1 certain", "2 none");
+    assertThat(reader.summaries())
+        .containsExactly(
+            "1 raised certain 900",
+            "1 in-the-open-step certain 900",
+            "2 in-the-open-step none null",
+            "2 raised none null");
     assertThat(reader.alerts.get(0).endMicros() % (20 * SECOND)).isZero();
-    assertThat(reader.alerts.get(1).endMicros()).isEqualTo(newest().sinceMicros() + SECOND);
+    assertThat(reader.alerts.get(1).endMicros()).isEqualTo(newest().sinceMicros());
+    assertThat(reader.alerts.get(2).endMicros()).isEqualTo(newest().sinceMicros() + SECOND);
+  }
+
+  @Test
+  void historyOfWholeWindowsKeepsItsAlertsAndItsClosingVersions() {
+    startOfStep(20);
+    run(SQL.formatted(20, 0, "key", "total > 100"));
+    Reader reader = new Reader(AlertPosition.before(0));
+    pay("raised", 900);
+    world.runFor(20 * SECOND);
+    pay("in-the-open-step", 900);
+    for (String sql :
+        List.of(
+            SQL.formatted(20, 1, "key", "total > 100"),
+            SQL.formatted(1, 0, "device", "total > 100"))) {
+      cluster.agree(OldStatements.ofWholeWindows(compile(sql)));
+      world.runFor(2 * SECOND);
+    }
+    world.runFor(20 * SECOND);
+
+    assertThat(reader.summaries()).containsExactly("1 raised certain 900", "2 raised none null");
+  }
+
+  @Test
+  void aLongerStepThatBeginsAtItsOwnEdgeLeavesTheOldOneItsWholeStep() {
+    startOfStep(30);
+    run(SQL.formatted(6, 0, "key", "total > 100"));
+    Reader reader = new Reader(AlertPosition.before(0));
+    startOfStep(6);
+    world.runFor(2 * SECOND);
+    pay("shop", 900);
+    world.runFor(SECOND);
+    run(SQL.formatted(10, 0, "key", "total > 100"));
+    world.runFor(3 * SECOND);
+
+    assertThat(newest().sinceMicros() % (10 * SECOND)).isZero();
+    assertThat(reader.summaries()).containsExactly("1 shop certain 900");
+    assertThat(reader.alerts.get(0).endMicros()).isEqualTo(newest().sinceMicros() + 2 * SECOND);
+  }
+
+  @Test
+  void aRuleThatIsReplacedAsItBeginsStillGradesTheOpenStepThatItHasTakenOver() {
+    startOfStep(20);
+    run(SQL.formatted(20, 0, "key", "total > 100"));
+    Reader reader = new Reader(AlertPosition.before(0));
+    pay("shop", 900);
+    startOfStep(1);
+    cluster.agree(compile(SQL.formatted(20, 0, "key", "MAX(amount) > 100")));
+    run(SQL.formatted(1, 0, "key", "total > 100"));
+    world.runFor(3 * SECOND);
+
+    assertThat(reader.summaries()).containsExactly("2 shop certain 900", "3 shop none null");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, total > 100", "0, total > 200", "0, MAX(amount) > 100"})
+  void aClosingAlertNamesTheVersionOfTheLastWindow(int leastAmount, String having) {
+    startOfStep(20);
+    run(SQL.formatted(20, 0, "key", "total > 100"));
+    Reader reader = new Reader(AlertPosition.before(0));
+    pay("shop", 900);
+    world.runFor(20 * SECOND);
+    run(SQL.formatted(20, leastAmount, "key", having));
+    run("DROP VIEW v");
+    world.runFor(SECOND);
+
+    assertThat(reader.summaries()).containsExactly("1 shop certain 900", "1 shop none null");
+  }
+
+  @Test
+  void aReadWithoutAnEndGivesTheNewestFinalOrElseThePresent() {
+    startOfStep(20);
+    run(SQL.formatted(20, 0, "key", "total > 100"));
+    long firstEnd = newest().firstEndMicros();
+    run(SQL.formatted(20, 1, "key", "total > 100"));
+    pay("shop", 900);
+    world.runFor(3 * SECOND);
+    assertThat(readNewest("shop"))
+        .extracting(
+            ViewResult::version, ViewResult::endMicros, ViewResult::status, ViewResult::grade)
+        .containsExactly(2, firstEnd, Status.PROVISIONAL, AlertGrade.CERTAIN);
+
+    world.runFor(20 * SECOND);
+    run(SQL.formatted(20, 2, "key", "total > 100"));
+    assertThat(readNewest("shop"))
+        .extracting(
+            ViewResult::version, ViewResult::endMicros, ViewResult::status, ViewResult::grade)
+        .containsExactly(1, firstEnd, Status.FINAL, AlertGrade.CERTAIN);
+  }
+
+  /** See journal/bugs/keys-that-0.3.0-left-raised-stay-raised.md. */
+  @Test
+  void aKeyThatAnOldStatementLeftRaisedIsCleared() {
+    run(SQL.formatted(1, 0, "key", "total > 100"));
+    Reader reader = new Reader(AlertPosition.before(0));
+    pay("shop", 900);
+    world.runFor(2 * SECOND);
+    cluster.agree(OldStatements.of(compile(SQL.formatted(1, 1, "key", "total > 100"))));
+    world.runFor(2 * SECOND);
+    run("DROP VIEW v");
+    assertThat(reader.summaries()).startsWith("1 shop certain 900");
+
+    KnownBug.expectFailure(
+        "keys-that-0.3.0-left-raised-stay-raised",
+        () ->
+            assertThat(reader.alerts)
+                .last()
+                .extracting(ViewResult::grade)
+                .isEqualTo(AlertGrade.NONE));
   }
 
   @Test
@@ -273,6 +388,19 @@ class ViewVersionsTest {
       cluster.await("an answer", () -> !answers.isEmpty());
       assertThat(((Answer.ViewResults) answers.get(0)).results()).containsExactly(alert);
     }
+  }
+
+  private ViewResult readNewest(String shop) {
+    ViewKey key = ViewKey.of(List.of(shop));
+    int partition = newest().partitionOf(key, world.layout().partitions());
+    List<Answer> answers = new ArrayList<>();
+    reads(world::layout)
+        .ask(
+            new Query.KeyOfView(partition, newest().id(), key, Query.KeyOfView.NEWEST),
+            SECOND,
+            answers::add);
+    cluster.await("an answer", () -> !answers.isEmpty());
+    return ((Answer.ViewResults) answers.get(0)).results().get(0);
   }
 
   private void startOfStep(int seconds) {

@@ -11,6 +11,7 @@ import io.tidemark.result.Heir;
 import io.tidemark.result.JudgedEvent;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
+import io.tidemark.result.ViewWindows;
 import io.tidemark.time.Micros;
 import io.tidemark.views.LiveView;
 import io.tidemark.views.LiveViews;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastEndMicros where its last window ends, or never
  * @param closingMicros the end of its closing alerts, or never
+ * @param closingOrigin that of those alerts, if it has any
  * @param droppedMicros when a DROP by a release before 0.4.0 cut its streams short, or never
  * @param heir where its raised keys go
  */
@@ -36,6 +38,7 @@ record AuditedView(
     ViewOutline outline,
     long lastEndMicros,
     long closingMicros,
+    ViewResult.@Nullable Origin closingOrigin,
     long droppedMicros,
     @Nullable Heir heir) {
   /** In the order of their making. */
@@ -44,17 +47,17 @@ record AuditedView(
     long never = Micros.NEVER;
     Map<Long, AuditedView> all = new TreeMap<>();
     for (Schema.SavedView view : schema.views()) {
-      all.put(view.id(), of(schema, view, never, never, never, null));
+      all.put(view.id(), of(schema, view, never, null, never, null));
     }
     for (Schema.EndedView old : schema.ended()) {
-      long closing = schema.clearedBy(old).isPresent() ? old.closingMicros() : never;
+      Heir closing = schema.clearedBy(old).flatMap(one -> Heir.of(schema, one)).orElse(null);
       Heir heir = Heir.of(schema, old).orElse(null);
       all.put(old.view().id(), of(schema, old.view(), old.lastEndMicros(), closing, never, heir));
     }
     for (Schema.EndedView old : schema.forgotten()) {
       all.put(
           old.view().id(),
-          of(schema, old.view(), old.lastEndMicros(), never, old.untilMicros() + 1, null));
+          of(schema, old.view(), old.lastEndMicros(), null, old.untilMicros() + 1, null));
     }
     return List.copyOf(all.values());
   }
@@ -63,22 +66,24 @@ record AuditedView(
       Schema schema,
       Schema.SavedView view,
       long lastEnd,
-      long closing,
+      @Nullable Heir closing,
       long dropped,
       @Nullable Heir heir) {
+    Schema.SavedView closingAs = closing == null ? null : closing.closingAs();
     return new AuditedView(
         new LiveViews().decode(view),
         ViewOutline.of(schema, view),
         lastEnd,
-        closing,
+        closing == null ? Micros.NEVER : closing.endMicros(),
+        closingAs == null ? null : new LiveViews().decode(closingAs).closingOrigin(),
         dropped,
         heir);
   }
 
   /** That of its alerts with that end. */
   ViewResult.Origin originAt(long endMicros) {
-    return endMicros == closingMicros
-        ? live.closingOrigin()
+    return closingOrigin != null && endMicros == closingMicros
+        ? closingOrigin
         : live.originAt(outline.endFrom(endMicros));
   }
 
@@ -118,9 +123,8 @@ record AuditedView(
 
   /** The ends of its windows, and of its closing alerts. */
   Ranges life() {
-    long firstEnd = Math.min(outline.firstEndMicros(), lastEndMicros);
     Ranges windows =
-        Ranges.of(Math.max(firstEnd, outline.fromMicros() + 1), Micros.NEVER)
+        Ranges.of(new ViewWindows(outline, lastEndMicros).firstEndMicros(), Micros.NEVER)
             .within(Micros.BEGINNING, Math.min(lastEndMicros + 1, droppedMicros));
     return closingMicros == Micros.NEVER ? windows : windows.with(closingMicros, closingMicros + 1);
   }

@@ -345,6 +345,40 @@ class ViewAuditTest {
   }
 
   @Test
+  void theLogsGiveTheKeysThatAreHandedOverOrClearedAroundWindowsThatWereCutShort()
+      throws IOException {
+    String sql =
+        """
+        CREATE OR REPLACE VIEW cut AS SELECT SUM(amount) AS %s
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '%d' SECONDS))
+        GROUP BY %s, window_start, window_end HAVING SUM(amount) > 300""";
+    received = new TreeMap<>();
+    cluster.run(sql.formatted("a", 3_600, "card"));
+    follow("cut");
+    for (String next :
+        List.of(
+            sql.formatted("b", 7, "card"),
+            sql.formatted("c", 1, "card"),
+            sql.formatted("d", 3_600, "card"),
+            sql.formatted("e", 7, "card"),
+            sql.formatted("f", 7, "card"),
+            "DROP VIEW cut; " + sql.formatted("g", 3_600, "key"),
+            sql.formatted("h", 5, "card"),
+            sql.formatted("i", 3_600, "card"),
+            "DROP VIEW cut")) {
+      pay(2);
+      cluster.run(next);
+    }
+    cluster.world.runFor(20 * SECOND);
+
+    assertThat(receivedLines()).hasSizeGreaterThan(100).anyMatch(line -> line.contains("closing"));
+    var span = new WindowSpan(START, cluster.world.nowMicros() - 10 * SECOND);
+    AuditReport report = audit(folders(), span, AuditPart.WHOLE, receivedLines());
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.alerts().compared()).isEqualTo(receivedLines().size());
+  }
+
+  @Test
   void alertsThatNeedLostEventsAreLeftOutAndLaterOnesCompared() throws IOException {
     cluster.world.machine(0).crash();
     cluster.world.runFor(5 * SECOND);

@@ -113,14 +113,17 @@ class SqlTest {
   }
 
   @Test
-  void itNamesTheOpenStepThatNoVersionGrades() throws Exception {
+  void onlyADropLeavesAnOpenStepThatNoVersionGradesAndItIsNamed() throws Exception {
     nodes = LocalCluster.start(new LocalSpec(dir).nodes(1).detached(true)).awaitReady().addresses();
     String view =
         """
         CREATE OR REPLACE VIEW spend AS SELECT key, SUM(amount) AS total
         FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' %s))
         GROUP BY key, window_start, window_end HAVING total > 1""";
+    post(0, "/v1/sql", view.formatted("DAY"));
+    assertThat(post(0, "/v1/sql", view.formatted("SECOND")).get("ungraded")).isEmpty();
     long since = post(0, "/v1/sql", view.formatted("DAY")).at("/views/0/since").asLong();
+    post(0, "/v1/sql", "DROP VIEW spend");
     Path script = Files.writeString(files.resolve("a.sql"), view.formatted("SECOND"));
 
     assertThat(tidemark("sql", "--dir", dir, script).out())

@@ -287,13 +287,19 @@ class ViewReadersTest {
       OneAlert open = new OneAlert(daily, AlertPosition.before(0));
       pay("a-before");
       sql(sql.formatted("SECOND"));
+      long cut = client.view("cut").outline().sinceMicros();
       long after = pay("a-after");
       long late = pay("a-late");
 
-      assertThat(open.alert.join()).isEqualTo(daily.result(List.of("a-after"), after, WAIT).join());
+      assertThat(open.alert.join()).isEqualTo(daily.result(List.of("a-before"), cut, WAIT).join());
+      assertThat(run("alerts", "cut", "--from=" + cut, "--to=" + (cut + 1), "--json").out())
+          .hasLineCount(1)
+          .contains("a-before", "\"window_start\":" + cut / day * day, "\"window_end\":" + cut);
+      assertThat(firstKey(client, AlertPosition.before(cut))).isEqualTo("a-before");
+      assertThat(daily.result(List.of("a-after"), after, WAIT).join().version()).isEqualTo(2);
       assertThat(daily.result(List.of("a-after"), WAIT).join().version()).isEqualTo(2);
       assertThat(run("alerts", "cut", "--from=0", "--to=" + (late + 1), "--json").out())
-          .hasLineCount(2);
+          .hasLineCount(4);
       assertThat(firstKey(client, AlertPosition.before(after + 1))).isEqualTo("a-late");
     }
     sql("DROP VIEW cut");

@@ -131,6 +131,37 @@ class PageViewsTest extends BrowserFixture {
     }
   }
 
+  @Test
+  @Tag("slow")
+  void listsTheAlertsOfEarlierVersionsAndKeepsTheChosenKey(@TempDir Path dir) {
+    try (var cluster = start(dir, Map.of())) {
+      var node = new HttpTestClient(cluster.address(0), null);
+      String sql =
+          """
+          CREATE OR REPLACE VIEW seen AS SELECT COUNT(*) AS n
+          FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
+          GROUP BY %s, window_start, window_end HAVING n >= %d""";
+      SavedEventsFixture.runSql(node, sql.formatted("key", 1));
+      payOnceEach(node, "few", 2);
+      browser.get(node.url);
+      awaitText("#alerts-note", "2 alerts since");
+      browser.executeScript(
+          "[...document.querySelectorAll('#alerts button')].find(one => one.textContent.includes('few0')).click()");
+      awaitText("#plot-result", "few0");
+
+      SavedEventsFixture.runSql(node, sql.formatted("key", 1) + " AND n < 9");
+      browser.executeScript("document.getElementById('view-sql').parentNode.open = true");
+      awaitText("#view-sql", "n < 9");
+      awaitText("#plot-result", "few0");
+
+      SavedEventsFixture.runSql(node, sql.formatted("key, id", 1));
+      awaitText("#alerts-note", "4 alerts since");
+      browser.get(node.url);
+      awaitText("#alerts-note", "4 alerts since");
+      assertThat(text("#alerts")).contains("certain", "none");
+    }
+  }
+
   private static HttpTestClient watchTwelveKeysBeRaised(LocalCluster cluster) {
     var node = new HttpTestClient(cluster.address(0), null);
     SavedEventsFixture.runSql(

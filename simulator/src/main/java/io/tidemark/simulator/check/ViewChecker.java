@@ -3,6 +3,7 @@ package io.tidemark.simulator.check;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange.Define;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.cluster.Schema;
 import io.tidemark.event.Event;
@@ -19,6 +20,7 @@ import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
+import io.tidemark.result.ViewWindows;
 import io.tidemark.simulator.check.ViewTruth.LastWindow;
 import io.tidemark.testkit.oracle.Oracle;
 import io.tidemark.testkit.world.World;
@@ -117,7 +119,35 @@ public final class ViewChecker {
     return resultsChecked;
   }
 
-  void heard(int owner, Query.OfView query, long askedAtMicros, Answer answer) {
+  /** The newest final of a key may be that of a view that has handed its keys over. */
+  private Query.OfView asAnswered(int owner, Query.OfView query, Answer answer) {
+    if (!(query instanceof Query.KeyOfView one
+        && one.endMicros() == Query.KeyOfView.NEWEST
+        && answer instanceof Answer.ViewResults found
+        && found.status() != Status.PROVISIONAL)) {
+      return query;
+    }
+    long end = found.results().get(0).endMicros();
+    Schema schema =
+        world.machine(owner).findHost().map(Host::layout).orElseGet(world::layout).schema();
+    long id = one.view();
+    while (end <= outlineOf(id).fromMicros()) {
+      long later = id;
+      id =
+          schema
+              .readable()
+              .filter(view -> view.id() == later)
+              .findFirst()
+              .flatMap(schema::handingOverTo)
+              .orElseThrow()
+              .view()
+              .id();
+    }
+    return id == one.view() ? query : new Query.KeyOfView(one.partition(), id, one.key(), end);
+  }
+
+  void heard(int owner, Query.OfView asked, long askedAtMicros, Answer answer) {
+    Query.OfView query = asAnswered(owner, asked, answer);
     long now = world.nowMicros();
     String what = "%s from node %d at %d us".formatted(query, owner, now - World.EPOCH_MICROS);
     if (query instanceof Query.Raised raised && answer instanceof Answer.ViewResults found) {
@@ -435,7 +465,8 @@ public final class ViewChecker {
     List<Event> counted = countedBy(oracle);
     countedAmongAll = new HashSet<>(countedBy(withRevived));
     saved.forEach(
-        (id, view) -> truths.put(id, new ViewTruth(view, outlineOf(id).sinceMicros(), counted)));
+        (id, view) ->
+            truths.put(id, new ViewTruth(id, view, outlineOf(id).sinceMicros(), counted)));
     changes.lost().forEach(lost -> passKeysOn(lost.layout().schema()));
     passKeysOn(world.layout().schema());
     checks.forEach(Runnable::run);
@@ -456,6 +487,9 @@ public final class ViewChecker {
     Layout layout = new Layout(last.founding());
     for (Proposal accepted : last.history()) {
       layout = layout.after(accepted);
+      if (accepted.change() instanceof Define define && define.rules() == Define.Rules.VERSIONS) {
+        requireNoGap(define, layout.schema());
+      }
       for (Schema.EndedView old : layout.schema().ended()) {
         lastEnds
             .computeIfAbsent(old.view().id(), unused -> new HashSet<>())
@@ -478,6 +512,29 @@ public final class ViewChecker {
     }
   }
 
+  /** Some window grades every time from a replaced view's beginning up to its successor's own. */
+  private static void requireNoGap(Define change, Schema schema) {
+    for (Schema.SavedView next : schema.views()) {
+      if (change.dropped().stream().noneMatch(next::isNamed)
+          || change.recounted().stream().anyMatch(next::isNamed)) {
+        continue;
+      }
+      List<ViewWindows> all = ViewWindows.allOf(schema, next.name());
+      long replacedSince = all.get(all.size() - 2).view().sinceMicros();
+      long gradedBefore =
+          all.subList(0, all.size() - 1).stream()
+              .filter(one -> one.lastEndMicros() > one.view().fromMicros())
+              .mapToLong(ViewWindows::lastEndMicros)
+              .reduce(replacedSince, Math::max);
+      Promise.RIGHT_ANSWERS.require(
+          gradedBefore >= next.sinceMicros(),
+          "no version of %s grades the time from %d to %d",
+          next.name(),
+          gradedBefore,
+          next.sinceMicros());
+    }
+  }
+
   /** Of the schema it uses only where each view ends, and whether an old statement ended it. */
   private void passKeysOn(Schema schema) {
     Map<String, LastWindow> raised = new HashMap<>();
@@ -488,16 +545,25 @@ public final class ViewChecker {
       if (last != null) {
         truth.takeOver(last);
       }
-      if (ended != null && truth.firstEnd() <= ended.untilMicros()) {
+      if (ended != null && view.fromMicros() < ended.lastEndMicros()) {
         last = new LastWindow(truth, ended.lastEndMicros());
       }
       if (ended != null && last != null && ended.ending() == Schema.Ending.HANDS_OVER) {
         raised.put(view.name(), last);
       } else if (ended != null && last != null && ended.ending() == Schema.Ending.CLEARS) {
-        List<Schema.Revision> revisions = view.revisions();
-        truth.clearAt(ended.untilMicros() + 1, last, revisions.get(revisions.size() - 1).version());
+        ViewTruth.Version closing =
+            ended.rules() == Define.Rules.VERSIONS
+                    && columnsOf(last.view()).equals(columnsOf(truth))
+                ? last.view().versionAt(last.endMicros())
+                : new ViewTruth.Version(view.newest().version(), truth.first());
+        truth.clearAt(ended.untilMicros() + 1, last, closing);
       }
     }
+  }
+
+  private List<?> columnsOf(ViewTruth truth) {
+    ViewOutline view = outlineOf(truth.id);
+    return List.of(view.valueNames(), view.valueTypes());
   }
 
   /** Whether owners may differ in the grades of that window. */
@@ -616,7 +682,7 @@ public final class ViewChecker {
           cleared != null
               ? isUnsure(cleared)
               : mayTouch(view, start - view.stepMicros(), start)
-                  || (end == truth.firstEnd() && isUnsure(truth.inherited));
+                  || (view.endFrom(end) == truth.firstEnd() && isUnsure(truth.inherited));
       Stream<ViewResult> expected =
           isAfterUnsure && !truth.isPerEvent()
               ? given.stream()

@@ -49,6 +49,7 @@ final class ViewTruth {
   /** In a view of single events, the key of PARTITION BY for each alert's own. */
   final Map<ViewKey, ViewKey> keysOfEvents = new HashMap<>();
 
+  final long id;
   final long sinceMicros;
 
   @Nullable LastWindow inherited;
@@ -57,9 +58,10 @@ final class ViewTruth {
   final Map<Long, LastWindow> cleared = new TreeMap<>();
 
   /** By the same ends. If a loss undoes that statement, the view may get later versions. */
-  private final Map<Long, Integer> closingVersions = new TreeMap<>();
+  private final Map<Long, Version> closingVersions = new TreeMap<>();
 
-  ViewTruth(NavigableMap<Long, Version> versions, long sinceMicros, List<Event> counted) {
+  ViewTruth(long id, NavigableMap<Long, Version> versions, long sinceMicros, List<Event> counted) {
+    this.id = id;
     this.versions = versions;
     this.sinceMicros = sinceMicros;
     ModelView.Exists exists = first().exists();
@@ -134,12 +136,16 @@ final class ViewTruth {
     return events.getOrDefault(key, List.of());
   }
 
+  Version versionAt(long end) {
+    return requireNonNull(versions.lowerEntry(first().endFrom(end))).getValue();
+  }
+
   ViewResult result(List<Object> key, long end) {
-    Version version = requireNonNull(versions.lowerEntry(first().endFrom(end))).getValue();
+    Version version = versionAt(end);
     return version
         .model()
         .result(key, eventsOf(key), this::passes, end)
-        .with(origin(version.number(), false));
+        .with(new ViewResult.Origin(version.number(), first().valueNames(), false));
   }
 
   Stream<ViewResult> raisedAt(long end) {
@@ -148,7 +154,7 @@ final class ViewTruth {
         .filter(one -> one.grade() != AlertGrade.NONE);
   }
 
-  void clearAt(long end, LastWindow last, int version) {
+  void clearAt(long end, LastWindow last, Version version) {
     cleared.put(end, last);
     closingVersions.put(end, version);
   }
@@ -176,26 +182,30 @@ final class ViewTruth {
   }
 
   ViewResult closingAlert(List<Object> key, long end) {
-    return first()
+    Version version = requireNonNull(closingVersions.get(end));
+    return version
+        .model()
         .result(key, List.of(), this::passes, end)
-        .with(origin(requireNonNull(closingVersions.get(end)), true));
-  }
-
-  private ViewResult.Origin origin(int version, boolean isClosing) {
-    return new ViewResult.Origin(version, first().valueNames(), isClosing);
+        .with(new ViewResult.Origin(version.number(), version.model().valueNames(), true));
   }
 
   /** Its first alerts become changes from the grades in that window. */
   void takeOver(LastWindow last) {
     inherited = last;
-    alerts.put(
-        firstEnd(),
-        Stream.concat(events.keySet().stream(), last.view().events.keySet().stream())
-            .distinct()
-            .sorted(ViewTruth::compareKeys)
-            .filter(key -> result(key, firstEnd()).grade() != last.gradeOf(key))
-            .map(key -> result(key, firstEnd()))
-            .toList());
+    alerts.put(firstEnd(), changesFrom(last, firstEnd()));
+  }
+
+  /** From the grades in that window, or from none, to those at that end. */
+  private List<ViewResult> changesFrom(@Nullable LastWindow last, long end) {
+    return Stream.concat(
+            events.keySet().stream(),
+            last == null ? Stream.of() : last.view().events.keySet().stream())
+        .distinct()
+        .sorted(ViewTruth::compareKeys)
+        .filter(
+            key -> result(key, end).grade() != (last == null ? AlertGrade.NONE : last.gradeOf(key)))
+        .map(key -> result(key, end))
+        .toList();
   }
 
   List<ViewResult> closingAlerts(long end) {
@@ -209,13 +219,7 @@ final class ViewTruth {
   /** Those of a last window that ends there, within a step. */
   List<ViewResult> alertsOfCut(long end) {
     long previous = first().endFrom(end) - first().stepMicros();
-    return events.keySet().stream()
-        .filter(
-            key ->
-                result(key, end).grade()
-                    != (previous >= firstEnd() ? result(key, previous).grade() : AlertGrade.NONE))
-        .map(key -> result(key, end))
-        .toList();
+    return changesFrom(previous >= firstEnd() ? new LastWindow(this, previous) : inherited, end);
   }
 
   /** Tries the key in every window that one of its events touches, and in the one after those. */

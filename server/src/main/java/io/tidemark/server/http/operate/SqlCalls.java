@@ -114,6 +114,7 @@ public final class SqlCalls {
               json.set("views", viewsOf(schema));
               List<Schema.SavedView> restarted = restartedIn(schema, firstViewId);
               restarted.stream()
+                  .filter(view -> hasCounts(ViewOutline.of(schema, view)))
                   .map(Schema.SavedView::name)
                   .forEach(json.putArray("restarted")::add);
               json.set("ungraded", ungradedBefore(restarted, schema));
@@ -143,17 +144,25 @@ public final class SqlCalls {
   private static List<Schema.SavedView> restartedIn(Schema schema, long firstViewId) {
     return schema.views().stream()
         .filter(view -> view.id() >= firstViewId)
-        .filter(view -> hasCounts(ViewOutline.of(schema, view)))
-        .filter(view -> view.sinceMicros() == view.revisions().get(0).fromMicros())
+        .filter(
+            view ->
+                view.sinceMicros() == view.beginMicros()
+                    || view.sinceMicros() != sinceBefore(view, schema))
         .filter(view -> view.revisions().get(0).version() > 1)
         .toList();
+  }
+
+  /** That of the view that it has replaced, or never. */
+  private static long sinceBefore(Schema.SavedView view, Schema schema) {
+    List<Schema.EndedView> earlier = schema.endedOf(view.name());
+    return earlier.isEmpty() ? Micros.NEVER : earlier.get(earlier.size() - 1).view().sinceMicros();
   }
 
   private static boolean hasCounts(ViewOutline view) {
     return view.perEvent() == null || view.perEvent().hasFrame();
   }
 
-  /** The times before those views began that no window of an earlier version covers. */
+  /** The times before those views began that no earlier version grades, as after a DROP. */
   private static ArrayNode ungradedBefore(List<Schema.SavedView> restarted, Schema schema) {
     ArrayNode list = Json.object().arrayNode();
     for (Schema.SavedView view : restarted) {
@@ -327,7 +336,9 @@ public final class SqlCalls {
               .put("version", view.newest().version())
               .put("sql", view.newest().view().sql())
               .put("since", view.sinceMicros())
-              .put("first_window_end", outline.firstEndMicros())
+              .put(
+                  "first_window_end",
+                  outline.endFrom(Math.max(view.fromMicros(), view.newest().fromMicros()) + 1))
               .put("step", outline.stepMicros())
               .put("size", outline.sizeMicros())
               .put("offset", outline.offsetMicros());

@@ -169,7 +169,8 @@ final class AlertEventStream implements HttpReply.Chunks {
     } else if (ended) {
       return CompletableFuture.completedFuture(null);
     }
-    if (isAtEndOfSpan()) {
+    // The first event gives the start, even if the span may turn out to have no window.
+    if (isAtEndOfSpan() && told != null) {
       return engine
           .call(this::awaitViewsOfSpan)
           .thenCompose(known -> known)

@@ -9,6 +9,7 @@ import io.tidemark.query.Query;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
+import io.tidemark.result.ViewWindows;
 import io.tidemark.server.http.call.EngineGateway;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.HttpReply;
@@ -104,14 +105,11 @@ public final class RaisedCalls {
    */
   private static Optional<AlertPosition> newest(Schema schema, String name, long frontier) {
     AlertPosition found = null;
-    for (Schema.SavedView saved : schema.readable(name).toList()) {
-      ViewOutline view = ViewOutline.of(schema, saved);
-      Optional<Schema.EndedView> ended = schema.ended(saved.id());
-      long end =
-          Math.min(
-              view.endFrom(frontier + 1) - view.stepMicros(),
-              ended.map(Schema.EndedView::lastEndMicros).orElse(Micros.NEVER));
-      if (end > view.fromMicros()) {
+    for (ViewWindows windows : ViewWindows.allOf(schema, name)) {
+      ViewOutline view = windows.view();
+      Optional<Schema.EndedView> ended = schema.ended(view.id());
+      long end = windows.newestEndMicros(frontier);
+      if (end != Micros.BEGINNING) {
         found = view.perEvent() == null ? AlertPosition.before(end).in(view.id()) : null;
       }
       if (ended

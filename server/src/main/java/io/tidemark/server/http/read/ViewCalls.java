@@ -4,8 +4,11 @@ import io.tidemark.cluster.Schema;
 import io.tidemark.event.Field;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
+import io.tidemark.result.ViewResult;
+import io.tidemark.result.ViewWindows;
 import io.tidemark.server.http.call.EngineGateway;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.HttpReply;
@@ -42,26 +45,35 @@ public final class ViewCalls {
     return withView(
         call,
         (schema, name) ->
-            ViewOutline.find(schema, name, call.time("window_end").orElse(Micros.NEVER)),
-        view -> resultOf(call, view));
+            ViewWindows.at(schema, name, call.time("window_end").orElse(Micros.NEVER)),
+        windows -> resultOf(call, windows));
   }
 
-  private CompletableFuture<HttpReply> resultOf(HttpCall call, ViewOutline view) {
+  private CompletableFuture<HttpReply> resultOf(HttpCall call, ViewWindows windows) {
+    ViewOutline view = windows.view();
     ViewKey key = keyOf(call, view);
     long end =
-        call.time("window_end").map(time -> requireEnd(view, time)).orElse(Query.KeyOfView.NEWEST);
+        call.time("window_end")
+            .map(time -> requireEnd(windows, time))
+            .orElse(Query.KeyOfView.NEWEST);
     int partition = view.partitionOf(key, engine.layout().partitions());
     return engine
         .ask(call, new Query.KeyOfView(partition, view.id(), key, end))
         .thenApply(
             answer -> {
               Answer.ViewResults found = (Answer.ViewResults) answer;
+              ViewResult result = found.results().get(0);
+              // The newest final may be an earlier version's.
+              ViewOutline giver =
+                  result.status() == Status.PROVISIONAL || windows.has(result.endMicros())
+                      ? view
+                      : ViewOutline.find(engine.layout().schema(), view.name(), result.endMicros())
+                          .orElseThrow(() -> noView(view.name()));
               byte[] body =
                   Json.write(
                       256,
                       out -> {
-                        ViewJson.write(
-                            out, view, found.results().get(0), found.completeBeforeMicros());
+                        ViewJson.write(out, giver, result, found.completeBeforeMicros());
                         out.writeRaw('\n');
                       });
               return HttpReply.of(200, HttpReply.JSON, body);
@@ -72,10 +84,10 @@ public final class ViewCalls {
     return withView(call, ViewOutline::newest, view -> AlertEventStream.open(engine, call, view));
   }
 
-  private CompletableFuture<HttpReply> withView(
+  private <T> CompletableFuture<HttpReply> withView(
       HttpCall call,
-      BiFunction<Schema, String, Optional<ViewOutline>> find,
-      Function<ViewOutline, CompletableFuture<HttpReply>> read) {
+      BiFunction<Schema, String, Optional<T>> find,
+      Function<T, CompletableFuture<HttpReply>> read) {
     String name = call.segment("view").orElseThrow();
     return withNewest(
         engine, schema -> read.apply(find.apply(schema, name).orElseThrow(() -> noView(name))));
@@ -152,12 +164,18 @@ public final class ViewCalls {
                     : "at most " + Field.MAX_TEXT_BYTES + " bytes of UTF-8"));
   }
 
-  private static long requireEnd(ViewOutline view, long endMicros) {
-    if (view.endFrom(endMicros) != endMicros) {
+  private static long requireEnd(ViewWindows windows, long endMicros) {
+    ViewOutline view = windows.view();
+    if (windows.has(endMicros)) {
+      return endMicros;
+    } else if (view.endFrom(endMicros) != endMicros) {
       throw Problem.malformed(
           "window_end",
           "No window ends at %d: the view's step is %s. The next window ends at %d."
-              .formatted(endMicros, Micros.format(view.stepMicros()), view.endFrom(endMicros)));
+              .formatted(
+                  endMicros,
+                  Micros.format(view.stepMicros()),
+                  Math.min(view.endFrom(endMicros), windows.lastEndMicros())));
     } else if (endMicros < view.firstEndMicros()) {
       throw Problem.notFound(
           "No version of the view has that window. The present one's first ends at %d."
