@@ -92,7 +92,7 @@ final class Shard {
     this.handle = handle;
     this.incarnation = incarnation;
     this.jobs = new ShardJobs(context, this::jobFailed);
-    this.scratch = new ScratchFile(context.host.disk(), incarnation);
+    this.scratch = new ScratchFile(context.host.disk(), incarnation, context.memory::evenShareOf);
     this.memory = context.memory.open();
   }
 

@@ -27,7 +27,12 @@ public final class ArchiveWriter {
   private static final long NOTE_PERIOD_MICROS = Micros.SECOND;
 
   /** Left for the lanes, which can't wait as an archive can. */
-  private static final long RESERVE_BYTES = 64 << 20;
+  static final long RESERVE_BYTES = 64 << 20;
+
+  /**
+   * What a window may take of that if it has spilled pages, since it then gives their room back.
+   */
+  static final long UNSPILL_BYTES = RESERVE_BYTES / 2;
 
   /** Pages that were spilled are read into memory, a slice at a time. */
   private static final long MAX_SLICE_BYTES = 8 << 20;
@@ -158,7 +163,9 @@ public final class ArchiveWriter {
    */
   private boolean append(Archive archive, WindowFinals finals, List<PageView> pages, int slices)
       throws IOException {
-    requireRoom(disk);
+    boolean freesSpill =
+        pages.stream().anyMatch(view -> view.location() instanceof PageLocation.Spilled);
+    requireRoom(disk, freesSpill ? RESERVE_BYTES - UNSPILL_BYTES : RESERVE_BYTES);
     int first = attached.size() + attachedParts.size();
     int all = pages.size() + finals.parts().size();
     int least = (all + slices - 1) / slices;
@@ -236,10 +243,10 @@ public final class ArchiveWriter {
     hasUnsyncedWindows = false;
   }
 
-  static void requireRoom(Disk disk) throws IOException {
-    if (disk.freeBytes() < RESERVE_BYTES) {
+  static void requireRoom(Disk disk, long bytes) throws IOException {
+    if (disk.freeBytes() < bytes) {
       throw new DiskUnavailableException(
-          new IOException("Less than " + RESERVE_BYTES + " bytes of the disk are free."));
+          new IOException("Less than " + bytes + " bytes of the disk are free."));
     }
   }
 }

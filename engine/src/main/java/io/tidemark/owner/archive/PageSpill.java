@@ -42,6 +42,7 @@ public record PageSpill(Run listing, List<Held> pieces) {
             .write(
                 entry
                     .bool(true)
+                    .varint(place.piece().segment())
                     .varint(place.piece().offset())
                     .varint(place.piece().lengthBytes()));
         listing.add(window.window(), window.window(), entry.array(), 0, entry.size());
@@ -65,7 +66,7 @@ public record PageSpill(Run listing, List<Held> pieces) {
       codec.write(requireNonNull(view.page()), new int[0], bytes);
       ends.add(bytes.size());
       if (bytes.size() >= PIECE_BYTES || places.size() + ends.size() == pages.size()) {
-        ScratchFile.Piece piece = file.write(bytes.array(), bytes.size(), false);
+        ScratchFile.Piece piece = file.append(bytes.array(), bytes.size());
         pieces.add(new Held(view.window(), piece));
         for (int i = 0, start = 0; i < ends.size(); start = ends.getInt(i++)) {
           int length = ends.getInt(i) - start;
@@ -95,8 +96,8 @@ public record PageSpill(Run listing, List<Held> pieces) {
   static void read(Run.Cursor listing, List<PageView> pages, LongArrayList drops) {
     WireReader in = listing.value();
     if (in.bool()) {
-      ScratchFile.Piece any = listing.piece();
-      var piece = new ScratchFile.Piece(any.file(), any.path(), in.varint(), in.natural());
+      var piece =
+          new ScratchFile.Piece(listing.piece().scratch(), in.varint(), in.varint(), in.natural());
       pages.add(
           PageView.read(listing.key(), in, checksum -> new PageLocation.Spilled(piece, checksum)));
     } else {
@@ -113,7 +114,7 @@ public record PageSpill(Run listing, List<Held> pieces) {
       if (bytes == null) {
         parts.add(part);
       } else {
-        ScratchFile.Piece piece = file.write(bytes, bytes.length, false);
+        ScratchFile.Piece piece = file.append(bytes, bytes.length);
         pieces.add(new Held(finals.window(), piece));
         parts.add(part.at(new PageLocation.Spilled(piece, Checksums.of(bytes, 0, bytes.length))));
       }

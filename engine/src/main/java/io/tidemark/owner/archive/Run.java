@@ -195,7 +195,7 @@ public final class Run {
       int checksum = Checksums.of(index.array(), 0, index.size());
       run.parts.add(
           new Part(
-              pieceKey, file.write(piece.array(), piece.size(), true), blockStart, checksum, null));
+              pieceKey, file.writeOfRun(piece.array(), piece.size()), blockStart, checksum, null));
       piece.clear();
       index.clear();
       blockStart = 0;
