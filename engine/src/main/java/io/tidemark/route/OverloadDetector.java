@@ -13,8 +13,12 @@ import java.util.function.LongSupplier;
  * Measures how long work waits for an owner, from when it has arrived until it is done. A frontier
  * that stands still is no wait, since nothing was fed.
  *
- * <p>New events come before a backlog. So a catch-up that gains on the clock reports no wait, and
- * after a stall an owner has as long again to work off what the stall has left.
+ * <p>New events come before a backlog, for as long as that shrinks. So a catch-up that gains on the
+ * clock reports no wait. One that ceases to gain reports only the ground that it has lost, and not
+ * its backlog's age, so producers are slowed just until it gains again.
+ *
+ * <p>For as long again as a stall lasted, all that an owner has gained since its end counts, since
+ * the nodes that return take much of the others' time.
  */
 final class OverloadDetector {
 
@@ -27,6 +31,7 @@ final class OverloadDetector {
   /** A catch-up goes in fits and starts, so ground that was gained excuses a pause this long. */
   private static final long MAX_PAUSE_MICROS = 2 * Timing.SILENCE_MICROS;
 
+  private static final long MAX_GAIN_MICROS = CATCH_UP_GAIN_MICROS + MAX_PAUSE_MICROS;
   private static final long MAX_SLACK_MICROS = Timing.FAILOVER_MICROS;
 
   private static final long MAX_EXCUSE_MICROS = 120 * Micros.SECOND;
@@ -59,7 +64,10 @@ final class OverloadDetector {
   private long offsetBeforeStallMicros;
 
   private boolean hasCaughtUp;
-  private boolean excused;
+
+  /** From when it has gained much, until it has had no queue for a moment. */
+  private boolean hasBacklog;
+
   private long waitMicros;
 
   OverloadDetector(Host host, LongSupplier workedBefore, LongSupplier backlogBytes) {
@@ -94,23 +102,31 @@ final class OverloadDetector {
       boolean queued = measured > Timing.QUEUE_MICROS;
       followStall(queued, now, elapsed);
       hasCaughtUp |= !queued && hasMadeUpForStall(newDone, now);
-      long kept = queued ? gainMicros : Math.max(0, gainMicros - 4 * elapsed);
-      long gained = newDone - doneMicros - (long) (GAINING * elapsed);
-      gainMicros = Math.max(0, Math.min(CATCH_UP_GAIN_MICROS + MAX_PAUSE_MICROS, kept + gained));
-      excused = gainMicros > CATCH_UP_GAIN_MICROS || (isAfterStall() && !hasCaughtUp);
-      if (queued && !excused && waitMicros <= Timing.QUEUE_MICROS) {
+      followGain(newDone - doneMicros, queued, elapsed);
+      long lostMicros = Math.max(0, CATCH_UP_GAIN_MICROS - gainMicros);
+      long reported = hasBacklog ? Math.min(measured, lostMicros) : measured;
+      if (reported > Timing.QUEUE_MICROS && waitMicros <= Timing.QUEUE_MICROS) {
         host.counters().add(Counter.OWNER_OVERLOADS, 1);
       }
-      waitMicros = excused ? 0 : measured;
+      waitMicros = reported;
       checkedAtMicros = now;
       doneMicros = newDone;
     }
     return waitMicros;
   }
 
+  private void followGain(long workedMicros, boolean queued, long elapsedMicros) {
+    boolean keepsAll = isAfterStall() && !hasCaughtUp;
+    long kept = queued || keepsAll ? gainMicros : Math.max(0, gainMicros - 4 * elapsedMicros);
+    long gained = workedMicros - (long) (GAINING * elapsedMicros);
+    gainMicros =
+        Math.max(0, Math.min(keepsAll ? MAX_EXCUSE_MICROS : MAX_GAIN_MICROS, kept + gained));
+    hasBacklog = isCatchingUp() || (hasBacklog && (queued || gainMicros > 0));
+  }
+
   /** Whether it works off a backlog that is no reason to slow producers. */
   boolean isCatchingUp() {
-    return excused;
+    return gainMicros > CATCH_UP_GAIN_MICROS;
   }
 
   /**
@@ -166,6 +182,7 @@ final class OverloadDetector {
         offsetBeforeStallMicros = nowMicros - stalledMicros - lastFedMicros;
       }
       hasCaughtUp = false;
+      gainMicros = Math.max(gainMicros, MAX_GAIN_MICROS);
       // A short stall does not end what a long one has earned.
       excusedUntilMicros =
           Math.max(excusedUntilMicros, nowMicros + Math.min(stalledMicros, MAX_EXCUSE_MICROS));

@@ -8,6 +8,7 @@ import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.Timing;
 import io.tidemark.testkit.world.World;
+import io.tidemark.time.Micros;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,11 +45,31 @@ class OverloadDetectorTest {
   }
 
   @Test
-  void theBacklogOfAStallSlowsNoProducerForAsLongAsTheStallLasted() {
+  void theBacklogOfAStallSlowsNoProducerForAsLongAsItShrinks() {
     assertThat(isEverOverloaded(0, 1, 60 * SECOND)).isFalse();
     fed += 60 * SECOND;
-    assertThat(isEverOverloaded(1, 0.9, 55 * SECOND)).isFalse();
-    assertThat(isEverOverloaded(1, 0.9, 10 * SECOND)).isTrue();
+    assertThat(isEverOverloaded(1, 0, SECOND)).isFalse();
+    assertThat(isEverOverloaded(1, 1.2, 400 * SECOND)).isFalse();
+  }
+
+  @Test
+  void aBacklogThatGrowsSlowsProducersGentlyAndOnlyUntilItShrinks() {
+    assertThat(isEverOverloaded(0, 1, 60 * SECOND)).isFalse();
+    fed += 60 * SECOND;
+    assertThat(isEverOverloaded(1, 0.5, 8 * SECOND)).isTrue();
+    isEverOverloaded(1, 0.5, 120 * SECOND);
+    assertThat(overloadDetector.waitMicros()).isBetween(Timing.QUEUE_MICROS, SECOND);
+    isEverOverloaded(1, 2, SECOND);
+    assertThat(isEverOverloaded(1, 2, 30 * SECOND)).isFalse();
+  }
+
+  @Test
+  void whatWasGainedExcusesASetbackForAsLongAsTheStallLasted() {
+    assertThat(isEverOverloaded(0, 1, 60 * SECOND)).isFalse();
+    fed += 60 * SECOND;
+    assertThat(isEverOverloaded(1, 12, 5 * SECOND)).isFalse();
+    assertThat(isEverOverloaded(1, 0.9, 50 * SECOND)).isFalse();
+    assertThat(isEverOverloaded(1, 0.9, 25 * SECOND)).isTrue();
   }
 
   @Test
@@ -57,7 +78,8 @@ class OverloadDetectorTest {
     assertThat(isEverOverloaded(1, 1, SECOND)).isFalse();
     assertThat(isEverOverloaded(0, 1, 7 * SECOND)).isFalse();
     fed += 67 * SECOND;
-    assertThat(isEverOverloaded(1, 0.9, 45 * SECOND)).isFalse();
+    assertThat(isEverOverloaded(1, 1.2, 45 * SECOND)).isFalse();
+    assertThat(overloadDetector.slackMicros()).isEqualTo(Micros.NEVER);
   }
 
   @Test
