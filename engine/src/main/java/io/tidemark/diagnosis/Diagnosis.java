@@ -72,6 +72,9 @@ public record Diagnosis(String summary, boolean stalled, List<Incident> incident
           .or(() -> stalled ? Optional.of(unexplainedStall(evidence)) : Optional.empty())
           .ifPresent(incidents::add);
     }
+    if (!stalled) {
+      ownersBehind(evidence, incidents, commands).ifPresent(incidents::add);
+    }
     return new Diagnosis(summary(evidence, stalled, incidents), stalled, List.copyOf(incidents));
   }
 
@@ -97,6 +100,33 @@ public record Diagnosis(String summary, boolean stalled, List<Incident> incident
                             commands.tidemark("status")),
                         new Step(
                             "If it lasts, look for broken links: the nodes' logs say who 'does not answer'."))));
+  }
+
+  /** Other owners hide such a node from readers, and it stays ready, since it saves events. */
+  private static Optional<Incident> ownersBehind(
+      Evidence evidence, List<Incident> others, Commands commands) {
+    List<Integer> nodes =
+        evidence.with(Kind.FINALS_LATE).stream()
+            .filter(node -> !evidence.symptom(node, Kind.FINALS_LATE).text().isEmpty())
+            .filter(node -> others.stream().noneMatch(other -> other.nodes().contains(node)))
+            .toList();
+    return nodes.stream()
+        .findFirst()
+        .map(
+            first ->
+                new Incident(
+                    "owner-behind",
+                    nodes,
+                    "far behind the other owners of their keys: " + evidence.some(nodes),
+                    evidence.quote(first, Kind.FINALS_LATE)
+                        + " Until it has caught up, it can't take the place of an owner that fails.",
+                    Risk.NONE,
+                    List.of(
+                        new Step(
+                            "Restart no node meanwhile. See whether the lag shrinks:",
+                            commands.tidemark("status")),
+                        new Step(
+                            "If it grows, give that node more cores or memory, or send less."))));
   }
 
   private static Incident unexplainedStall(Evidence evidence) {

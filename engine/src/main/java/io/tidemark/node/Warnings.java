@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -48,13 +49,7 @@ record Warnings(
           Kind.FINALS_WAIT.of("", IntStream.of(lanes).limit(MAX_LANES_NAMED).boxed().toList()));
       oldestHold().ifPresent(found::add);
     }
-    List<Integer> late =
-        owner.caughtUpPartitions().stream()
-            .filter(partition -> isOverdue(owner.workedBeforeMicros(partition)))
-            .toList();
-    if (!late.isEmpty()) {
-      found.add(Kind.FINALS_LATE.of("", late));
-    }
+    lateFinals().ifPresent(found::add);
     ingest.overload().ifPresent(cause -> found.add(Kind.OVERLOADED.of(cause + ".")));
     cold.get().flatMap(Warnings::describe).map(Kind.COLD_STORE::of).ifPresent(found::add);
     views.load().failures().stream().limit(1).map(Kind.VIEW_FAILED::of).forEach(found::add);
@@ -72,6 +67,37 @@ record Warnings(
     Settings settings = host.layout().settings();
     long lagMicros = nowMicros - settings.graceMicros() - frontierMicros;
     return Math.abs(lagMicros) > settings.paced(Timing.FAILOVER_MICROS);
+  }
+
+  private Optional<Symptom> lateFinals() {
+    Set<Integer> caughtUp = Set.copyOf(owner.caughtUpPartitions());
+    List<Integer> late =
+        owner.partitions().stream()
+            .filter(
+                partition ->
+                    isAnswerableFor(partition, caughtUp)
+                        && isOverdue(owner.workedBeforeMicros(partition)))
+            .boxed()
+            .toList();
+    long lagMicros =
+        late.stream()
+            .mapToLong(owner::workedBeforeMicros)
+            .filter(worked -> worked > Micros.BEGINNING)
+            .map(worked -> clock.estimateMicros() - worked)
+            .max()
+            .orElse(0);
+    Settings settings = host.layout().settings();
+    String text =
+        lagMicros - settings.graceMicros() > settings.paced(Timing.GIVE_UP_MICROS)
+            ? "Its own finals are up to %d s old.".formatted(lagMicros / Micros.SECOND)
+            : "";
+    return late.isEmpty() ? Optional.empty() : Optional.of(Kind.FINALS_LATE.of(text, late));
+  }
+
+  /** A stand-in that is still catching up has promised nothing yet. */
+  private boolean isAnswerableFor(int partition, Set<Integer> caughtUp) {
+    return caughtUp.contains(partition)
+        || IntStream.of(host.layout().owners(partition)).anyMatch(node -> node == host.self());
   }
 
   private Optional<Symptom> oldestHold() {

@@ -41,7 +41,10 @@ public record Symptom(Kind kind, String text, String subject, List<Integer> node
     CATCHING_UP(true),
     /** The nodes are the homes of some lanes that its frontier waits for. */
     FINALS_WAIT(false),
-    /** In place of nodes it has the partitions whose finals it gives late. */
+    /**
+     * In place of nodes it has the partitions whose finals it gives late. It has a text only if
+     * they are far behind.
+     */
     FINALS_LATE(false),
     /** The subject is the hold's name. */
     HOLD(false),

@@ -70,6 +70,21 @@ class DiagnosisTest {
   }
 
   @Test
+  void oneOwnerIsFarBehindTheOthersAndStaysReady() {
+    boot(6);
+    int owner = world.layout().owners(0)[2];
+    Cancellable loss =
+        world
+            .network()
+            .drop((from, to, message) -> message[0] == MessageTopic.ROUTE.code() && to == owner);
+
+    expect("owner-behind", false, Risk.NONE, owner);
+    assertThat(cluster.node(owner).status().ready()).isTrue();
+    loss.cancel();
+    awaitHealth();
+  }
+
+  @Test
   void nodesThatDieDuringFoundingAreTheOnlyOnesNamed() {
     bootEmpty(60);
     expect("unfounded", true, Risk.UNKNOWN);
