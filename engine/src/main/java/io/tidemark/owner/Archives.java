@@ -49,7 +49,7 @@ final class Archives implements SeriesRules {
   private final IntFunction<List<Integer>> computingNodes;
   private final GapFiller gapFiller;
   private final Map<Integer, ShardContext> contexts = new HashMap<>();
-  private final OwnerMemory memory;
+  final OwnerMemory memory;
 
   private Set<Integer> computed = Set.of();
   private int loopsTaken;

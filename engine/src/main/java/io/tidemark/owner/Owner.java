@@ -410,7 +410,7 @@ public final class Owner {
     layoutVersion = layout.version();
     detectorVersion = failureDetector.version();
     waitsForRoom = false;
-    var room = new StandInRoom(host, failureDetector, shards().size());
+    var room = new StandInRoom(host, failureDetector, archives.memory, shards().size());
     Map<Integer, List<ShardContext>> byColumn = new TreeMap<>();
     for (int partition = 0; partition < ownerships.size(); partition++) {
       boolean hasRoom = room.isFor(partition);

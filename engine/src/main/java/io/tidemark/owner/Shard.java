@@ -154,7 +154,7 @@ final class Shard {
             new PendingQueries(context, state, jobs, incarnation, this::damaged),
             new FinalEvents(context, state, jobs, this::damaged),
             new OpenEvents(context, state, jobs, incarnation),
-            new MemoryEvictor(state, jobs, context.loop, scratch, memory, this::goOn));
+            new MemoryEvictor(state, jobs, context, scratch, memory, this::goOn));
     report();
     handle.opened(fedBeforeMicros);
   }
@@ -264,7 +264,7 @@ final class Shard {
       return;
     }
     PartitionState state = open.state();
-    open.evictor().tidy();
+    open.evictor().tidy(open.finalizer().isDiskFull());
     tellWhatIsOwed(open);
     handle.resume();
     handle.reported(
@@ -276,12 +276,16 @@ final class Shard {
   }
 
   /**
-   * Whether a query may overtake the events that wait for a spill. That takes as long as the disk
-   * is full. A look-up may not, if it could be about one of those events.
+   * Whether a query may overtake the events that wait. One for finals that exist always may. So may
+   * others while the events wait for a spill, since that takes as long as the disk is full. But a
+   * look-up may not, if it could be about one of those events.
    */
   boolean answersAheadOfEvents(Query query) {
-    if (!(stage instanceof Open open) || !open.evictor().waitsForDisk()) {
+    if (!(stage instanceof Open open)) {
       return false;
+    } else if (!open.evictor().waitsForDisk()) {
+      return query instanceof Query.Finals finals
+          && finals.fromMicros() < open.state().finalBeforeMicros();
     }
     return !(query instanceof Query.FindEvent find)
         || (find.sent() != null

@@ -143,7 +143,10 @@ final class ShardHandle {
     return !gathered.isEmpty();
   }
 
-  /** A catch-up is passed on in slices, so that it does not hold up other shards on its thread. */
+  /**
+   * A backlog is passed on in slices, so that it holds up neither other shards on its thread nor
+   * what its own jobs report.
+   */
   void deliver(long frontier, boolean current) {
     List<SavedBatch> runs = gathered;
     Progress progress = new Progress(Math.min(frontier, heldAtMicros), current);
@@ -151,20 +154,25 @@ final class ShardHandle {
       return;
     }
     gathered = new ArrayList<>();
+    int sliceBytes = host.tuning().get(SizeLimit.CATCH_UP_SLICE_BYTES);
+    boolean yields =
+        !current
+            || untakenBytes.get() - runs.stream().mapToLong(SavedBatch::sizeBytes).sum()
+                >= sliceBytes;
     int first = 0;
     long bytes = 0;
-    for (int i = 0; !current && i < runs.size() - 1; i++) {
+    for (int i = 0; yields && i < runs.size() - 1; i++) {
       bytes += runs.get(i).sizeBytes();
-      if (bytes >= host.tuning().get(SizeLimit.CATCH_UP_SLICE_BYTES)) {
+      if (bytes >= sliceBytes) {
         List<SavedBatch> slice = runs.subList(first, i + 1);
-        post(() -> hand(slice, new Progress(Micros.BEGINNING, false)), true);
+        post(() -> hand(slice, new Progress(Micros.BEGINNING, current)), true);
         first = i + 1;
         bytes = 0;
       }
     }
     List<SavedBatch> rest = runs.subList(first, runs.size());
     AtomicReference<@Nullable Progress> untaken = new AtomicReference<>(progress);
-    post(() -> hand(rest, requireNonNull(untaken.getAndSet(null))), !current);
+    post(() -> hand(rest, requireNonNull(untaken.getAndSet(null))), yields);
     lastDelivery = untaken;
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.owner;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.MemoryBudget.Use;
+import io.tidemark.owner.state.OwnerMemory;
 import java.util.stream.IntStream;
 
 /**
@@ -16,11 +17,11 @@ final class StandInRoom {
   private final long bytesPerShard;
   private long freeBytes;
 
-  StandInRoom(Host host, FailureDetector failureDetector, int shards) {
+  StandInRoom(Host host, FailureDetector failureDetector, OwnerMemory memory, int shards) {
     this.host = host;
     this.failureDetector = failureDetector;
     bytesPerShard = host.memory().heldBytes(Use.STATE) / Math.max(1, shards);
-    freeBytes = -host.memory().excessBytes(Use.STATE);
+    freeBytes = memory.freeBytes();
   }
 
   /** True as well if none of its owners is away. */

@@ -9,6 +9,7 @@ import io.tidemark.result.ResultWriter;
 import io.tidemark.result.Totals;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import io.tidemark.wire.LittleEndian;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -258,7 +259,7 @@ public final class WindowTotals {
    */
   public List<byte[]> encodeInParts(PairWriter pairs, int partBytes) {
     int[] rows = IntStream.range(0, keys.size()).filter(this::isTouched).toArray();
-    IntArrays.mergeSort(rows, this::compareKeys);
+    sortByKey(rows);
     List<byte[]> parts = new ArrayList<>();
     for (int next = 0; next < rows.length; ) {
       ResultWriter out = new ResultWriter(256);
@@ -268,6 +269,53 @@ public final class WindowTotals {
       parts.add(out.toBytes());
     }
     return parts;
+  }
+
+  /**
+   * Each comparison of two keys waits for memory. So rows are first sorted as numbers, which begin
+   * with the first bytes in which keys differ, and only those that are alike in these are compared.
+   */
+  private void sortByKey(int[] rows) {
+    int rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(keys.size());
+    int shared = sharedPrefixBytes(rows);
+    long[] heads = new long[rows.length];
+    for (int n = 0; n < rows.length; n++) {
+      long head =
+          Long.reverseBytes(
+              LittleEndian.getFirst(
+                  keys.array(),
+                  keys.offset(rows[n]) + shared,
+                  Math.min(Long.BYTES - 1, keys.length(rows[n]) - shared)));
+      heads[n] = head >>> 1 >>> rowBits << rowBits | rows[n];
+    }
+    Arrays.sort(heads);
+    Arrays.setAll(rows, n -> (int) (heads[n] & (1L << rowBits) - 1));
+    for (int from = 0, until = 1; from < rows.length; from = until++) {
+      while (until < rows.length && heads[until] >>> rowBits == heads[from] >>> rowBits) {
+        until++;
+      }
+      if (until - from > 1) {
+        IntArrays.mergeSort(rows, from, until, this::compareKeys);
+      }
+    }
+  }
+
+  private int sharedPrefixBytes(int[] rows) {
+    int shared = rows.length == 0 ? 0 : keys.length(rows[0]);
+    for (int row : rows) {
+      int first = keys.offset(rows[0]);
+      int from = keys.offset(row);
+      int differs =
+          Arrays.mismatch(
+              keys.array(),
+              first,
+              first + shared,
+              keys.array(),
+              from,
+              from + Math.min(shared, keys.length(row)));
+      shared = differs < 0 ? shared : differs;
+    }
+    return shared;
   }
 
   private int compareKeys(int row, int other) {

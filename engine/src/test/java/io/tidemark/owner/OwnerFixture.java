@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -307,6 +308,20 @@ final class OwnerFixture implements Clock {
       }
       Collections.shuffle(batch, new Random(random.nextLong()));
       batch.forEach(this::send);
+      frontier = Math.max(frontier, promised);
+      sink.frontier(frontier());
+    }
+
+    /**
+     * Delivers the chosen events that have not come yet. They must include all before the frontier.
+     */
+    void deliverOnly(long promised, Predicate<Event> comes) {
+      for (int i = delivered.nextClearBit(0); i < saved.size(); i = delivered.nextClearBit(i + 1)) {
+        if (comes.test(saved.get(i))) {
+          delivered.set(i);
+          send(saved.get(i));
+        }
+      }
       frontier = Math.max(frontier, promised);
       sink.frontier(frontier());
     }

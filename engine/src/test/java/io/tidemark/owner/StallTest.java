@@ -115,6 +115,60 @@ class StallTest {
   }
 
   @Test
+  void aNodeThatHasSpilledHasNoRoomToStandInHoweverMuchThatFreed() {
+    load(5, 6);
+    assertThat(freeBytes()).isPositive();
+    load(6, 40);
+    fixture.machine.setMemoryBudget(64 * BUDGET);
+    assertThat(freeBytes()).isZero();
+
+    fixture.settle(ms(120_000));
+
+    assertThat(freeBytes()).isPositive();
+  }
+
+  private long freeBytes() {
+    return ((ShardGroup) fixture.feed().sink).shard(0).context.memory.freeBytes();
+  }
+
+  @Test
+  void theEndOfTheStallLeavesNothingToCount() {
+    load(6, 60);
+    fixture.machine.disk().stall("owner-count-0");
+
+    fixture.settle(ms(60_000));
+
+    assertThat(fixture.finals(ms(45_000)))
+        .hasSizeGreaterThanOrEqualTo(39)
+        .allMatch(result -> result.totals().count() == PER_SECOND);
+  }
+
+  @Test
+  void aLateSignalPairsInTheWindowBeforeItsOwnThoughThatWasCounted() {
+    feed(List.of(authorization("edge", 1, 9_999, 9_999)));
+    load(10, 40);
+    feed(List.of(EventFixtures.signal("late", 10_005, 10_005)));
+
+    fixture.settle(ms(41_000));
+
+    assertThat(fixture.result(KEY, ms(9_000)).pairs().certain()).isOne();
+  }
+
+  @Test
+  void theBacklogIsStoredThoughItHasLeftTheDiskOnlyItsReserve() {
+    load(5, 30);
+    fixture.machine.disk().fill(63 << 20);
+
+    fixture.settle(ms(31_000));
+    fixture.settle(ms(31_000));
+
+    assertThat(fixture.machine.disk().paths())
+        .anyMatch(
+            path ->
+                path.startsWith("history/") && fixture.machine.disk().size(path) > 10 * PER_SECOND);
+  }
+
+  @Test
   void theDiskGetsItsRoomBackAfterwards() {
     load(5, 30);
     fixture.settle(ms(31_000));

@@ -17,7 +17,10 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class WindowTotalsTest {
@@ -25,6 +28,34 @@ class WindowTotalsTest {
 
   private final TableHash hash = new TableHash(1);
   private final WindowTotals totals = new WindowTotals(0, END, hash);
+
+  @Test
+  void partsAreInTheOrderOfTheKeysBytesWhateverThoseShare() {
+    SplittableRandom random = new SplittableRandom(1);
+    String[] pieces = {"a", "b", "é", "\u0001", "merchant-", "0000000"};
+    for (String shared : List.of("", "m", "a-long-prefix-of-all-")) {
+      totals.reuseFor(0, END);
+      TreeSet<String> keys = new TreeSet<>();
+      for (int i = 0; i < 2_000; i++) {
+        String key =
+            shared
+                + random
+                    .ints(1 + random.nextInt(6), 0, pieces.length)
+                    .mapToObj(n -> pieces[n])
+                    .collect(Collectors.joining());
+        keys.add(key);
+        totals.add(row(totals, key), 1, 1, 0, 5, 1, 1);
+      }
+
+      assertThat(
+              totals.encodeInParts(WindowTotals.PairWriter.NONE, 1_000).stream()
+                  .flatMap(
+                      part -> new ResultBlock(0, 0, Stage.FINAL, false, part).toList().stream())
+                  .map(Result::key)
+                  .toList())
+          .isEqualTo(List.copyOf(keys));
+    }
+  }
 
   @Test
   void aSumBeyond64BitsIsExactAndIsNeverGivenAsALong() {

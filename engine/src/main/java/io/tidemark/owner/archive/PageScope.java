@@ -17,6 +17,11 @@ public record PageScope(long fromMicros, long keptFromMicros, long untilMicros, 
         firstMicros, Math.max(firstMicros, Math.min(keptFromMicros, endMicros)), endMicros, kept);
   }
 
+  /** As {@link KeptPages#withOwnMarks}. */
+  public PageScope withOwnMarks() {
+    return new PageScope(fromMicros, keptFromMicros, untilMicros, kept.withOwnMarks());
+  }
+
   public List<PageView> pages(Archive archive) throws DamagedException {
     List<PageView> pages = archive.pages(fromMicros, keptFromMicros);
     pages.addAll(kept.between(archive, keptFromMicros, untilMicros));

@@ -134,7 +134,7 @@ public final class ScratchFile {
     }
 
     /** For what only saves time. It is refused unless more is free than has been spilled. */
-    void requireSpareRoom() throws IOException {
+    public void requireSpareRoom() throws IOException {
       ArchiveWriter.requireRoom(disk, ArchiveWriter.RESERVE_BYTES + segments.heldBytes());
     }
 

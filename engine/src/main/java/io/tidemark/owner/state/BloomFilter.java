@@ -19,10 +19,19 @@ final class BloomFilter {
 
   /** It takes at most about {@code mostBytes}, and errs more often if that is little. */
   BloomFilter(long keys, long mostBytes, int slices) {
-    long bytes = Math.min(mostBytes, keys * BITS_PER_KEY / Byte.SIZE);
+    long bytes = Math.min(mostBytes, fullBytes(keys));
     firstLength = (int) Math.min(1 << 30, 1 + bytes / slices / Long.BYTES);
     parts = new long[slices][];
     Arrays.fill(parts, NO_WORDS);
+  }
+
+  static long fullBytes(long keys) {
+    return keys * BITS_PER_KEY / Byte.SIZE;
+  }
+
+  /** Whether it has clearly less than so many keys need. */
+  boolean isUndersized(long keys) {
+    return heapBytes() + (long) Long.BYTES * parts.length < fullBytes(keys) * 3 / 4;
   }
 
   int slices() {

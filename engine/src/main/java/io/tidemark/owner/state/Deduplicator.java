@@ -202,6 +202,7 @@ public final class Deduplicator {
     keyHashes = keyHashes.length > copy.row() ? keyHashes : new int[2 * copy.row() + 1];
     keyHashes[copy.row()] = keyHash;
     oneRow[0] = copy.row();
+    state.drafts.spoil(copy.earliest(), copy.events().latest()[copy.row()]);
     state.windows.tally(copy.place().window(), copy.events(), keyHashes, oneRow, 1, weight);
   }
 

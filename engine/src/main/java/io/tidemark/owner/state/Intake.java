@@ -139,8 +139,9 @@ public final class Intake {
 
   private void place(Arrivals arrivals) {
     reachMicros = Math.max(reachMicros, arrivals.lastEarliest);
-    state.ids.noteProbed(arrivals.lastEarliest);
+    state.ids.noteProbed(arrivals.firstEarliest, arrivals.lastEarliest, arrivals.events.count());
     for (Arrivals.Span span : arrivals.spans) {
+      spoilDrafts(arrivals, span);
       WindowState window = state.windows.open(span.window());
       for (int from = span.from(), to; from < span.to(); from = to) {
         PageSlot slot = state.windows.filling(window);
@@ -149,6 +150,25 @@ public final class Intake {
         int firstLocator = state.ids.table().expect(slot, to - from) + firstIndex;
         pieces.add(new Piece(arrivals, from, to, window, slot, firstIndex, firstLocator));
       }
+    }
+  }
+
+  /** A suspect spoils them only once the deduplicator lets it count. */
+  private void spoilDrafts(Arrivals arrivals, Arrivals.Span span) {
+    if (!state.drafts.reachTo(Math.max(span.window(), arrivals.firstEarliest))) {
+      return;
+    }
+    long earliest = Micros.NEVER;
+    long latest = Micros.BEGINNING;
+    for (int place = span.from(); place < span.to(); place++) {
+      int row = arrivals.order[place];
+      if (arrivals.verdicts[row] == COUNTS) {
+        earliest = Math.min(earliest, arrivals.events.earliest()[row]);
+        latest = Math.max(latest, arrivals.events.latest()[row]);
+      }
+    }
+    if (earliest <= latest) {
+      state.drafts.spoil(earliest, latest);
     }
   }
 

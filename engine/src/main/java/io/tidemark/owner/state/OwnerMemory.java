@@ -30,6 +30,7 @@ public final class OwnerMemory {
   private final ReadMemory storedFinals;
   private final ReadMemory coldFinals;
   private final AtomicInteger shards = new AtomicInteger();
+  private final AtomicInteger spillingShards = new AtomicInteger();
 
   /** What the spills that are under way will free. */
   private final AtomicLong leavingBytes = new AtomicLong();
@@ -139,6 +140,18 @@ public final class OwnerMemory {
     return evenShareOf(Math.max(MIN_UNHINDERED_BYTES, budget.reserveBytes(Use.STATE)));
   }
 
+  /**
+   * What further shards could take without making any spill. Nothing while one has spilled, since
+   * what the budget then shows as free is only what the disk holds instead.
+   */
+  public long freeBytes() {
+    return spillingShards.get() > 0 ? 0 : plentyBytes();
+  }
+
+  private long plentyBytes() {
+    return -budget.excessBytes(Use.STATE) - budget.ceilingBytes(Use.STATE) / 8;
+  }
+
   public Share open() {
     shards.incrementAndGet();
     return new Share();
@@ -148,6 +161,7 @@ public final class OwnerMemory {
   public final class Share {
     private final MemoryBudget.Account account = budget.open(Use.STATE);
     private long ownLeavingBytes;
+    private boolean hasSpilled;
     private boolean closed;
 
     void set(long bytes) {
@@ -162,6 +176,14 @@ public final class OwnerMemory {
       }
     }
 
+    /** Whether the disk has some of what this shard would rather have in memory. */
+    synchronized void setSpilled(boolean spilled) {
+      if (!closed && spilled != hasSpilled) {
+        hasSpilled = spilled;
+        spillingShards.addAndGet(spilled ? 1 : -1);
+      }
+    }
+
     /** Whether all shards should give up what costs them nothing. */
     boolean isShort() {
       return budget.excessBytes(Use.STATE) > 0;
@@ -169,7 +191,12 @@ public final class OwnerMemory {
 
     /** Whether shards may keep what only spares them reads. An eighth of the room stays free. */
     boolean hasPlenty() {
-      return -budget.excessBytes(Use.STATE) > budget.ceilingBytes(Use.STATE) / 8;
+      return plentyBytes() > 0;
+    }
+
+    /** How much more the shards may hold before they are short. */
+    long spareBytes() {
+      return -budget.excessBytes(Use.STATE);
     }
 
     /** That of the whole node. */
@@ -211,6 +238,7 @@ public final class OwnerMemory {
     public synchronized void close() {
       if (!closed) {
         addLeaving(-ownLeavingBytes);
+        setSpilled(false);
         closed = true;
         account.close();
         if (shards.decrementAndGet() == 0) {

@@ -46,6 +46,7 @@ public final class PartitionState implements PartitionView {
   final Linger linger = new Linger();
   final OpenWindows windows;
   final RecentIds ids;
+  final Drafts drafts;
 
   /** The listings of the spilled pages. */
   final RunSet listings;
@@ -71,6 +72,9 @@ public final class PartitionState implements PartitionView {
   /** What the finals of the windows in memory take. */
   long finalsBytes;
 
+  /** What the totals take that a job is turning into drafts. */
+  long draftingBytes;
+
   private final NavigableMap<Long, WindowView> readOnlyWindows;
 
   private Consumer<DamagedException> onDamage =
@@ -86,6 +90,7 @@ public final class PartitionState implements PartitionView {
     this.windows = new OpenWindows(settings, hash, marks);
     this.readOnlyWindows = Collections.unmodifiableNavigableMap(windows.all);
     this.ids = new RecentIds(influence, unused::addAll, damage -> onDamage.accept(damage));
+    this.drafts = new Drafts(settings, pieces -> pieces.forEach(held -> unused.add(held.piece())));
     this.listings = new RunSet(Micros.NEVER, unused::addAll);
   }
 
@@ -151,6 +156,8 @@ public final class PartitionState implements PartitionView {
   long heapBytes() {
     return windows.heapBytes()
         + finalsBytes
+        + draftingBytes
+        + drafts.heapBytes()
         + ids.heapBytes()
         + listings.heapBytes()
         + (long) SPILLED_PIECE_BYTES * spilled.size();
@@ -260,6 +267,12 @@ public final class PartitionState implements PartitionView {
         kept(
             windows.all.subMap(keptFrom, until).values(),
             slot -> slot.overlaps(fromMicros, toMicros)));
+  }
+
+  /** No authorization of a window starts more than half of the widest stamp before it. */
+  PageScope scopeToCount(long window, long toMicros) {
+    return scope(
+        window - (settings.maxUncertaintyMicros() + 1) / 2 - settings.withinMicros(), toMicros);
   }
 
   /** Of those windows, with only the wanted ones of their pages in memory. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.batch.EventColumns;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.host.TableHash;
+import io.tidemark.host.Timing;
 import io.tidemark.owner.archive.DamagedException;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.InfluenceBounds;
@@ -19,11 +20,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +36,12 @@ import org.jspecify.annotations.Nullable;
  * one out as a {@link Run}. A large one goes a slice at a time, as room is needed: the shard would
  * stand still for many seconds if none were freed until the end.
  *
- * <p>A new copy is looked for only in the runs that are near it in time, so a long stall does not
- * slow it down. One that gets past a run's filter is read there on the caller's thread.
+ * <p>A new copy is looked for only in the runs that are near it in time. In a stall only the
+ * {@linkplain #old old} ids leave the table, so new copies are near no run, and cost what they cost
+ * in calm. One that gets past a run's filter is read there on the caller's thread.
+ *
+ * <p>Runs are merged, and halved filters made again, only once enough copies have been looked for
+ * there to pay for it.
  */
 final class RecentIds {
   private static final int READ_TRIES = 3;
@@ -45,6 +53,17 @@ final class RecentIds {
   private static final int COMMON_REPEATS_ONE_IN = 64;
 
   private static final int WARY_ROUNDS = 16;
+
+  /**
+   * Old ids leave when they are one in so many of the table's, since each time all of it is read.
+   */
+  private static final int OLD_ONE_IN = 8;
+
+  /** How far behind the last copies those of other lanes may be in calm. */
+  private static final long SKEW_MICROS = Timing.FAILOVER_MICROS;
+
+  /** A run is worth work once a copy has been looked for there for so many of its ids. */
+  private static final int IDS_PER_PROBE = 8;
 
   /** A run, and what spares most new ids the read. */
   record Filtered(Run run, BloomFilter filter) {}
@@ -61,6 +80,10 @@ final class RecentIds {
   private final InfluenceBounds influence;
   private final Consumer<DamagedException> onDamage;
   private final Map<Run, BloomFilter> filters = new LinkedHashMap<>();
+
+  /** By run, how many copies have been near it since its filter was made or halved. */
+  private final Map<Run, Long> probes = new HashMap<>();
+
   private final IntArrayList locators = new IntArrayList();
   private IdTable table;
 
@@ -132,9 +155,27 @@ final class RecentIds {
     waryRounds = known > copies / COMMON_REPEATS_ONE_IN ? WARY_ROUNDS : Math.max(0, waryRounds - 1);
   }
 
-  /** The copies that now come start at about this time. */
-  void noteProbed(long timeMicros) {
-    lastProbedMicros = timeMicros;
+  /** So many copies have come, whose {@code earliest} lie in that closed range. */
+  void noteProbed(long fromMicros, long toMicros, int copies) {
+    lastProbedMicros = toMicros;
+    for (Run run : runs.runs()) {
+      if (isNear(run, fromMicros, toMicros)) {
+        probes.merge(run, (long) copies, Long::sum);
+      }
+    }
+  }
+
+  private boolean isInUse(Run run) {
+    return run != begun && probes.getOrDefault(run, 0L) >= run.count() / IDS_PER_PROBE;
+  }
+
+  /** The ids that the newest copies can't repeat, if they are many, and take at least so much. */
+  Optional<IdTable.Oldest> old(long leastBytes) {
+    long window = lastProbedMicros - SKEW_MICROS - influence.repeatsMicros() - influence.window();
+    long copies = table.copiesBefore(window);
+    return copies > Math.max(table.mostCopies() / OLD_ONE_IN, leastBytes / Long.BYTES)
+        ? Optional.of(table.new Oldest(window))
+        : Optional.empty();
   }
 
   /** An entry's time is the lowest {@code earliest} in its page, so it is in the copy's window. */
@@ -285,7 +326,33 @@ final class RecentIds {
 
   /** The runs that should become one, or none. */
   List<Run> toMerge() {
-    return runs.toMerge(runs.runs().stream().filter(run -> run != begun).toList());
+    return runs.toMerge(runs.runs().stream().filter(this::isInUse).toList());
+  }
+
+  /** A run whose filter was halved, and would now take no more than so much at its full size. */
+  Optional<Run> toRefilter(long roomBytes) {
+    return runs.runs().stream()
+        .filter(
+            run ->
+                isInUse(run)
+                    && BloomFilter.fullBytes(run.count()) <= roomBytes
+                    && requireNonNull(filters.get(run)).isUndersized(run.count()))
+        .findFirst();
+  }
+
+  /** What a job does to give a run a filter of the full size. */
+  static BloomFilter filterOf(Run run) throws DamagedException {
+    BloomFilter filter = new BloomFilter(run.count(), Long.MAX_VALUE, 1);
+    for (Run.Cursor entry = run.read(0, Long.MAX_VALUE); entry.next(); ) {
+      filter.add(entry.key());
+    }
+    return filter;
+  }
+
+  /** The run may have expired meanwhile. */
+  void refilter(Run run, BloomFilter filter) {
+    filters.replace(run, filter);
+    dropUnusedFilters();
   }
 
   /** What a job does to make one run of several. Its filter takes no more than theirs do. */
@@ -318,21 +385,27 @@ final class RecentIds {
 
   private void dropUnusedFilters() {
     filters.keySet().retainAll(new HashSet<>(runs.runs()));
+    probes.keySet().retainAll(filters.keySet());
     filterBytes = filters.values().stream().mapToLong(BloomFilter::heapBytes).sum();
   }
 
   /** Halves the largest filter, unless those that new events do not need take a quarter of all. */
   void shrinkFilters() {
-    List<BloomFilter> far =
-        filters.entrySet().stream()
-            .filter(one -> !isNear(one.getKey(), lastProbedMicros, lastProbedMicros))
-            .map(Map.Entry::getValue)
+    ToLongFunction<Run> bytesOf = run -> requireNonNull(filters.get(run)).heapBytes();
+    List<Run> far =
+        filters.keySet().stream()
+            .filter(run -> !isNear(run, lastProbedMicros, lastProbedMicros))
             .toList();
-    boolean areMany = far.stream().mapToLong(BloomFilter::heapBytes).sum() > filterBytes / 4;
-    Collections.max(
-            areMany ? far : filters.values(), Comparator.comparingLong(BloomFilter::heapBytes))
-        .halve();
+    boolean areMany = far.stream().mapToLong(bytesOf).sum() > filterBytes / 4;
+    Run largest =
+        Collections.max(areMany ? far : filters.keySet(), Comparator.comparingLong(bytesOf));
+    requireNonNull(filters.get(largest)).halve();
+    probes.remove(largest);
     dropUnusedFilters();
+  }
+
+  boolean hasRuns() {
+    return !filters.isEmpty();
   }
 
   long filterBytes() {

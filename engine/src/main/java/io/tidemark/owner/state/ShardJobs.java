@@ -22,6 +22,8 @@ public final class ShardJobs {
   public enum Line {
     /** Counts the pairs of finished windows. */
     COUNT,
+    /** Counts windows that wait for a stalled frontier, and spills their finals. */
+    DRAFT,
     /** Writes and syncs the archive. */
     WRITE,
     /** Moves pages out of memory. */

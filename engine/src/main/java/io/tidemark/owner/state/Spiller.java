@@ -19,6 +19,9 @@ final class Spiller {
   /** One job writes pages that take about so much of the heap, at most. */
   private static final long MAX_PAGE_BYTES = 32 << 20;
 
+  /** The loop copies old ids from so much of their table at a time. */
+  private static final long COPY_STEP_BYTES = 4 << 20;
+
   /** The jobs of one line. Only one runs at a time. */
   private final class Turn {
     final ShardJobs.Line line;
@@ -159,7 +162,30 @@ final class Spiller {
         written -> written.ifPresent(run -> state.ids.thaw(slice, run)));
   }
 
-  /** Starts a merge or a write-back if one is due. No spill waits for either. */
+  /** The table does not shrink by that, but has room for as many new ones. */
+  void spillOldIds(IdTable.Oldest old) {
+    ids.isRunning = true;
+    if (!old.fill(COPY_STEP_BYTES)) {
+      jobs.later(0, () -> spillOldIds(old));
+      return;
+    }
+    long fromWindow = state.expiredBeforeMicros();
+    ids.start(
+        0,
+        writing -> RecentIds.write(new RecentIds.Slice(old.copy, 0, 1), fromWindow, writing),
+        written ->
+            written.ifPresent(
+                run -> {
+                  state.ids.replace(List.of(), run);
+                  old.forget();
+                }));
+  }
+
+  boolean isSpillingPages() {
+    return pages.isRunning;
+  }
+
+  /** Starts a merge, a new filter or a write-back if one is due. No spill waits for those. */
   void merge() {
     if (!merges.mayStart()) {
       return;
@@ -167,7 +193,13 @@ final class Spiller {
     long fromWindow = state.expiredBeforeMicros();
     List<Run> listings = state.listings.toMerge();
     List<Run> ofIds = state.ids.toMerge();
-    if (ofIds.size() > listings.size()) {
+    Run halved = state.ids.toRefilter(share.spareBytes()).orElse(null);
+    if (halved != null) {
+      merges.start(
+          0,
+          writing -> RecentIds.filterOf(halved),
+          made -> made.ifPresent(filter -> state.ids.refilter(halved, filter)));
+    } else if (ofIds.size() > listings.size()) {
       merges.start(
           0,
           state.ids.merging(ofIds, fromWindow),

@@ -23,6 +23,7 @@ import io.tidemark.window.WindowTotals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,37 @@ final class WindowCounter {
       WindowTotals totals, @Nullable IndexedResults encoded, List<PageView> views, Archive archive)
       throws DamagedException {
     long window = totals.startMicros();
+    return withPairs(
+        totals,
+        views,
+        archive,
+        pairs ->
+            new Counted(
+                totals.encodedBytes() > partBytes()
+                    ? inParts(totals, pairs)
+                    : WindowFinals.of(
+                        context.partition,
+                        window,
+                        (encoded != null ? encoded : totals.encodeAll()).withPairs(pairs)),
+                null));
+  }
+
+  /** The same finals, in parts however few they are. */
+  WindowFinals inParts(WindowTotals totals, List<PageView> views, Archive archive)
+      throws DamagedException {
+    return withPairs(totals, views, archive, pairs -> inParts(totals, pairs));
+  }
+
+  private WindowFinals inParts(WindowTotals totals, WindowTotals.PairWriter pairs) {
+    return plus(none(totals.startMicros()), totals.encodeInParts(pairs, partBytes()));
+  }
+
+  private <T> T withPairs(
+      WindowTotals totals,
+      List<PageView> views,
+      Archive archive,
+      Function<WindowTotals.PairWriter, T> encode)
+      throws DamagedException {
     long limitBytes = Math.min(WindowJoin.mostBytes(views), context.memory.countingBytes());
     MemoryBudget.Account work = charge(views, USUAL_EVENT_BYTES, limitBytes);
     try {
@@ -89,11 +121,7 @@ final class WindowCounter {
       } else {
         join.release();
       }
-      if (totals.encodedBytes() > partBytes()) {
-        return new Counted(plus(none(window), totals.encodeInParts(pairs, partBytes())), null);
-      }
-      IndexedResults results = (encoded != null ? encoded : totals.encodeAll()).withPairs(pairs);
-      return new Counted(WindowFinals.of(context.partition, window, results), null);
+      return encode.apply(pairs);
     } finally {
       work.close();
       // Between jobs its arrays are in no budget.

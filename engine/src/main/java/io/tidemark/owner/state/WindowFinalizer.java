@@ -136,12 +136,15 @@ public final class WindowFinalizer {
           .subMap(marks.finalBeforeMicros(), unwantedBefore)
           .values()
           .forEach(state.windows::finish);
+      state.drafts.discardBefore(unwantedBefore);
       marks.finishBefore(unwantedBefore);
       setPartly(null);
     }
     long next =
-        Objects.requireNonNullElse(
-            state.windows.all.ceilingKey(marks.finalBeforeMicros()), Micros.NEVER);
+        Math.min(
+            state.drafts.firstFrom(marks.finalBeforeMicros()),
+            Objects.requireNonNullElse(
+                state.windows.all.ceilingKey(marks.finalBeforeMicros()), Micros.NEVER));
     Range uncached = state.windows.uncached();
     marks.finishBefore(Math.min(closedBefore, Math.min(next, uncached.from())));
     if (marks.finalBeforeMicros() == closedBefore) {
@@ -157,7 +160,10 @@ public final class WindowFinalizer {
       return;
     }
     WindowState window = state.windows.open(next);
-    if (window.hasTotals()) {
+    Drafts.Draft draft = state.drafts.of(next);
+    if (draft != null) {
+      countFromDraft(window, draft);
+    } else if (window.hasTotals()) {
       countFromTotals(window);
     } else {
       countFromPages(window);
@@ -207,8 +213,19 @@ public final class WindowFinalizer {
     long reach = totals.lastLatest() + settings.withinMicros();
     if (marks.frontier() > reach) {
       IndexedResults encoded = window.finalTotals;
-      PageScope scope = scopeOf(window, Math.max(window.startMicros, reach));
+      PageScope scope = state.scopeToCount(window.startMicros, Math.max(window.startMicros, reach));
       count(window, archive -> counter.fromTotals(totals, encoded, scope.pages(archive), archive));
+    }
+  }
+
+  private void countFromDraft(WindowState window, Drafts.Draft draft) {
+    Drafts.SpilledFinals finals = draft.finals;
+    if (finals != null && marks.frontier() > draft.reachMicros) {
+      state.drafts.take(draft);
+      state.spilled.addAll(finals.pieces());
+
+      finish(window, finals.inParts());
+      jobs.later(0, onProgress);
     }
   }
 
@@ -225,7 +242,7 @@ public final class WindowFinalizer {
     }
     Counted before = last != null && last.rest() != null ? last : null;
     long reach = window.endMicros + settings.maxUncertaintyMicros() / 2 + settings.withinMicros();
-    PageScope scope = scopeOf(window, Math.min(reach, frontier));
+    PageScope scope = state.scopeToCount(window.startMicros, Math.min(reach, frontier));
     if (before != null
         && requireNonNull(before.rest()).isWorthDealing()
         && !diskFull
@@ -258,13 +275,6 @@ public final class WindowFinalizer {
         });
   }
 
-  /** No authorization of a window starts more than half of the widest stamp before it. */
-  private PageScope scopeOf(WindowState window, long toMicros) {
-    return state.scope(
-        window.startMicros - (settings.maxUncertaintyMicros() + 1) / 2 - settings.withinMicros(),
-        toMicros);
-  }
-
   private void count(WindowState window, ShardJobs.Reading<Counted> job) {
     counting = true;
     jobs.read(
@@ -275,14 +285,18 @@ public final class WindowFinalizer {
           boolean isDone = counted.rest() == null && counted.notBeforeMicros() == Micros.BEGINNING;
           setPartly(isDone ? null : counted);
           if (isDone) {
-            state.windows.finish(window);
-            marks.finishBefore(window.endMicros);
-            setFinals(window, counted.finals());
-            unstored.add(window);
-            unstoredBytes += UNSTORED_WINDOW_BYTES + counted.finals().heapBytes();
+            finish(window, counted.finals());
           }
           onProgress.run();
         });
+  }
+
+  private void finish(WindowState window, WindowFinals finals) {
+    state.windows.finish(window);
+    marks.finishBefore(window.endMicros);
+    setFinals(window, finals);
+    unstored.add(window);
+    unstoredBytes += UNSTORED_WINDOW_BYTES + finals.heapBytes();
   }
 
   private void setPartly(@Nullable Counted counted) {
@@ -426,6 +440,11 @@ public final class WindowFinalizer {
             + settings.withinMicros()
             + Math.max(0, settings.windowMicros() - Micros.SECOND);
     return Math.min(marks.frontier(), due);
+  }
+
+  /** Whether the disk has refused the last write. */
+  public boolean isDiskFull() {
+    return diskFull;
   }
 
   public long syncedBeforeMicros() {

@@ -81,6 +81,10 @@ final class WindowState implements WindowView {
     return pageCount;
   }
 
+  boolean isBare() {
+    return pages.isEmpty() && drops.isEmpty() && finals == null && !hasTotals();
+  }
+
   /** Null if that page is not in memory. */
   @Nullable PageSlot page(long number) {
     for (int low = 0, high = pages.size(); low < high; ) {
