@@ -15,4 +15,4 @@ Charging each shard to the budget's `state` was rejected on paper: with a small 
 
 **Cost.** Such a node spills and refuses events sooner. One that computes 4,096 partitions no longer starts with under 233 MB.
 
-**Not covered.** The count is taken at the start. Partitions that a node gets later, as a stand-in or because the cluster shrinks, are not in it. That was not tried.
+**Not covered.** The partitions of a stand-in are not counted. Those that a node gets because the cluster shrinks [now are](late-partitions-and-frames-outside-the-budget.md).

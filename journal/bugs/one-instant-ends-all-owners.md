@@ -17,6 +17,8 @@ Sizes are checked after each event, and jobs and gathered replies are charged.
 | By the id's hash, reading the events again for each part | By arithmetic, 55 MB in parts of 0.6 MB are read 90 times |
 | **By the id's hash, sorted once** | Chosen. Any owner can go on from any position, and the file is only a cache |
 
+**Measured.** Three nodes on three cores in all, with 384 MB each, took 1,838,000 events with one stamp and a distinct value of 200 bytes each. One view had a key for each event, and another had all under one key. No node ended, and both views were current about a minute after the hold. The second's count and distinct count were exact. Each node had read 8 to 14 million events for the two.
+
 **Cost.** Such an instant is written to the disk once more, and stays for 10 s after its last part was read. The view can't be read fresh while it has only some parts. The peers' version rose.
 
 **Test.** `LargeInstantTest`.

@@ -57,7 +57,7 @@ public final class MemoryBudget {
     sizes = divide(totalBytes, mostStateBytes, tuning);
   }
 
-  /** For simulations, which take memory from a node that runs. */
+  /** Takes memory from a node that runs, or gives it some. */
   public void resize(long totalBytes, long mostStateBytes, Tuning tuning) {
     sizes = divide(totalBytes, mostStateBytes, tuning);
   }

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's end of one gateway's connection. It admits the gateway, and then each producer's batch.
  */
-final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGuard {
+final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGuard, FrameRoom.Link {
   private static final Logger LOG = LoggerFactory.getLogger(AcceptedLink.class);
 
   /**
@@ -66,6 +66,7 @@ final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGua
 
   private boolean takesNewerChangesOnly;
   private boolean closed;
+  private boolean hasTooMuchUnsent;
 
   /** The last that was admitted under {@link #toldNews}, which saves hashing it again. */
   private byte @Nullable [] knownCredential;
@@ -82,7 +83,29 @@ final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGua
   }
 
   @Override
+  void onPartOfFrame(long bodyBytes) {
+    if (name == null && bodyBytes > FrameRoom.FREE_BYTES) {
+      throw new MalformedException("A gateway's greeting is too long.");
+    }
+    if (!closed) {
+      port.frames.claim(this, bodyBytes);
+    }
+    readIfAllowed();
+  }
+
+  @Override
+  public void resumeReading() {
+    readIfAllowed();
+  }
+
+  private void readIfAllowed() {
+    channel.config().setAutoRead(!hasTooMuchUnsent && !port.frames.isWaiting(this));
+  }
+
+  @Override
   void onFrame(LinkFrame type, byte[] body) {
+    port.frames.release(this);
+    readIfAllowed();
     String greeted = name;
     if (closed) {
       return;
@@ -199,7 +222,8 @@ final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGua
     } else if (!closed) {
       write(channel, LinkFrame.MESSAGE, message);
       if (channel.bytesBeforeWritable() > PAUSE_UNSENT_BYTES) {
-        channel.config().setAutoRead(false);
+        hasTooMuchUnsent = true;
+        readIfAllowed();
       }
     }
   }
@@ -207,7 +231,8 @@ final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGua
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (channel.isWritable()) {
-      channel.config().setAutoRead(true);
+      hasTooMuchUnsent = false;
+      readIfAllowed();
     }
     context.fireChannelWritabilityChanged();
   }

@@ -23,6 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets gateways in at one node's client port. Use it on the node's loop. */
 public final class GatewayPort {
+  /**
+   * An eighth of the heap, as for requests. The buffers lie outside it, where the JVM allows as
+   * much again.
+   */
+  private static final long FRAME_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  final FrameRoom frames;
+
   private final NodeContext node;
   private final Tls tls;
   private final Supplier<Tokens> tokens;
@@ -34,7 +42,9 @@ public final class GatewayPort {
     this.node = node;
     this.tls = tls;
     this.tokens = tokens;
+    frames = new FrameRoom(FRAME_BYTES, node.loop()::nowMicros);
     node.loop().every(Timing.REFRESH_MICROS, this::tellNews);
+    node.loop().every(Timing.REFRESH_MICROS, frames::closeStalled);
   }
 
   /**
@@ -71,6 +81,7 @@ public final class GatewayPort {
 
   void remove(AcceptedLink link) {
     links.remove(link);
+    frames.release(link);
   }
 
   /** To each gateway that lacks the newest. */

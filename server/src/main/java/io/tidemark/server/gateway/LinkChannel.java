@@ -28,6 +28,12 @@ abstract class LinkChannel extends ByteToMessageDecoder {
 
   abstract void onClosed(String why);
 
+  /**
+   * A frame of that size has come in part. It may be told again, and may throw as {@link #onFrame}
+   * may.
+   */
+  void onPartOfFrame(long bodyBytes) {}
+
   /** The frames of one turn leave together. */
   final void write(Channel channel, LinkFrame type, byte[] body) {
     ByteBuf frame = channel.alloc().buffer(HEADER_BYTES + body.length);
@@ -66,6 +72,8 @@ abstract class LinkChannel extends ByteToMessageDecoder {
         byte[] body = new byte[(int) bodyBytes];
         in.skipBytes(HEADER_BYTES).readBytes(body);
         onFrame(TYPES[type], body);
+      } else {
+        onPartOfFrame(bodyBytes);
       }
     }
   }

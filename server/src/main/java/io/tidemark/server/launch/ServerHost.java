@@ -118,6 +118,7 @@ final class ServerHost implements Host {
   @Override
   public void adopt(Layout newer) {
     layout.adopt(newer);
+    fitToPartitions(memory(), layout(), Runtime.getRuntime().maxMemory(), shared.nodes());
   }
 
   @Override
@@ -236,6 +237,15 @@ final class ServerHost implements Host {
             heapBytes / 100 * MOST_PARTITIONS_PERCENT);
   }
 
+  /** A node gets more partitions when its cluster shrinks, and they leave less for the budget. */
+  static void fitToPartitions(MemoryBudget memory, Layout layout, long heapBytes, int nodes) {
+    long besideBytes = heapBesidePartitions(layout, heapBytes, nodes);
+    memory.resize(
+        totalBytes(besideBytes, nodes),
+        mostStateBytes(layout.settings(), besideBytes, nodes),
+        Tuning.forHeap(besideBytes / nodes));
+  }
+
   /** Of any one node, since one that joins has none yet. */
   private static long mostPartitions(Layout layout) {
     int[] owned = new int[layout.cluster().size()];
@@ -252,13 +262,20 @@ final class ServerHost implements Host {
    * for garbage. Their partitions get at most half of it, or less if {@code memory_mb} says so.
    */
   static MemoryBudget memory(Settings settings, long heapBytes, int nodes) {
-    long spareBytes = Math.max(heapBytes / 3, (heapBytes - RESERVED_HEAP_BYTES) / 4 * 3);
-    long totalBytes = Math.min(heapBytes / 3 * 2, spareBytes) / nodes;
-    long wantedBytes = settings.memoryBytes() > 0 ? settings.memoryBytes() : Long.MAX_VALUE;
     return new MemoryBudget(
-        totalBytes,
-        Math.min(wantedBytes, heapBytes / 2 / nodes),
+        totalBytes(heapBytes, nodes),
+        mostStateBytes(settings, heapBytes, nodes),
         Tuning.forHeap(heapBytes / nodes));
+  }
+
+  private static long totalBytes(long heapBytes, int nodes) {
+    long spareBytes = Math.max(heapBytes / 3, (heapBytes - RESERVED_HEAP_BYTES) / 4 * 3);
+    return Math.min(heapBytes / 3 * 2, spareBytes) / nodes;
+  }
+
+  private static long mostStateBytes(Settings settings, long heapBytes, int nodes) {
+    long wantedBytes = settings.memoryBytes() > 0 ? settings.memoryBytes() : Long.MAX_VALUE;
+    return Math.min(wantedBytes, heapBytes / 2 / nodes);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tidemark.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -63,6 +64,14 @@ class AcceptedLinkTest {
   @Test
   void oneThatNeverReadsIsStillGivenUp() {
     send(70);
+
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void aStrangerCannotMakeTheNodeGatherALongGreeting() {
+    channel.writeInbound(
+        Unpooled.buffer().writeIntLE(8 << 20).writeByte(LinkFrame.HELLO.ordinal()));
 
     assertThat(channel.isOpen()).isFalse();
   }

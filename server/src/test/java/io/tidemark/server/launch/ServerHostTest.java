@@ -36,6 +36,15 @@ class ServerHostTest {
   }
 
   @Test
+  void theBudgetShrinksWhenANodeGetsMorePartitions() {
+    MemoryBudget memory = ServerHost.memory(Settings.DEFAULTS, 256 << 20, 1);
+
+    ServerHost.fitToPartitions(memory, mostPartitions(3), 256 << 20, 1);
+
+    assertThat(memory.totalBytes()).isEqualTo(60 << 20);
+  }
+
+  @Test
   void aHeapThatItsPartitionsWouldFillIsRefused() {
     assertThatThrownBy(() -> ServerHost.requireHeap(mostPartitions(1), 128 << 20, 1))
         .isInstanceOf(SetupException.class)
