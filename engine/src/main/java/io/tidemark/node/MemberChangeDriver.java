@@ -7,6 +7,7 @@ import io.tidemark.cluster.MemberState;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
+import io.tidemark.lane.fenced.LaneConfiguration;
 import io.tidemark.survey.ClusterSurvey;
 import io.tidemark.survey.PeerStatus;
 import io.tidemark.survey.ReplicaStatus;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finishes the changes that operators begin. It activates a joining node once its lane runs,
@@ -50,6 +52,9 @@ final class MemberChangeDriver {
   private boolean proposing;
   private long roundsUnfinished;
 
+  /** The voters of the joining nodes' lanes, as those nodes have last reported them. */
+  private List<Integer> reportedHolders = List.of();
+
   MemberChangeDriver(
       Host host,
       FailureDetector failureDetector,
@@ -70,9 +75,18 @@ final class MemberChangeDriver {
     boolean copiesMove = leaving.length > 0 || layout.movingFrom().isPresent();
     roundsUnfinished = joining.length > 0 || copiesMove ? roundsUnfinished + 1 : 0;
     if (roundsUnfinished > 0 && isAmongFirstUp(layout) && !proposing) {
-      int[] asked = copiesMove ? layout.members() : joining;
+      int[] asked = copiesMove ? layout.members() : withTheirHolders(layout, joining);
       survey.ask(asked, periodMicros, seen -> judge(layout, seen));
     }
+  }
+
+  private int[] withTheirHolders(Layout layout, int[] joining) {
+    return IntStream.concat(
+            IntStream.of(joining).flatMap(node -> IntStream.of(layout.holders(node))),
+            reportedHolders.stream().mapToInt(node -> node))
+        .filter(layout::isMember)
+        .distinct()
+        .toArray();
   }
 
   /** An answer counts only if both nodes have the layout under which it was asked for. */
@@ -82,7 +96,7 @@ final class MemberChangeDriver {
           seen.stream()
               .filter(one -> one.copies().layoutVersion() == layout.version())
               .collect(Collectors.toMap(PeerStatus::node, PeerStatus::copies));
-      activate(layout.nodes(MemberState.JOINING), reports);
+      activate(layout, reports);
       retire(layout, reports);
       if (!proposing && layout.movingFrom().isPresent() && hasMoved(layout, reports)) {
         propose(new MemberChange.Settle(layout.version()));
@@ -97,12 +111,15 @@ final class MemberChangeDriver {
         .anyMatch(node -> node == host.self());
   }
 
-  private void activate(int[] joining, Map<Integer, ReplicaStatus> reports) {
-    List<Integer> running =
+  private void activate(Layout layout, Map<Integer, ReplicaStatus> reports) {
+    int[] joining = layout.nodes(MemberState.JOINING);
+    reportedHolders =
         IntStream.of(joining)
-            .filter(node -> reports.containsKey(node) && runsOwnLane(node, reports.get(node)))
             .boxed()
+            .flatMap(node -> configurationAtHome(node, reports).voters().stream())
             .toList();
+    List<Integer> running =
+        IntStream.of(joining).filter(node -> runsOwnLane(layout, node, reports)).boxed().toList();
     roundsWithoutNewJoiner = running.size() > joinersRunning ? 0 : roundsWithoutNewJoiner + 1;
     joinersRunning = running.size();
     if (!running.isEmpty()
@@ -112,11 +129,42 @@ final class MemberChangeDriver {
     }
   }
 
-  private static boolean runsOwnLane(int node, ReplicaStatus report) {
-    return report.lanes().stream()
-        .anyMatch(
-            copy ->
-                copy.lane() == node && copy.leads() && copy.frontierMicros() > Micros.BEGINNING);
+  /**
+   * A leader that has slept still says that it leads, so most holders must speak for themselves.
+   * During a change of holders, one failure may be enough to stop the lane.
+   */
+  private static boolean runsOwnLane(Layout layout, int node, Map<Integer, ReplicaStatus> reports) {
+    LaneConfiguration configuration = configurationAtHome(node, reports);
+    return copyOf(node, node, reports)
+            .anyMatch(copy -> copy.leads() && copy.frontierMicros() > Micros.BEGINNING)
+        && configuration.next().isEmpty()
+        && configuration.isQuorum(stayingVoters(layout, node, reports)::contains);
+  }
+
+  /** Those of a joining node's holders that say that they vote, and are not about to be removed. */
+  private static List<Integer> stayingVoters(
+      Layout layout, int lane, Map<Integer, ReplicaStatus> reports) {
+    return configurationAtHome(lane, reports).voters().stream()
+        .filter(node -> layout.state(node).compareTo(MemberState.LEAVING) < 0)
+        .filter(node -> copyOf(lane, node, reports).anyMatch(ReplicaStatus.HeldLane::votes))
+        .toList();
+  }
+
+  private static LaneConfiguration configurationAtHome(
+      int lane, Map<Integer, ReplicaStatus> reports) {
+    return Stream.ofNullable(reports.get(lane))
+        .flatMap(report -> report.holdings().lanes().stream())
+        .filter(copy -> copy.lane() == lane)
+        .map(copy -> copy.membership().configuration())
+        .findFirst()
+        .orElse(LaneConfiguration.NONE);
+  }
+
+  private static Stream<ReplicaStatus.HeldLane> copyOf(
+      int lane, int node, Map<Integer, ReplicaStatus> reports) {
+    return Stream.ofNullable(reports.get(node))
+        .flatMap(report -> report.lanes().stream())
+        .filter(copy -> copy.lane() == lane);
   }
 
   /**
@@ -161,13 +209,11 @@ final class MemberChangeDriver {
    */
   private boolean mayNeedLeavingHolders(
       Layout layout, int joiner, Map<Integer, ReplicaStatus> reports) {
-    ReplicaStatus report = reports.get(joiner);
-    if (report == null) {
+    if (!reports.containsKey(joiner)) {
       return !failureDetector.isAway(joiner);
     }
     List<Integer> going =
-        report.lanes().stream()
-            .filter(copy -> copy.lane() == joiner)
+        copyOf(joiner, joiner, reports)
             .flatMap(copy -> copy.holders().stream())
             .filter(node -> node < layout.cluster().size())
             .filter(node -> layout.state(node).compareTo(MemberState.LEAVING) >= 0)

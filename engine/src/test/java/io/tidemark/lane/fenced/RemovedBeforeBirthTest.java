@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -133,6 +134,39 @@ class RemovedBeforeBirthTest {
   }
 
   @Test
+  void aLeaderThatSleptThroughTheLossOfBothStopsNoFinal() {
+    lose(pauseItAtItsFirstCommit());
+
+    world.machine(JOINER).resume();
+    world.runFor(20 * SECOND);
+
+    int founder = world.layout().members()[0];
+    assertThat(nodes[founder].status().frontier()).isGreaterThan(world.nowMicros() - 5 * SECOND);
+  }
+
+  /** The others are kept from moving the lane away. Returns the other holders. */
+  private List<Integer> pauseItAtItsFirstCommit() {
+    List<Integer> holders = addNode(2);
+    world.machine(JOINER).start();
+    while (nodes[JOINER] == null
+        || nodes[JOINER].status().copies().stored().stream().noneMatch(c -> c.lane() == JOINER)) {
+      world.runFor(5 * MILLI);
+    }
+    world.machine(JOINER).pause();
+    world.network().drop((from, to, message) -> holders.contains(from) && isOfItsLane(message));
+    return holders;
+  }
+
+  private static boolean isOfItsLane(byte[] message) {
+    if (message[0] != MessageTopic.LANE.code()) {
+      return false;
+    }
+    WireReader in = new WireReader(message);
+    in.varint();
+    return LaneMessageHeader.read(in).lane() == JOINER;
+  }
+
+  @Test
   void aNodeJoinsThoughTheLostHoldersMayHaveHadALeader() {
     loseBothHoldersOnceTheyCouldElect();
     world.runFor(60 * SECOND);
@@ -189,12 +223,7 @@ class RemovedBeforeBirthTest {
   }
 
   private List<Integer> foundLane(int count, Predicate<HolderReport> isLost) {
-    world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
-    world.runFor(3 * SECOND);
-    propose(new MemberChange.Join(List.of(new MemberChange.Joiner("late", 0, Map.of()))));
-    await(() -> world.layout().cluster().size() > JOINER);
-    List<Integer> leaving =
-        LaneConfiguration.listOf(world.layout().holders(JOINER)).subList(1, 1 + count);
+    List<Integer> leaving = addNode(count);
     world
         .network()
         .drop((from, to, message) -> leaving.contains(from) && isReport(message, isLost));
@@ -202,6 +231,15 @@ class RemovedBeforeBirthTest {
     world.runFor(5 * SECOND);
     assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.JOINING);
     return leaving;
+  }
+
+  /** It is not started yet. Returns so many of the other holders of its lane. */
+  private List<Integer> addNode(int count) {
+    world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
+    world.runFor(3 * SECOND);
+    propose(new MemberChange.Join(List.of(new MemberChange.Joiner("late", 0, Map.of()))));
+    await(() -> world.layout().cluster().size() > JOINER);
+    return LaneConfiguration.listOf(world.layout().holders(JOINER)).subList(1, 1 + count);
   }
 
   private static boolean isReport(byte[] message, Predicate<HolderReport> test) {
