@@ -60,6 +60,9 @@ final class NoDisk implements Disk {
   }
 
   @Override
+  public void syncAll() {}
+
+  @Override
   public long freeBytes() {
     return 0;
   }

@@ -68,6 +68,9 @@ public interface Disk {
   /** Replaces {@code to} atomically and durably. */
   void rename(String from, String to) throws IOException;
 
+  /** Makes all files and folders durable, also those that another program has written. */
+  void syncAll() throws IOException;
+
   long freeBytes() throws IOException;
 
   /**

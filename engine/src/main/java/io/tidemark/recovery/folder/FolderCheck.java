@@ -52,6 +52,8 @@ public final class FolderCheck {
     JournalReplay replay = JournalReplay.readAlone(disk);
     Optional<String> refusal = refusalToAdopt(nextFinding(disk, saved.get(), replay));
     if (refusal.isEmpty() && !dryRun) {
+      // The program that has moved it has synced nothing.
+      disk.syncAll();
       FolderFormat.mark(disk);
       Optional<Disk> markFolder = OuterFolders.of(disk).marks();
       if (markFolder.isPresent()) {

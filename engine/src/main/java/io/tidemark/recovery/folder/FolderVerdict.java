@@ -52,6 +52,10 @@ final class FolderVerdict implements JournalWatch {
     // A folder that was declared a backup still names the mark of its original.
     boolean isNewlyLost =
         news.countsAsLost() || (old.finding().countsAsLost() && !old.isInJournal());
+    if (isNewlyLost) {
+      // Programs that copy sync nothing, and the next start would no longer see that it was copied.
+      disk.syncAll();
+    }
     boolean keepsMark = old.hasOuterMark() && markFolder.isPresent() && !isNewlyLost;
     boolean beginsMark = markFolder.isPresent() && !keepsMark;
     var facts =

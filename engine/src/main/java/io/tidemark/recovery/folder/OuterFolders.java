@@ -118,6 +118,11 @@ public final class OuterFolders {
     }
 
     @Override
+    public void syncAll() throws IOException {
+      all.syncAll();
+    }
+
+    @Override
     public long freeBytes() throws IOException {
       return all.freeBytes();
     }

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one journal makes of its folder, with no replication above it. */
@@ -67,6 +68,35 @@ class FolderGuardTest {
     log().setStanding(Standing.CURRENT);
     world.runFor(SECOND);
     assertStartFinds(FolderFinding.NONE);
+  }
+
+  enum FirstUse {
+    START,
+    ADOPTION,
+    START_AS_BACKUP
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatAProgramHasCopiedIsDurableBeforeAnythingRestsOnIt(FirstUse use) throws IOException {
+    begin();
+    machine.crash();
+    String closedFile = "given-up/1/entries";
+    disk.open(closedFile).write(0, new byte[5_000], 0, 5_000);
+    disk.open(closedFile).sync();
+    disk.restoreFilesUnsynced(disk.snapshot());
+    assertThat(disk.snapshot().size(closedFile)).isZero();
+
+    switch (use) {
+      case START -> machine.start();
+      case ADOPTION -> assertThat(FolderCheck.adopt(disk, false)).isEmpty();
+      case START_AS_BACKUP -> {
+        FolderCheck.declare(disk, FolderFinding.COPY);
+        machine.start();
+      }
+    }
+
+    assertThat(disk.snapshot().size(closedFile)).isEqualTo(5_000);
   }
 
   @ParameterizedTest

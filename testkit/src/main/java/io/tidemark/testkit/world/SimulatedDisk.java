@@ -476,6 +476,21 @@ public final class SimulatedDisk implements Disk {
         times -> new FileTimes(timesOfWrite().changedNanos(), times.writtenNanos()));
   }
 
+  /** The same, but the kernel has written none of the copied bytes to the disk yet. */
+  public void restoreFilesUnsynced(SimulatedDisk backup) {
+    restoreFiles(backup);
+    files.values().forEach(SimulatedFile::forgetDurableBytes);
+  }
+
+  @Override
+  public void syncAll() throws IOException {
+    for (SimulatedFile file : List.copyOf(files.values())) {
+      if (file.hasUnsyncedChanges()) {
+        file.sync();
+      }
+    }
+  }
+
   private void copySynced(
       SimulatedDisk from, Predicate<String> paths, UnaryOperator<FileTimes> timesOfCopy) {
     fileTimeNanos = Math.max(fileTimeNanos, from.fileTimeNanos);

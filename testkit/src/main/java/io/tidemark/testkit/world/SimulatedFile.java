@@ -126,6 +126,18 @@ final class SimulatedFile implements Disk.File {
   @Override
   public void close() {}
 
+  boolean hasUnsyncedChanges() {
+    return !unsynced.isEmpty();
+  }
+
+  /** From now on all its bytes are one write that has not been synced. */
+  void forgetDurableBytes() {
+    byte[] bytes = new byte[Math.toIntExact(sizeBytes())];
+    cache.read(0, bytes, 0, bytes.length);
+    apply(new Change(0, null));
+    unsynced.add(new Change(0, bytes));
+  }
+
   Disk.FileTimes times() {
     return times;
   }
