@@ -72,6 +72,8 @@ final class FileSender {
   private long heardAtNanos;
   private boolean isTracked;
   private boolean hasClaimed;
+  private boolean owesNote;
+  private volatile boolean mayHaveSaved;
   private long round;
   private long losses;
 
@@ -106,6 +108,7 @@ final class FileSender {
   /** Learns what the cluster knows of the file, and sends nothing. */
   private void prepare() throws Stopped {
     if (!file.needsSent()) {
+      prepareTimed();
       return;
     }
     isTracked = true;
@@ -139,6 +142,45 @@ final class FileSender {
     }
   }
 
+  /**
+   * Events with their own times count once however often they are sent, so such a file needs no
+   * claims, and goes out even if no node can tell what it knows. But other options make other
+   * events of the same bytes, so the cluster is asked, and is told once any may have been saved.
+   */
+  private void prepareTimed() throws Stopped {
+    try {
+      hear(context.table().read(file));
+    } catch (IOException e) {
+      say(
+          "is sent, though the cluster can't tell whether it was sent with other options. %s"
+              .formatted(e.getMessage()));
+      return;
+    }
+    boolean isKnown =
+        history.entries().stream().anyMatch(one -> one.progress().events() == file.events());
+    if (isKnown && context.again()) {
+      throw stopped(
+          "has events with their own times, so they can't count once more. To save any that are missing, leave out --again.");
+    }
+    round = history.roundFor(file, context.again());
+    requireSameOptions();
+    awaitFreeIds();
+    owesNote = !isKnown;
+  }
+
+  private void noteIfOwed() {
+    if (owesNote && mayHaveSaved) {
+      owesNote = false;
+      try {
+        hear(context.table().add(file, progress(0, file.count(), clusterMicros())));
+      } catch (IOException e) {
+        say(
+            "could not be noted, so a run with other options would count it twice. %s"
+                .formatted(e.getMessage()));
+      }
+    }
+  }
+
   /** Takes just this file's rows. */
   private void send(CheckedFile.Events events) throws IOException, Stopped {
     int partSize = FIRST_PART;
@@ -157,8 +199,10 @@ final class FileSender {
       if (!wasQuick) {
         context.outbox().drain();
       }
+      noteIfOwed();
     }
     context.outbox().drain();
+    noteIfOwed();
     if (isTracked && savedBefore.get() > history.savedBefore(file, round)) {
       try {
         hear(context.table().add(file, progress(savedBefore.get(), savedBefore.get(), 0)));
@@ -194,8 +238,11 @@ final class FileSender {
           .outbox()
           .inTurn(
               () -> {
-                if (!receipt.isCompletedExceptionally()
-                    && receipt.join() instanceof Receipt.Saved) {
+                Receipt outcome = receipt.isCompletedExceptionally() ? null : receipt.join();
+                if (!(outcome instanceof Receipt.Refused)) {
+                  mayHaveSaved = true;
+                }
+                if (outcome instanceof Receipt.Saved) {
                   savedBefore.compareAndSet(number, number + 1);
                 }
               });

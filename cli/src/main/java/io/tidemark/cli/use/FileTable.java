@@ -22,18 +22,24 @@ interface FileTable {
     /** In a stall each node takes seconds to give up, and there may be hundreds. */
     private static final long PATIENCE_SECONDS = 20;
 
+    /** For a file whose events have their own times, and so grow too old while it waits. */
+    private static final long TIMED_PATIENCE_SECONDS = 3;
+
     @Override
     public FileHistory read(SentFile file) throws IOException {
-      return historyIn(() -> nodes.get("/v1/files/" + file.sha256()));
+      return historyIn(file, () -> nodes.get("/v1/files/" + file.sha256()));
     }
 
     @Override
     public FileHistory add(SentFile file, FileProgress progress) throws IOException {
-      return historyIn(() -> nodes.post("/v1/files/" + file.sha256(), progress.toMap()));
+      return historyIn(file, () -> nodes.post("/v1/files/" + file.sha256(), progress.toMap()));
     }
 
-    private FileHistory historyIn(Callable<JsonNode> call) throws IOException {
-      JsonNode json = await(() -> atAnyMember(call));
+    private FileHistory historyIn(SentFile file, Callable<JsonNode> call) throws IOException {
+      JsonNode json =
+          await(
+              () -> atAnyMember(call),
+              file.needsSent() ? PATIENCE_SECONDS : TIMED_PATIENCE_SECONDS);
       return new FileHistory(
           json.get("now").asLong(),
           json.get("losses").asLong(),
@@ -60,18 +66,17 @@ interface FileTable {
       }
     }
 
-    private static JsonNode await(Callable<JsonNode> call) throws IOException {
+    private static JsonNode await(Callable<JsonNode> call, long seconds) throws IOException {
       var task = new FutureTask<>(call);
       Thread thread = new Thread(task, "file-table");
       thread.setDaemon(true);
       thread.start();
       try {
-        return task.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+        return task.get(seconds, TimeUnit.SECONDS);
       } catch (ExecutionException e) {
         throw new IOException(e.getCause() == null ? null : e.getCause().getMessage(), e);
       } catch (TimeoutException e) {
-        throw new IOException(
-            "No node could say within " + PATIENCE_SECONDS + " s. Is a lane stalled?", e);
+        throw new IOException("No node could say within " + seconds + " s. Is a lane stalled?", e);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new IOException("Interrupted.", e);

@@ -157,6 +157,13 @@ public final class SendCommand implements Callable<Integer> {
         allSaved = report.finish();
       }
       totals.notice().ifPresent(options.err()::println);
+      if (!allSaved && mapping.idPrefix() != null) {
+        options
+            .err()
+            .printf(
+                "Each run numbers its rows from 1. So give the rows that you send now another --id-prefix than '%s', or they may pass for repeats of these.%n",
+                mapping.idPrefix());
+      }
       return allSaved;
     }
   }

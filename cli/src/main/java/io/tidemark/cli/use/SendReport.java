@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
 import io.tidemark.input.EventReader;
 import io.tidemark.input.InputRow;
 import io.tidemark.server.http.ingest.ReceiptJson;
@@ -16,6 +17,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -165,7 +167,9 @@ final class SendReport {
               TextFormats.millis(longestDelayMicros));
     }
     boolean isRemembered = checkedRows > 0 && !isUnremembered;
-    if (isRemembered && lines > savedEarlier && saved < rows) {
+    if (isRemembered && notSaved.keySet().equals(Set.of(Refusal.FRONTIER_PASSED.code()))) {
+      out.println("The times of the rest are in closed windows, so no repeat can save them.");
+    } else if (isRemembered && lines > savedEarlier && saved < rows) {
       out.println("To save the rest, send the same again, without --again.");
     } else if (isRemembered && firstSent != Micros.NEVER) {
       out.printf(

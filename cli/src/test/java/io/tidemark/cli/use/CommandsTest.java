@@ -25,6 +25,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -308,6 +309,57 @@ class CommandsTest {
 
     assertThat(send.out()).contains("Saved 2 of 3");
     assertThat(send.err()).contains("Line 4", "row of totals");
+  }
+
+  @Test
+  @Tag("slow")
+  void theRestOfAPipeWithNumberedRowsIsToldToTakeAnotherPrefix(@TempDir Path folder)
+      throws Exception {
+    String rows = "key,amount\nshop,1\nshop,1,200\nshop,3\n";
+
+    Run send =
+        run(
+            "send",
+            pipe(folder.resolve("pipe"), rows),
+            "--id-prefix=rest-",
+            "--value=kind=authorization");
+
+    assertThat(send.exit()).isEqualTo(3);
+    assertThat(send.err()).contains("another --id-prefix than 'rest-'");
+  }
+
+  @Test
+  @Tag("slow")
+  void twoPipesWithOnePrefixBothCountOrOneIsRefused(@TempDir Path folder) throws Exception {
+    List<Run> runs = new ArrayList<>();
+    for (int amount : List.of(1, 1_200)) {
+      String pipe = pipe(folder.resolve("pipe" + amount), "key,amount\ntwice," + amount + "\n");
+      runs.add(run("send", pipe, "--id-prefix=same-", "--value=kind=authorization", "--json"));
+    }
+    assertThat(runs.get(0).out()).contains("\"same-1\"", "saved");
+
+    KnownBug.expectFailure(
+        "rest-of-a-pipe-reuses-ids",
+        () ->
+            assertThat(runs.get(1))
+                .matches(second -> second.exit() != 0 || !second.out().contains("\"same-1\"")));
+  }
+
+  @Test
+  @Tag("slow")
+  void aFileWhoseTimesCameFromAnOptionIsKnownWithoutThatOption(@TempDir Path folder)
+      throws IOException {
+    long atMicros = System.currentTimeMillis() * 1_000;
+    String rows = "id,key,kind,amount,at\nt1,timed,authorization,5," + atMicros + "\n";
+    String file = Files.writeString(folder.resolve("timed.csv"), rows).toString();
+
+    assertThat(run("send", file, "--column=sent=at").exit()).isZero();
+    Run untimed = run("send", file, "--ignore=at");
+
+    assertThat(untimed.exit()).isEqualTo(3);
+    assertThat(untimed.err()).contains("options that made other events of it");
+    assertThat(run("send", file, "--column=sent=at", "--again").err())
+        .contains("can't count once more");
   }
 
   private static String pipe(Path path, String text) throws Exception {
