@@ -90,12 +90,12 @@ class BackupsTest {
     String shared = "data = \"" + folder + "\"";
     Files.writeString(file, Files.readString(file).replaceAll("(?m)^data = .*", shared));
 
-    Outcome marked = recover("reverted", "--dir", cluster.dir());
-    Outcome ofOther = recover("reverted", other, "--dir", cluster.dir());
+    Outcome plan = tidemark("recover", "reverted", "--dir", cluster.dir());
+    Outcome ofOther = tidemark("recover", "reverted", other, "--dir", cluster.dir());
     Files.delete(folder.resolve("lanes/cluster"));
-    Outcome unclear = recover("reverted", own, other, "--dir", cluster.dir());
+    Outcome unclear = tidemark("recover", "reverted", own, other, "--dir", cluster.dir());
 
-    assertThat(marked.err()).contains("Marked as reverted: " + own + ".");
+    assertThat(plan.out()).contains("recover reverted " + own + " --").doesNotContain(other);
     assertThat(ofOther.err()).contains("no stopped folder of " + other);
     assertThat(unclear.err()).contains("Name only this machine's node");
   }
