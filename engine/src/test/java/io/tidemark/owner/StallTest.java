@@ -14,9 +14,13 @@ import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.time.Micros;
+import io.tidemark.time.Stamp;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Finals are stuck at 5 s, and far more events come than the memory holds. */
@@ -166,6 +170,45 @@ class StallTest {
         .anyMatch(
             path ->
                 path.startsWith("history/") && fixture.machine.disk().size(path) > 10 * PER_SECOND);
+  }
+
+  @Test
+  @Tag("slow")
+  void onASmallDiskTheBacklogTakesNoMoreRoomThanTimelyWindows() {
+    List<Event> events =
+        IntStream.range(0, 8_000)
+            .mapToObj(
+                n ->
+                    Event.authorization(
+                            "a" + n,
+                            UUID.nameUUIDFromBytes(new byte[] {(byte) n, (byte) (n >> 8)})
+                                .toString(),
+                            n)
+                        .withStamp(new Stamp(ms(5L * n), ms(5L * n))))
+            .toList();
+    OwnerFixture timely = new OwnerFixture(1, fixture.settings, 64 << 20, events);
+    OwnerFixture late = new OwnerFixture(1, fixture.settings, BUDGET, events);
+    late.machine.disk().fill(1 << 30);
+    for (int second = 1; second <= 40; second++) {
+      long until = ms(1_000L * second);
+      late.feed().deliverOnly(ms(0), event -> event.savedStamp().earliest() < until);
+      late.world.runFor(Micros.SECOND);
+    }
+    assertThat(late.spillFiles()).isNotEmpty();
+
+    for (OwnerFixture each : List.of(timely, late)) {
+      each.feed().deliverOnly(ms(120_000), event -> true);
+      each.world.runFor(5 * Micros.SECOND);
+    }
+
+    assertThat(late.machine.disk().usedBytes())
+        .isLessThan(timely.machine.disk().usedBytes() * 5 / 4);
+    assertThat(Set.copyOf(late.finals(ms(40_000))).equals(Set.copyOf(timely.finals(ms(40_000)))))
+        .isTrue();
+    Event one = events.get(4_321);
+    assertThat(
+            late.ask(new Query.Events(0, one.key(), ms(21_000), 10), Answer.Events.class).events())
+        .hasSize(1);
   }
 
   @Test

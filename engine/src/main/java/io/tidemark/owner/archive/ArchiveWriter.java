@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds a shard's final windows to an archive, in the jobs of one worker. All of it can be computed
@@ -33,6 +34,13 @@ public final class ArchiveWriter {
    * What a window may take of that if it has spilled pages, since it then gives their room back.
    */
   static final long UNSPILL_BYTES = RESERVE_BYTES / 2;
+
+  /**
+   * With less free, spilled pages are encoded again, so that their window takes no more room than a
+   * timely one. With more they are only copied, since a stall's end has no time to spare. See
+   * journal/counting-in-a-stall.md.
+   */
+  private static final long AMPLE_BYTES = 4L << 30;
 
   /** Pages that were spilled are read into memory, a slice at a time. */
   private static final long MAX_SLICE_BYTES = 8 << 20;
@@ -70,6 +78,9 @@ public final class ArchiveWriter {
 
   /** The same for the parts of its finals, which follow the pages. */
   private final List<WindowFinals.Part> attachedParts = new ArrayList<>();
+
+  /** Set while a window's pages are being encoded again. */
+  private @Nullable KeyPlaces keyPlaces;
 
   private long mostSliceBytes = MAX_SLICE_BYTES;
   private long syncedBeforeMicros = Micros.BEGINNING;
@@ -128,7 +139,7 @@ public final class ArchiveWriter {
       }
 
       // Nobody asks this shard for the finals of a window that it can't read in the archive.
-      WindowFinals kept = isEmpty ? finals : asAttached(finals);
+      WindowFinals kept = isEmpty ? finals : asAttached(toStore(finals));
       startAgain();
       hasUnsyncedWindows |= !exact.isEmpty();
       if (isEmpty || end - syncedBeforeMicros >= influence.storePeriodMicros()) {
@@ -155,18 +166,35 @@ public final class ArchiveWriter {
   private void startAgain() {
     attached.clear();
     attachedParts.clear();
+    keyPlaces = null;
+  }
+
+  private WindowFinals toStore(WindowFinals counted) {
+    return keyPlaces == null ? counted : keyPlaces.finals;
+  }
+
+  private boolean isWorthEncodingAgain(WindowFinals counted) throws IOException {
+    return counted.sizeBytes()
+            <= Math.min(
+                tuning.get(SizeLimit.FINALS_PART_BYTES), mostSliceBytes / KeyPlaces.BYTES_PER_BYTE)
+        && disk.freeBytes() < AMPLE_BYTES;
   }
 
   /**
    * Writes one more slice of the pages and parts, and after the last, the window. Returns true
    * then.
    */
-  private boolean append(Archive archive, WindowFinals finals, List<PageView> pages, int slices)
+  private boolean append(Archive archive, WindowFinals counted, List<PageView> pages, int slices)
       throws IOException {
     boolean freesSpill =
         pages.stream().anyMatch(view -> view.location() instanceof PageLocation.Spilled);
     requireRoom(disk, freesSpill ? RESERVE_BYTES - UNSPILL_BYTES : RESERVE_BYTES);
     int first = attached.size() + attachedParts.size();
+    if (first == 0) {
+      keyPlaces =
+          freesSpill && isWorthEncodingAgain(counted) ? new KeyPlaces(counted, archive) : null;
+    }
+    WindowFinals finals = toStore(counted);
     int all = pages.size() + finals.parts().size();
     int least = (all + slices - 1) / slices;
     List<ByteBuffer> slice = new ArrayList<>();
@@ -181,8 +209,8 @@ public final class ArchiveWriter {
       if (index < pages.size()) {
         PageView view = pages.get(index);
         content =
-            view.page() != null
-                ? encode(codec, view.page(), finals)
+            view.page() != null || keyPlaces != null
+                ? encode(codec, archive.load(view), finals)
                 : ByteBuffer.wrap(archive.read(view));
         attached.add(view.at(placeOf(index, content)));
       } else {
@@ -212,9 +240,13 @@ public final class ArchiveWriter {
     return isLast;
   }
 
-  private static ByteBuffer encode(PageCodec codec, EventPage page, WindowFinals finals) {
+  private ByteBuffer encode(PageCodec codec, EventPage page, WindowFinals finals) {
     WireWriter out = new WireWriter(page.events.ids().sizeBytes() + 4 * page.count() + 64);
-    codec.write(page, finals.places(), out);
+    if (keyPlaces == null) {
+      codec.write(page, finals.places(), out);
+    } else {
+      keyPlaces.write(page, codec, out);
+    }
     return ByteBuffer.wrap(out.array(), 0, out.size());
   }
 

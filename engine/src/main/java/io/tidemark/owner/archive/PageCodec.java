@@ -59,6 +59,11 @@ final class PageCodec {
 
   /** {@code places} has the place of each of the page's rows, or is empty. */
   void write(EventPage page, int[] places, WireWriter out) {
+    write(page, places.length == 0 ? null : page.rows(), places, out);
+  }
+
+  /** The same with other rows for its copies. Without any, all keys are spelled out. */
+  void write(EventPage page, int @Nullable [] rows, int[] places, WireWriter out) {
     EventColumns events = page.events;
     int count = events.count();
     boolean hasDevices = events.devices().sizeBytes() > 0;
@@ -72,7 +77,7 @@ final class PageCodec {
     IntColumn.write(kinds, runs, out);
     IntColumn.write(values, runs, out);
     writeAmounts(events, out);
-    writeKeys(events, places.length == 0 ? null : page.rows(), places, out);
+    writeKeys(events, rows, places, out);
     events.ids().write(all, 0, count, values, out);
     if (hasDevices) {
       events.devices().write(all, 0, count, values, out);
