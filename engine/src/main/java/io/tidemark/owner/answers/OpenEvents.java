@@ -91,7 +91,7 @@ public final class OpenEvents {
         },
         (T value) -> end(request, () -> request.done().accept(value)),
         failed::accept,
-        failed::accept);
+        failed);
   }
 
   public void close() {

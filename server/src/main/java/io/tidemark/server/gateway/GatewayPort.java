@@ -15,7 +15,6 @@ import io.tidemark.server.security.Tokens;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -93,7 +92,7 @@ public final class GatewayPort {
     ClusterNews newest = news != null && now.equals(news) ? news : now;
     news = newest;
     // Nearly all links were told the same before, so they share one encoding.
-    Map<List<Proposal>, byte[]> encodings = new IdentityHashMap<>();
+    IdentityHashMap<List<Proposal>, byte[]> encodings = new IdentityHashMap<>();
     links.forEach(
         link -> link.tell(newest, told -> encodings.computeIfAbsent(told, newest::encode)));
   }

@@ -3,7 +3,6 @@ package io.tidemark.views.sql;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeSearch {
   private final Predicate<SqlNode> wanted;
-  private final Map<SqlNode, Boolean> known = new IdentityHashMap<>();
+  private final IdentityHashMap<SqlNode, Boolean> known = new IdentityHashMap<>();
 
   /** {@code wanted} must keep its answer for a node. */
   NodeSearch(Predicate<SqlNode> wanted) {
