@@ -652,8 +652,14 @@ public final class ViewChecker {
     Set<Long> ends = new TreeSet<>(byEnd.keySet());
     ends.addAll(truth.alerts.subMap(from.endMicros(), true, to.endMicros(), true).keySet());
     long last = lastEndBefore(to, outlineOf(id));
-    if (truth.cleared.containsKey(last) && from.endMicros() <= last) {
+    // Closing alerts may follow a window that is cut short.
+    LastWindow closed = truth.cleared.get(last);
+    long lastWindow = closed != null && closed.view() == truth ? closed.endMicros() : last;
+    if (closed != null && from.endMicros() <= last) {
       ends.add(last);
+      if (from.endMicros() <= lastWindow) {
+        ends.add(lastWindow);
+      }
     } else if (view.endFrom(last) != last
         && from.endMicros() <= last
         && world.layout().settings().windowOf(last) == last) {
@@ -670,7 +676,7 @@ public final class ViewChecker {
       List<ViewResult> all =
           cleared != null
               ? truth.closingAlerts(end)
-              : end == last && view.endFrom(end) != end
+              : end == lastWindow && view.endFrom(end) != end
                   ? truth.alertsOfCut(end)
                   : truth.alerts.getOrDefault(end, List.of());
       List<ViewResult> given = byEnd.getOrDefault(end, List.of());
