@@ -29,7 +29,7 @@ The failed offsets get 3,000 bytes. Those that don't fit, and the backlog of 0.3
 | Convert a sound record again | Its schema is cached |
 | **Have a new instance convert a sound record** | A task that has read none yet can't tell |
 
-Such a task polls on, for a record that it can read. A converter with no address among its settings is not waited for, since a lone bad record would delay finals for nothing.
+Such a task polls on, for a record that it can read. At first a converter with no address among its settings was not waited for, which [was a wrong guess](bugs/registry-without-url-makes-letters.md).
 This wait ends once a record is `tidemark.max.pause.ms` old, which the horizon covers. A longer one would turn all records behind a bad one into letters.
 One trial stood for a second at first, which [made letters in an outage's first second](bugs/outage-after-a-bad-record-makes-letters.md).
 

@@ -46,8 +46,10 @@ class WorkerVersionsTest {
       kafka.add("in", Payments.sink(cluster, "events"));
       ledger.write("events", 0, "early", "{}");
       ledger.write("typed", 0, "early", new byte[3]);
+      // The converter reads this one, which shows that no registry is at fault. It lacks a key.
+      ledger.write("typed", 0, null, ByteBuffer.allocate(8).putLong(1).array());
       ledger.awaitCommitted("in", 1);
-      ledger.awaitCommitted("typed", 1);
+      ledger.awaitCommitted("typed", 2);
 
       try (var payments = new Payments(kafka)) {
         ledger.write("typed", 0, "shop", ByteBuffer.allocate(8).putLong(70_000).array());
@@ -62,7 +64,7 @@ class WorkerVersionsTest {
       assertThat(ledger.amounts("shop")).containsExactly(70_000L);
       assertThat(ledger.letters())
           .map(letter -> letter.key() + " " + Ledger.header(letter, "topic"))
-          .containsExactlyInAnyOrder("early events", "early typed", "huge events");
+          .containsExactlyInAnyOrder("early events", "early typed", "null typed", "huge events");
     }
   }
 }

@@ -39,9 +39,11 @@ final class ConverterFailures {
   /**
    * Returns if all those failures of a batch may be dead letters.
    *
+   * @param savableFromMicros older records are late already, so they are no reason to hurry
    * @throws RetriableException if the batch is to be delivered again
    */
-  void requireFinal(List<Failed> failures, List<ConsumerRecord<byte[], byte[]>> batch) {
+  void requireFinal(
+      List<Failed> failures, List<ConsumerRecord<byte[], byte[]>> batch, long savableFromMicros) {
     for (Failed one : failures) {
       if (!mayHaveBeenSent(one)) {
         bookmarks.unconverted(partitionOf(one.record()), one.record().offset());
@@ -56,7 +58,7 @@ final class ConverterFailures {
     }
     Failed unclear =
         failures.stream().filter(one -> !one.why().isOfTheRecord()).findFirst().orElse(null);
-    if (unclear != null && hasTimeToWait(batch)) {
+    if (unclear != null && hasTimeToWait(batch, savableFromMicros)) {
       throw new RetriableException(
           "The converter's registry may be out of reach, at offset %d of %s."
               .formatted(unclear.record().offset(), partitionOf(unclear.record())),
@@ -69,12 +71,16 @@ final class ConverterFailures {
     waitsSinceMicros = Micros.NEVER;
   }
 
-  private boolean hasTimeToWait(List<ConsumerRecord<byte[], byte[]>> batch) {
+  private boolean hasTimeToWait(
+      List<ConsumerRecord<byte[], byte[]>> batch, long savableFromMicros) {
     long nowMicros = System.currentTimeMillis() * Micros.MILLI;
     waitsSinceMicros = Math.min(waitsSinceMicros, nowMicros);
     long oldestMillis = (nowMicros - patienceMicros) / Micros.MILLI;
     return nowMicros - waitsSinceMicros < patienceMicros
-        && batch.stream().allMatch(one -> one.timestamp() < 0 || one.timestamp() > oldestMillis);
+        && batch.stream()
+            .mapToLong(ConsumerRecord::timestamp)
+            .noneMatch(
+                millis -> millis >= savableFromMicros / Micros.MILLI && millis <= oldestMillis);
   }
 
   Receipt.Refused refusalOf(Failed one) {

@@ -94,9 +94,8 @@ final class ConverterFormat implements RecordFormat {
   ConverterFormat(String setting, String className, Map<String, Object> settings) {
     factory = () -> make(setting, className, settings);
     converter = factory.get();
-    // Without an address it has no registry to wait for.
-    passedTrial =
-        settings.values().stream().noneMatch(value -> String.valueOf(value).contains("://"));
+    // Only Kafka's own are known to have no registry to wait for.
+    passedTrial = converter.getClass().getName().startsWith("org.apache.kafka.");
     keepsNulls = RecordFormat.keepsNulls(settings);
     Map<String, String> switches = new TreeMap<>();
     settings.forEach(

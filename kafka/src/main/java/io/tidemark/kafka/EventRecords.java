@@ -82,6 +82,10 @@ final class EventRecords implements AutoCloseable {
         KeyHash.hash(keys.otherSettings() + " " + values.otherSettings()));
   }
 
+  FilingTime time() {
+    return time;
+  }
+
   boolean hasConverter() {
     return keys.mayFail() || values.mayFail();
   }

@@ -187,6 +187,11 @@ final class MovingHold {
     return spare.isPresent();
   }
 
+  /** How far back the holds reach, while they stand. */
+  long fromMicros() {
+    return fromMicros;
+  }
+
   boolean stands() {
     return fromMicros != Micros.NEVER;
   }

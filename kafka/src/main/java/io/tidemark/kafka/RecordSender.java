@@ -94,7 +94,7 @@ final class RecordSender {
         malformed.add(new Malformed(record, why, loosest(record)));
       }
     }
-    failures.requireFinal(failed, records);
+    failures.requireFinal(failed, records, savableFromMicros());
     failed.forEach(
         one -> malformed.add(new Malformed(one.record(), failures.refusalOf(one), null)));
     if (events.hasConverter()) {
@@ -142,6 +142,12 @@ final class RecordSender {
           .add(timeOf(item.event()));
     }
     return reached;
+  }
+
+  private long savableFromMicros() {
+    return hold != null && hold.stands() && events.time() == FilingTime.RECORD
+        ? hold.fromMicros()
+        : System.currentTimeMillis() * Micros.MILLI - client.layout().settings().horizonMicros();
   }
 
   private @Nullable Event loosest(ConsumerRecord<byte[], byte[]> record) {

@@ -183,6 +183,14 @@ class ConverterOutageTest extends TaskFixture {
   }
 
   @Test
+  void aRecordThatIsLateAlreadyDoesNotEndTheWaitOfOthers() throws Exception {
+    registry = Set.of();
+    var ancient = Records.of(0, offset++, System.currentTimeMillis() - 3_600_000, "m42", "a");
+
+    assertWaits(typed(Map.of()), List.of(ancient, of("a")), "out of reach");
+  }
+
+  @Test
   void aTasksFirstRecordWaitsUntilAnotherShowsThatTheConverterWorks() throws Exception {
     Task sink = typed(Map.of());
     assertWaits(sink, List.of(of("bad")), "out of reach");
@@ -220,7 +228,6 @@ class ConverterOutageTest extends TaskFixture {
   private static Map<String, String> typedSettings(Map<String, String> more) {
     Map<String, String> all = new HashMap<>(more);
     all.put("value.converter", Secretive.class.getName());
-    all.put("value.converter.registry", "mock://registry");
     all.putIfAbsent("tidemark.max.pause.ms", "70000");
     return all;
   }
