@@ -4,6 +4,7 @@ import io.tidemark.bench.parts.PartMerger;
 import io.tidemark.bench.report.BenchReport;
 import io.tidemark.bench.report.RunResult;
 import io.tidemark.bench.report.WindowList;
+import io.tidemark.cli.audit.SourceOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -33,9 +35,12 @@ final class MergeCommand implements Callable<Integer> {
       description = "Also writes every window's time to final, as CSV.")
   private @Nullable Path windows;
 
+  /** Only for the events that parts have left in doubt. */
+  @Mixin private SourceOptions lanes;
+
   @Override
   public Integer call() throws IOException {
-    RunResult outcome = PartMerger.of(files);
+    RunResult outcome = PartMerger.of(files, lanes.isGiven() ? lanes::open : null);
     if (windows != null) {
       Files.write(windows, WindowList.csv(outcome.seen()));
     }

@@ -144,7 +144,7 @@ final class ReceiptRecorder {
       }
       others.forEach((receipt, serials) -> enterAlike(node, serials, receipt, nowMicros));
       if (!doubtful.isEmpty()) {
-        unknowns.accept(new UnknownCopies(node, doubtful.toLongArray(), false));
+        unknowns.accept(new UnknownCopies(node, doubtful.toLongArray()));
       }
       settled.addAndGet(newlySettled);
       newlySettled = 0;
@@ -186,7 +186,7 @@ final class ReceiptRecorder {
           seen.receiptLog().savedPiece(batch.node(), batch.tick(), serials, copy);
         }
       } else if (receipt instanceof Receipt.Unknown) {
-        unknowns.accept(new UnknownCopies(node, serials.toLongArray(), isWhole));
+        unknowns.accept(new UnknownCopies(node, serials.toLongArray()));
       }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.bench.check.CheckStatistics;
 import io.tidemark.bench.check.FinalsCheck;
 import io.tidemark.bench.check.FinalsFile;
+import io.tidemark.bench.check.LaneSearch;
 import io.tidemark.bench.load.LoadPart;
 import io.tidemark.bench.load.LoadRun;
 import io.tidemark.bench.load.RegionClients;
@@ -21,6 +22,7 @@ import io.tidemark.bench.traffic.TrafficModel;
 import io.tidemark.bench.workload.RunPlan;
 import io.tidemark.bench.workload.Workload;
 import io.tidemark.bench.workload.WorkloadFault;
+import io.tidemark.cli.audit.DataFolders;
 import io.tidemark.cli.operate.ProgressBar;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.SavedIdentity;
@@ -174,7 +176,13 @@ public final class LocalRun {
           Locale.ROOT,
           "Checking every final; %,d copies without a receipt are looked up in the lanes.%n",
           inDoubt);
-      LaneSearch.resolve(unknowns, local(), seen);
+      LaneSearch.Opener folders = () -> DataFolders.find(List.of(local().dir()));
+      if (workload.gateways() > 0) {
+        LaneSearch.inLanes(
+            IntStream.range(0, local().cluster().size()).toArray(), unknowns, folders, seen);
+      } else {
+        LaneSearch.inOwnLanes(unknowns, folders, seen);
+      }
       CheckStatistics findings =
           FinalsCheck.run(
               seen, finals, new SimulatedTime(workload.gateways() > 0 ? gatewayClocks : clocks));

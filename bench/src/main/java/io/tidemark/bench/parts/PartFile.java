@@ -34,7 +34,7 @@ import org.HdrHistogram.Histogram;
  * gzipped.
  */
 final class PartFile {
-  private static final int VERSION = 7;
+  private static final int VERSION = 8;
   private static final ObjectMapper JSON =
       new ObjectMapper()
           .registerModule(new Jdk8Module())
@@ -45,6 +45,7 @@ final class PartFile {
       LoadPart part,
       RunUsage usage,
       long copiesInDoubt,
+      List<Long> stillInDoubt,
       Map<Long, FinalArrivals.Arrival> totals,
       Map<Long, FinalArrivals.Arrival> pairs,
       List<FinalsChecksums.Row> checksums,
@@ -66,7 +67,8 @@ final class PartFile {
       Observations seen,
       FinalsChecksums checksums,
       RunUsage usage,
-      long copiesInDoubt)
+      long copiesInDoubt,
+      long[] stillInDoubt)
       throws IOException {
     Summary summary =
         new Summary(
@@ -74,6 +76,7 @@ final class PartFile {
             part,
             usage,
             copiesInDoubt,
+            Arrays.stream(stillInDoubt).boxed().toList(),
             seen.totals().all(),
             seen.pairs().all(),
             checksums.rows(),

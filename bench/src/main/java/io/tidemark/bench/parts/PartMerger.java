@@ -2,15 +2,21 @@ package io.tidemark.bench.parts;
 
 import io.tidemark.bench.check.FinalsCheck;
 import io.tidemark.bench.check.FinalsChecksums;
+import io.tidemark.bench.check.LaneSearch;
 import io.tidemark.bench.check.TrueTime;
 import io.tidemark.bench.meter.RunUsage;
+import io.tidemark.bench.record.CopyStamp;
+import io.tidemark.bench.record.FailureKind;
 import io.tidemark.bench.record.Observations;
+import io.tidemark.bench.record.UnknownCopies;
 import io.tidemark.bench.report.RunResult;
 import io.tidemark.bench.traffic.TrafficModel;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Joins the files of all of a run's parts, and checks every final as a run on one machine does. */
 public final class PartMerger {
@@ -19,13 +25,31 @@ public final class PartMerger {
 
   private PartMerger() {}
 
-  public static RunResult of(List<Path> paths) {
+  /** {@code lanes} is where to look for the events that parts have left in doubt, if anywhere. */
+  public static RunResult of(List<Path> paths, LaneSearch.@Nullable Opener lanes)
+      throws IOException {
     List<PartFile> files = paths.stream().map(PartFile::read).toList();
     List<PartFile.Summary> parts = files.stream().map(PartFile::summary).toList();
     requireOneWholeRun(parts);
     Observations seen = Observations.empty(new TrafficModel(parts.get(0).plan()));
     FinalsChecksums checksums = new FinalsChecksums(seen.traffic().busiestKeys());
     files.forEach(file -> file.addTo(seen, checksums));
+    long[] inDoubt =
+        parts.stream()
+            .flatMap(part -> part.stillInDoubt().stream())
+            .mapToLong(Long::longValue)
+            .toArray();
+    if (lanes == null) {
+      seen.failures()
+          .add(
+              FailureKind.UNRESOLVED,
+              inDoubt.length,
+              () ->
+                  "some events are in doubt, and their windows may seem wrong. Name the cluster with --url, --dir, --data or --cold");
+    } else if (inDoubt.length > 0) {
+      var unknown = new UnknownCopies(CopyStamp.NO_NODE, inDoubt);
+      LaneSearch.inLanes(lanes.open().countedLanes(), List.of(unknown), lanes, seen);
+    }
     return new RunResult(
         seen,
         FinalsCheck.run(seen, checksums, TrueTime.UNKNOWN),

@@ -9,7 +9,6 @@ import io.tidemark.bench.load.WorkloadStatements;
 import io.tidemark.bench.meter.GatewayMeter;
 import io.tidemark.bench.meter.RunUsage;
 import io.tidemark.bench.meter.UsageMeter;
-import io.tidemark.bench.record.FailureKind;
 import io.tidemark.bench.record.Observations;
 import io.tidemark.bench.traffic.TrafficModel;
 import io.tidemark.bench.workload.RunPlan;
@@ -63,13 +62,15 @@ public final class PartRun {
         new LoadRun(List.of(site), statements, seen, checksums, false, resolver::add)) {
       load.await(() -> resolver.pursue(load.completeBeforeMicros()), log);
     }
-    seen.failures()
-        .add(
-            FailureKind.UNRESOLVED,
-            resolver.unanswered(),
-            () -> "part " + part.index() + " could not learn what became of some copies");
+    long[] inDoubt = resolver.unanswered();
+    if (inDoubt.length > 0) {
+      log.printf(
+          Locale.ROOT,
+          "%,d events are still in doubt, so give the merge the cluster's --url or --data.%n",
+          inDoubt.length);
+    }
     RunUsage usage = meter.finish(seen.failures());
-    PartFile.write(out, part, seen, checksums, usage, resolver.copies());
+    PartFile.write(out, part, seen, checksums, usage, resolver.copies(), inDoubt);
     seen.failures().examples().forEach(log::println);
     log.printf(
         Locale.ROOT,

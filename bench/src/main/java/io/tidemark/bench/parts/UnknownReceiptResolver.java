@@ -8,109 +8,107 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.event.Event;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
-import io.tidemark.time.Micros;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Settles doubts by asking the cluster which copy counts. The answer joins the receipts in the
- * receipt log, where the earliest wins, so it can't explain away a saved copy that was lost.
+ * receipt log, where the earliest wins, so it can't explain away a saved copy that was lost. What
+ * is still in doubt at the end is left to the merge.
  */
 final class UnknownReceiptResolver {
-  private static final int MAX_OPEN_QUESTIONS = 1024;
+  /** Each may search an owner's disk, and more at once only wait there. */
+  private static final int MAX_OPEN_QUESTIONS = 64;
+
+  private static final Duration WAIT = Duration.ofSeconds(30);
 
   /** It is asked once windows are final beyond {@code afterMicros}. */
-  private record LookUp(long afterMicros, long serial, boolean forBatch) {}
+  private record LookUp(long afterMicros, long serial) {}
 
   private final TidemarkClient client;
   private final Observations seen;
   private final PriorityBlockingQueue<LookUp> waiting =
       new PriorityBlockingQueue<>(1, Comparator.comparingLong(LookUp::afterMicros));
-  private final Semaphore room = new Semaphore(MAX_OPEN_QUESTIONS);
-  private final AtomicLong unanswered = new AtomicLong();
+  private final AtomicInteger openQuestions = new AtomicInteger();
+  private final Set<Long> unanswered = ConcurrentHashMap.newKeySet();
   private final AtomicLong copies = new AtomicLong();
+  private final AtomicLong finalBeforeMicros = new AtomicLong();
 
   UnknownReceiptResolver(TidemarkClient client, Observations seen) {
     this.client = client;
     this.seen = seen;
   }
 
-  /** A batch is saved whole or not at all, so one event that has no other copies speaks for it. */
+  /** A node may have refused some events of a batch, so none speaks for the others. */
   void add(UnknownCopies unknown) {
     copies.addAndGet(unknown.serials().length);
-    GeneratedEvent draw = new GeneratedEvent(seen.traffic());
-    OptionalLong witness =
-        unknown.together()
-            ? Arrays.stream(unknown.serials())
-                .filter(serial -> !draw.at(serial).isResent())
-                .findFirst()
-            : OptionalLong.empty();
-    for (long serial : witness.isPresent() ? witness.stream().toArray() : unknown.serials()) {
-      unanswered.incrementAndGet();
-      waiting.add(
-          new LookUp(
-              seen.plan().dueMicros(draw.at(serial).tick()) + Micros.SECOND,
-              serial,
-              witness.isPresent()));
+    for (long serial : unknown.serials()) {
+      if (unanswered.add(serial)) {
+        // Look-ups during the load would delay what is being timed.
+        waiting.add(new LookUp(seen.plan().endMicros(), serial));
+      }
     }
   }
 
   /** Asks what can be answered for good by now. Returns whether no doubt is left. */
-  boolean pursue(long finalBeforeMicros) {
-    while (!waiting.isEmpty()
-        && waiting.peek().afterMicros < finalBeforeMicros
-        && room.tryAcquire()) {
-      ask(waiting.remove(), finalBeforeMicros);
-    }
-    return unanswered() == 0;
+  boolean pursue(long newFinalBeforeMicros) {
+    finalBeforeMicros.set(newFinalBeforeMicros);
+    askWhatIsDue();
+    return unanswered.isEmpty();
   }
 
-  long unanswered() {
-    return unanswered.get();
+  /** The serial numbers of the events that are still in doubt. */
+  long[] unanswered() {
+    return unanswered.stream().mapToLong(Long::longValue).sorted().toArray();
   }
 
   long copies() {
     return copies.get();
   }
 
-  private void ask(LookUp question, long finalBeforeMicros) {
-    Event event = new GeneratedEvent(seen.traffic()).at(question.serial).toEvent();
+  private synchronized void askWhatIsDue() {
+    while (openQuestions.get() < MAX_OPEN_QUESTIONS
+        && !waiting.isEmpty()
+        && waiting.peek().afterMicros < finalBeforeMicros.get()) {
+      openQuestions.incrementAndGet();
+      ask(waiting.remove().serial);
+    }
+  }
+
+  private void ask(long serial) {
+    Event event = new GeneratedEvent(seen.traffic()).at(serial).toEvent();
     int partition = client.layout().partitionOf(event.key());
     client
         .ask(
             new Query.FindEvent(partition, event.key(), event.kind(), event.id(), event.sent()),
-            Duration.ofSeconds(1))
-        .whenComplete(
+            WAIT)
+        .whenCompleteAsync(
             (answer, failure) -> {
-              room.release();
-              if (failure == null && settles(question, event, answer)) {
-                unanswered.decrementAndGet();
+              if (failure == null && settles(serial, event, answer)) {
+                unanswered.remove(serial);
               } else {
-                waiting.add(new LookUp(finalBeforeMicros, question.serial, question.forBatch));
+                waiting.add(new LookUp(finalBeforeMicros.get(), serial));
               }
+              openQuestions.decrementAndGet();
+              askWhatIsDue();
             });
   }
 
   /**
-   * An event with its own stamp can't turn up behind the frontier. Any other is still being sent.
+   * An event with its own stamp can't turn up behind the frontier, nor any after a final answer.
    */
-  private boolean settles(LookUp question, Event sent, Answer answer) {
+  private boolean settles(long serial, Event sent, Answer answer) {
     if (!(answer instanceof Answer.Found found) || !found.isFinal()) {
-      return answer instanceof Answer.NotFound && sent.stamp() != null;
+      return answer instanceof Answer.NotFound absent && (absent.isFinal() || sent.stamp() != null);
     }
-    if (seen.confirms(question.serial, found.event())) {
-      CopyStamp copy = new CopyStamp(found.event().savedStamp(), CopyStamp.NO_NODE);
-      GeneratedEvent event = new GeneratedEvent(seen.traffic()).at(question.serial);
-      if (question.forBatch) {
-        seen.receiptLog().savedBatch(event.node(), event.tick(), copy);
-      } else {
-        seen.receiptLog().savedSingle(question.serial, copy);
-      }
+    if (seen.confirms(serial, found.event())) {
+      seen.receiptLog()
+          .savedSingle(serial, new CopyStamp(found.event().savedStamp(), CopyStamp.NO_NODE));
     }
     return true;
   }

@@ -96,7 +96,7 @@ public abstract sealed class AuditSource permits DataFolders, ColdHistory, Runni
   /**
    * The lane of a node that is joining, or never finished, has nothing, and nobody waits for it.
    */
-  final int[] countedLanes() {
+  public final int[] countedLanes() {
     return IntStream.range(0, layout().cluster().size())
         .filter(lane -> layout().countedFrom(lane) < Micros.NEVER)
         .toArray();

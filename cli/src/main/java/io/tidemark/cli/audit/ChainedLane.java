@@ -112,6 +112,14 @@ final class ChainedLane extends LaneEntries {
   }
 
   @Override
+  long lastCommitted() throws IOException {
+    if (copies.isEmpty()) {
+      throw new IOException(source.lacks() + " the lane.");
+    }
+    return end.position();
+  }
+
+  @Override
   long frontier() {
     return end.frontierMicros();
   }

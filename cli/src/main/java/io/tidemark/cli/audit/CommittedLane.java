@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,33 +48,6 @@ public final class CommittedLane extends LaneEntries {
   private List<FolderCopy> copies;
   private @Nullable FolderCopy best;
 
-  /**
-   * Gives the visitor, in order, every entry that some folder knows to be committed and that {@code
-   * keep} has left. Throws if one is lost, or if events from {@code neededFromMicros} on were
-   * removed.
-   */
-  public static void forEachCommitted(
-      DataFolders folders, int lane, long neededFromMicros, Consumer<LaneEntry> visitor)
-      throws IOException {
-    CommittedLane entries = new CommittedLane(folders, lane, new AuditFindings());
-    if (entries.removedReachMicros >= neededFromMicros) {
-      throw new IOException("The setting keep has removed entries that are needed.");
-    }
-    long committed =
-        entries.copies.stream()
-            .mapToLong(FolderCopy::committed)
-            .max()
-            .orElseThrow(() -> new IOException("No folder has the lane."));
-    while (entries.number < committed) {
-      visitor.accept(
-          entries
-              .next()
-              .orElseThrow(
-                  () -> new IOException("No folder has a sound copy of " + entries.place() + "."))
-              .entry());
-    }
-  }
-
   CommittedLane(DataFolders folders, int lane, AuditFindings findings) throws IOException {
     super(folders.name(lane), findings);
     this.folders = folders;
@@ -98,6 +70,14 @@ public final class CommittedLane extends LaneEntries {
 
       checkEnd(copy, best);
     }
+  }
+
+  @Override
+  long lastCommitted() throws IOException {
+    return copies.stream()
+        .mapToLong(FolderCopy::committed)
+        .max()
+        .orElseThrow(() -> new IOException("No folder has the lane."));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tidemark.cli.audit;
 
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Ranges;
+import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.store.StoredEntry;
 import io.tidemark.time.Micros;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Goes through one lane's entries, from the first that {@code keep} has left. All copies of an
@@ -28,6 +30,34 @@ public abstract sealed class LaneEntries permits CommittedLane, ChainedLane {
     this.name = name;
     this.findings = findings;
   }
+
+  /**
+   * Gives the visitor, in order, every committed entry that may have an event of that stretch of
+   * time. Throws if one is lost, or if {@code keep} has removed any.
+   */
+  public static void forEachCommitted(
+      AuditSource source, int lane, long fromMicros, long untilMicros, Consumer<LaneEntry> visitor)
+      throws IOException {
+    LaneEntries entries = source.openLane(lane, new AuditFindings());
+    if (entries.removedReachMicros >= fromMicros) {
+      throw new IOException("The setting keep has removed entries that are needed.");
+    }
+    long committed = entries.lastCommitted();
+    entries.skipTo(entries.startFor(fromMicros));
+    for (long frontier = Micros.BEGINNING; entries.number < committed && frontier < untilMicros; ) {
+      LaneEntry entry =
+          entries
+              .next()
+              .orElseThrow(
+                  () -> new IOException("There is no sound copy of " + entries.place() + "."))
+              .entry();
+      visitor.accept(entry);
+      frontier = entry.frontier();
+    }
+  }
+
+  /** The number of the last entry that is known to be committed. */
+  abstract long lastCommitted() throws IOException;
 
   /** The frontier of the lane's last entry. */
   abstract long frontier();

@@ -94,7 +94,13 @@ public final class SourceOptions {
         || (failure != null && isDamage(failure.getCause()));
   }
 
-  private AuditSource open() throws IOException {
+  /** Whether the command line says where a history is. */
+  public boolean isGiven() {
+    return Stream.of("--dir", "--data", "--url", "--cold")
+        .anyMatch(command.commandLine().getParseResult()::hasMatchedOption);
+  }
+
+  public AuditSource open() throws IOException {
     List<Path> roots = new ArrayList<>(data);
     cluster.dir().ifPresent(roots::add);
     boolean namesUrl = command.commandLine().getParseResult().hasMatchedOption("--url");

@@ -256,7 +256,8 @@ class ForgedHistoryTest {
     Checkpoint early = new CheckpointMaker(lagging, new AuditFindings()).make().orElseThrow();
     List<Proposal> sent = new ArrayList<>();
     for (int lane = 0; lane < 2; lane++) {
-      CommittedLane.forEachCommitted(lagging, lane, 0, entry -> entry.events(sent::add));
+      LaneEntries.forEachCommitted(
+          lagging, lane, 0, Long.MAX_VALUE, entry -> entry.events(sent::add));
     }
     assertThat(sent).hasSize(2);
     assertThat(named.world.layout().history()).hasSize(1);

@@ -1,4 +1,4 @@
-package io.tidemark.bench.local;
+package io.tidemark.bench.check;
 
 import io.tidemark.batch.ByteColumn;
 import io.tidemark.batch.EventColumns;
@@ -9,21 +9,22 @@ import io.tidemark.bench.record.Observations;
 import io.tidemark.bench.record.UnknownCopies;
 import io.tidemark.bench.traffic.EventCase;
 import io.tidemark.bench.traffic.GeneratedEvent;
-import io.tidemark.cli.audit.CommittedLane;
-import io.tidemark.cli.audit.DataFolders;
+import io.tidemark.cli.audit.AuditSource;
+import io.tidemark.cli.audit.LaneEntries;
 import io.tidemark.event.Event;
 import io.tidemark.host.UnusableFolderException;
 import io.tidemark.lane.LaneEntry;
-import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.time.Stamp;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * or in all lanes if that was a gateway. It only ever adds to the receipt log, so the disks can't
  * explain away a saved event that was lost.
  */
-final class LaneSearch {
+public final class LaneSearch {
   private final Observations seen;
   private final int lane;
   private final LongSet doubtful = new LongOpenHashSet();
@@ -48,22 +49,42 @@ final class LaneSearch {
     unknowns.forEach(unknown -> Arrays.stream(unknown.serials()).forEach(doubtful::add));
   }
 
-  /** The cluster must have stopped. */
-  static void resolve(Collection<UnknownCopies> unknowns, LocalCluster local, Observations seen) {
-    boolean anyLane = seen.plan().workload().gateways() > 0 && !unknowns.isEmpty();
-    Map<Integer, List<UnknownCopies>> byLane =
-        anyLane
-            ? IntStream.range(0, local.cluster().size())
-                .boxed()
-                .collect(Collectors.toMap(lane -> lane, lane -> List.copyOf(unknowns)))
-            : unknowns.stream().collect(Collectors.groupingBy(UnknownCopies::node));
+  /** Gives where the lanes are. Each lane is read through a source of its own, side by side. */
+  public interface Opener {
+    AuditSource open() throws IOException;
+  }
+
+  /** Each copy is looked for in its node's lane. No more may be saved by now. */
+  public static void inOwnLanes(
+      Collection<UnknownCopies> unknowns, Opener lanes, Observations seen) {
+    resolve(unknowns.stream().collect(Collectors.groupingBy(UnknownCopies::node)), lanes, seen);
+  }
+
+  /** The same for copies that any of those lanes may have. */
+  public static void inLanes(
+      int[] numbers, Collection<UnknownCopies> unknowns, Opener lanes, Observations seen) {
+    if (!unknowns.isEmpty()) {
+      resolve(
+          IntStream.of(numbers)
+              .boxed()
+              .collect(Collectors.toMap(lane -> lane, lane -> List.copyOf(unknowns))),
+          lanes,
+          seen);
+    }
+  }
+
+  private static void resolve(
+      Map<Integer, List<UnknownCopies>> byLane, Opener lanes, Observations seen) {
     byLane.entrySet().parallelStream()
         .forEach(
             ofLane -> {
               LaneSearch search = new LaneSearch(seen, ofLane.getKey(), ofLane.getValue());
               try {
-                search.read(DataFolders.find(List.of(local.dir())));
-              } catch (IOException | SetupException | UnusableFolderException e) {
+                search.read(lanes.open());
+              } catch (IOException
+                  | UncheckedIOException
+                  | SetupException
+                  | UnusableFolderException e) {
                 seen.failures()
                     .add(
                         FailureKind.UNRESOLVED,
@@ -73,16 +94,21 @@ final class LaneSearch {
             });
   }
 
-  private void read(DataFolders folders) throws IOException {
-    long firstDoubt =
-        seen.plan().startMicros()
-            + doubtful
-                .longStream()
-                .map(serial -> draw.at(serial).elapsedMicros())
-                .min()
-                .orElseThrow();
-    long from = firstDoubt - seen.plan().settings().maxUncertaintyMicros();
-    CommittedLane.forEachCommitted(folders, lane, from, this::search);
+  /**
+   * A stamp is at most a horizon before its {@code sent}, and a copy is saved at most one after.
+   */
+  private void read(AuditSource source) throws IOException {
+    LongSummaryStatistics made = doubtful.longStream().map(this::timeOf).summaryStatistics();
+    long marginMicros = 3 * seen.plan().settings().horizonMicros();
+    long fromMicros = made.getMin() - seen.plan().settings().maxUncertaintyMicros();
+    LaneEntries.forEachCommitted(
+        source, lane, fromMicros, made.getMax() + marginMicros, this::search);
+  }
+
+  /** A late event's own stamp is earlier than its making. */
+  private long timeOf(long serial) {
+    Stamp own = draw.at(serial).ownStamp();
+    return own != null ? own.earliest() : seen.plan().startMicros() + draw.elapsedMicros();
   }
 
   private void search(LaneEntry entry) {
