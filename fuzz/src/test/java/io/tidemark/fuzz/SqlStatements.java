@@ -97,7 +97,7 @@ final class SqlStatements implements FuzzTarget {
         """
         CREATE VIEW d AS SELECT SUBSTRING(id FROM 2 FOR amount), AVG(amount / 3) AS a, STDDEV_SAMP(amount) AS s,
           TIMESTAMPDIFF(SECOND, MIN(event_time), MAX(TO_TIMESTAMP_LTZ(amount, 0))) AS t,
-          CASE WHEN COUNT(device) = 0 THEN 0.5 ELSE SUM(CASE kind WHEN 'a' THEN -amount END) / s END AS c
+          CASE WHEN COUNT(device) = 0 THEN 0.5 ELSE SUM(CASE kind WHEN 'authorization' THEN -amount END) / s END AS c
         FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' DAY, INTERVAL '-8' HOUR))
         WHERE (key LIKE 'a%!_' ESCAPE '!') IS NOT TRUE GROUP BY SUBSTRING(id FROM 2 FOR amount), window_start, window_end
         HAVING a * 2 >= 7 OR COALESCE(c, 0) > t + MAX(amount * amount)

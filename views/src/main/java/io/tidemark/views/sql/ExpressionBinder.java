@@ -35,6 +35,11 @@ final class ExpressionBinder {
     /** Whether its expressions are about one event. Only those have strings and lists. */
     boolean isRow();
 
+    /** Null where no expression is an event's {@code kind}. */
+    default @Nullable KindCheck kinds() {
+      return null;
+    }
+
     /** Null unless it binds that whole expression itself. */
     default @Nullable Typed whole(SqlNode node) {
       return null;
@@ -164,7 +169,18 @@ final class ExpressionBinder {
     Typed second = bind(right);
     requireComparable(first, second, right);
     requireComparable(second, first, left);
+    if (comparison == Operator.EQUAL || comparison == Operator.NOT_EQUAL) {
+      requireKind(first, Operator.EQUAL, second, right);
+      requireKind(second, Operator.EQUAL, first, left);
+    }
     return test(left, comparison, first, second);
+  }
+
+  private void requireKind(Typed column, Operator test, Typed literal, SqlNode at) {
+    KindCheck kinds = scope.kinds();
+    if (kinds != null) {
+      kinds.require(column, test, literal, at);
+    }
   }
 
   private static void requireComparable(Typed other, Typed one, SqlNode at) {
@@ -209,6 +225,7 @@ final class ExpressionBinder {
     for (SqlNode item : list) {
       Typed literal = Literals.read(item, allowed);
       requireComparable(sought, literal, item);
+      requireKind(sought, Operator.EQUAL, literal, item);
       Object value = literal.constant();
       if (value == null) {
         hasNull = true;
@@ -228,7 +245,9 @@ final class ExpressionBinder {
       return scope.other(call);
     }
     Typed pattern = Typed.literal(Literals.pattern(call), SqlType.STRING);
-    Typed matches = test(call, Operator.LIKE, operand(call, 0, SqlType.STRING), pattern);
+    Typed text = operand(call, 0, SqlType.STRING);
+    requireKind(text, Operator.LIKE, pattern, call.operand(1));
+    Typed matches = test(call, Operator.LIKE, text, pattern);
     return like.isNegated() ? not(call, matches) : matches;
   }
 

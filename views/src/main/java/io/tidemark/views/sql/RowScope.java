@@ -127,6 +127,11 @@ final class RowScope implements ExpressionBinder.Scope {
   }
 
   @Override
+  public KindCheck kinds() {
+    return new KindCheck(limits);
+  }
+
+  @Override
   public boolean isRow() {
     return true;
   }

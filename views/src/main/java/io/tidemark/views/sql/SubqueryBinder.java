@@ -242,6 +242,11 @@ final class SubqueryBinder implements ExpressionBinder.Scope {
   }
 
   @Override
+  public KindCheck kinds() {
+    return new KindCheck(limits);
+  }
+
+  @Override
   public boolean isRow() {
     return true;
   }

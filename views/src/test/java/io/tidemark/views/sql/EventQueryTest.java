@@ -33,6 +33,14 @@ class EventQueryTest {
       textBlock =
           """
       SELECT COUNT(*) AS n FROM events | neither OVER nor GROUP BY
+      SELECT id FROM events WHERE kind = 'AUTHORIZATION' | matches 'AUTHORIZATION'. It is 'authorization' or 'signal'
+      SELECT id FROM events WHERE 'Signal' <> kind | matches 'Signal'
+      SELECT id FROM events WHERE kind NOT IN ('signal', 'authorisation') | matches 'authorisation'
+      SELECT id FROM events WHERE kind LIKE 'AUTH%' | matches 'AUTH%'
+      SELECT CASE kind WHEN 'auth' THEN amount END AS n FROM events | matches 'auth'
+      SELECT * FROM (SELECT kind AS k, COUNT(*) BACK AS n FROM events) WHERE n > 1 AND k = 'auth' | matches 'auth'
+      SELECT id FROM events a WHERE kind = 'authorization' AND EXISTS (SELECT 1 FROM events s WHERE s.kind = 'SIGNAL') | matches 'SIGNAL'
+      SELECT COUNT(*) FILTER (WHERE kind = '') AS n FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)) GROUP BY key, window_start, window_end | matches ''
       SELECT amount + 1 FROM events | Name this value
       SELECT amount, 2 AS Amount FROM events | Another value has this name
       SELECT b.* FROM events a | No events have this name
