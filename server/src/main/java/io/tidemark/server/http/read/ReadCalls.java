@@ -1,7 +1,5 @@
 package io.tidemark.server.http.read;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -180,10 +178,12 @@ public final class ReadCalls {
                         : Problem.notFound(explain(absent, event, sent)))
                     .absence(absent.lookedFromMicros(), Status.of(absent.isFinal()));
               }
-              throw mayBeLost(event)
-                  .absence(
-                      Math.max(0, requireNonNull(sent) - settings.horizonMicros()),
-                      Status.INCOMPLETE);
+              // Without 'sent', a repeat has led the search to the loss of the copy before it.
+              long fromMicros =
+                  sent == null
+                      ? ((Answer.Lost) answer).fromMicros()
+                      : sent - settings.horizonMicros();
+              throw mayBeLost(event).absence(Math.max(0, fromMicros), Status.INCOMPLETE);
             });
   }
 

@@ -46,6 +46,10 @@ class FakeNode implements Loop {
   }
 
   static HttpCall call(Map<String, List<String>> query) {
+    return call(Map.of(), query);
+  }
+
+  static HttpCall call(Map<String, String> segments, Map<String, List<String>> query) {
     var channel = new EmbeddedChannel();
     new ClientLimits(ClientCapacity.of(0, 1 << 20)).admitClient(channel);
     ClientConnection.of(channel).identify(Caller.ANYONE);
@@ -53,7 +57,7 @@ class FakeNode implements Loop {
     RequestBody body = new RequestBody(0, 0, lease);
     return new HttpCall(
         Caller.ANYONE,
-        Map.of(),
+        segments,
         query,
         new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"),
         body,

@@ -3,6 +3,7 @@ package io.tidemark.server.http.read;
 import static io.tidemark.time.Micros.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
@@ -13,6 +14,7 @@ import io.tidemark.result.Stage;
 import io.tidemark.server.http.HttpTestClient;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.HttpReply;
+import io.tidemark.server.http.call.Problem;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,18 @@ class ScriptedOwnerTest {
         node.await(node.gateway(1, owner).ask(call, new Query.Events(0, "k", START, 1)));
 
     assertThat(((Answer.Events) answer).isFinal()).isTrue();
+  }
+
+  @Test
+  void aLookUpWithoutSentWhoseFirstCopyWasLostSaysSo() {
+    QuerySender owner =
+        (self, query, wait, reply) ->
+            node.schedule(0, () -> reply.accept(new Answer.Lost(START, START + SECOND)));
+    HttpCall call = FakeNode.call(Map.of("key", "k", "id", "a"), Map.of());
+
+    assertThatThrownBy(() -> node.await(new ReadCalls(node.gateway(1, owner)).event(call)))
+        .cause()
+        .isInstanceOfSatisfying(Problem.class, lost -> assertThat(lost.status()).isEqualTo(404));
   }
 
   @Test
