@@ -25,5 +25,5 @@ So was the lane of one of the two, which had no quorum, since its home was not s
 On five real processes at 9c09d5abb, each of the ten pairs was cut off in turn, and `/v1/totals` was read from 5 to 9 s later. The other three always answered. Seven pairs gave only 503, and three gave only 200.
 Holders move after each cut, and we did not record them there. In a second run one pair of three answered: its frontier was current, so all lanes had gone on within it, as the rule allows.
 
-**Found, and not mended.** The three others then saved nothing, and still gave 200, provisional and with an honest `complete_before` that was 9 s old. So they lacked all that the pair saved.
-They hear most homes, and can't tell a pair that is cut off from one that is dead, in which case their totals would be whole. Both earlier rules had the same limit. [The manual](../../docs/use.md#read-recent-totals-for-each-payment) now states it.
+**Found, and [mended later](larger-side-of-a-cut-gives-zeros.md).** The three others then saved nothing, and still gave 200, provisional and with an honest `complete_before` that was 9 s old. So they lacked all that the pair saved.
+They hear most homes, and can't tell a pair that is cut off from one that is dead, in which case their totals would be whole. Both earlier rules had the same limit.

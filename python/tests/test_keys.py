@@ -20,6 +20,13 @@ class KeysTest(unittest.TestCase):
         self.assertEqual(read.path, "/v1/views/spend/keys/m1/true/7")
         self.assertEqual(json.loads(fresh.body)["keys"][0]["key"], ["false"])
 
+    def test_a_fresh_read_takes_stale_results_only_if_told_to(self):
+        self.client.fresh([("spend", "m1")])
+        self.client.fresh([("spend", "m1")], allow_stale=True)
+
+        paths = [call.args[0].path for call in self.call.call_args_list]
+        self.assertEqual(paths, ["/v1/views/read", "/v1/views/read?allow_stale=true"])
+
     def test_a_value_that_no_key_has_is_refused(self):
         for key in (None, 1.0, b"m1", ["m1", None], [["m1"]]):
             with self.subTest(key=key):

@@ -86,11 +86,14 @@ class Client:
         result: ViewResult = self._get(_path("views", view, "keys", *_view_key(key)), wait, window_end=window_end)
         return result
 
-    def fresh(self, keys: Iterable[tuple[str, ViewKey]], event: Event | None = None) -> list[ViewResult]:
+    def fresh(
+        self, keys: Iterable[tuple[str, ViewKey]], event: Event | None = None, *, allow_stale: bool = False
+    ) -> list[ViewResult]:
         """Each (view, key) as it stands now. `event` counts once in them, whether or not it has been sent."""
         body = {"keys": [{"view": view, "key": _view_key(key)} for view, key in keys], "event": event}
         headers = {"Content-Type": "application/json"}
-        results: list[ViewResult] = self._call(Request("POST", "/v1/views/read", headers, json.dumps(body).encode()))
+        path = "/v1/views/read" + ("?allow_stale=true" if allow_stale else "")
+        results: list[ViewResult] = self._call(Request("POST", path, headers, json.dumps(body).encode()))
         return results
 
     def sql(self, statements: str, *, wait: float = 60) -> dict[str, Any]:

@@ -247,7 +247,7 @@ paths:
       parameters:
         - {name: key, in: query, required: true, description: Repeat it for several., schema: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}}
         - {name: last, in: query, description: "How many windows: at most a horizon's worth, and 100,000 results in all.", schema: {type: integer, minimum: 1, default: 1}}
-        - {name: allow_stale, in: query, description: "Also take the totals of an owner that has not heard from most lanes for 2 s, in place of a 503.", schema: {type: boolean, default: false}}
+        - $ref: "#/components/parameters/allow_stale"
       responses:
         "200":
           description: "A result for each key, in the order given, and for each window, the oldest first. All keys have the same windows. An idle one has zeros. It is an array for `Accept: application/json`, and otherwise one result to a line."
@@ -310,7 +310,8 @@ paths:
         - {name: window_end, in: query, description: "An edge of the view's step after its `since`, or the end of a replaced version's last window. By default, that of the newest final window.", schema: {$ref: "#/components/schemas/Time"}}
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/local"
-        - {name: fresh, in: query, description: "The open window, as `/v1/views/read` gives it. It goes with no other parameter.", schema: {type: boolean, default: false}}
+        - {name: fresh, in: query, description: "The open window, as `/v1/views/read` gives it. It goes with no other parameter than `allow_stale`.", schema: {type: boolean, default: false}}
+        - $ref: "#/components/parameters/allow_stale"
       responses:
         "200":
           description: The result.
@@ -322,6 +323,8 @@ paths:
       operationId: readViewsFresh
       x-right: read
       summary: Keys of any views in their open windows, with all saved events that their owners have. It waits for no final, and changes nothing.
+      parameters:
+        - $ref: "#/components/parameters/allow_stale"
       requestBody:
         required: true
         content:
@@ -883,6 +886,7 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    allow_stale: {name: allow_stale, in: query, description: "Answer a read of the present even while some lane may be saving events out of reach, in place of a 503.", schema: {type: boolean, default: false}}
     cursor: {name: cursor, in: query, description: "The `next` of the page before, from any node. Only a null `next` ends the list, even after a short page.", schema: {type: string}}
     window: {name: window, in: path, required: true, description: A window's start., schema: {$ref: "#/components/schemas/Time"}}
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}

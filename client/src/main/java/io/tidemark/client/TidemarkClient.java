@@ -243,12 +243,13 @@ public final class TidemarkClient implements AutoCloseable {
   /**
    * Up to 256 keys of any views, in their open windows, with all saved events that the owners have.
    * It waits for no final, so a hold does not delay it. The results are provisional, and come in
-   * the order of the keys. Calls that are under way together share their queries.
+   * the order of the keys. Calls that are under way together share their queries. In a cut it fails
+   * as {@link #totals} does.
    *
    * @throws IllegalArgumentException if a key does not fit its view
    */
   public CompletableFuture<List<FreshResult>> fresh(List<ViewLookUp> keys) {
-    return readFresh(List.copyOf(keys), null);
+    return readFresh(List.copyOf(keys), null, false);
   }
 
   /**
@@ -256,18 +257,27 @@ public final class TidemarkClient implements AutoCloseable {
    * This does not send it.
    */
   public CompletableFuture<List<FreshResult>> fresh(List<ViewLookUp> keys, Event inHand) {
-    return readFresh(List.copyOf(keys), inHand);
+    return readFresh(List.copyOf(keys), inHand, false);
+  }
+
+  /**
+   * As {@link #fresh(List, Event)}, but it also takes the answer of an owner that is cut off.
+   * Compare each {@code completeBeforeMicros} with your clock before you trust a zero.
+   */
+  public CompletableFuture<List<FreshResult>> freshEvenIfStale(
+      List<ViewLookUp> keys, @Nullable Event inHand) {
+    return readFresh(List.copyOf(keys), inHand, true);
   }
 
   private CompletableFuture<List<FreshResult>> readFresh(
-      List<ViewLookUp> keys, @Nullable Event inHand) {
+      List<ViewLookUp> keys, @Nullable Event inHand, boolean allowsStale) {
     require(nodes.rights().mayRead(), "read");
     List<FreshRead.Wanted> wanted = keys.stream().map(ViewLookUp::wanted).toList();
     FreshRead read = new FreshRead(layout(), wanted, inHand);
     return this.<FreshRead>onLoop(
             () -> {
               CompletableFuture<FreshRead> over = new CompletableFuture<>();
-              freshReader.start(read, () -> over.complete(read));
+              freshReader.start(allowsStale ? read.allowStale() : read, () -> over.complete(read));
               return over;
             })
         .thenCompose(
@@ -278,7 +288,7 @@ public final class TidemarkClient implements AutoCloseable {
                             newest ->
                                 keys.stream().map(ViewLookUp::wanted).toList().equals(wanted)
                                     ? resultsOf(over)
-                                    : readFresh(keys, inHand))
+                                    : readFresh(keys, inHand, allowsStale))
                     : resultsOf(over));
   }
 
@@ -487,8 +497,8 @@ public final class TidemarkClient implements AutoCloseable {
    * The totals of up to 1,000 keys in the {@code last} windows, the open one included, as they
    * stand. They come by key, and then by window, the oldest first. Each has its own status, and an
    * idle key has zeros. Calls that are under way together share their queries, so a call for each
-   * key costs the cluster little more than one for all. The call fails if no owner in reach has
-   * heard from most lanes for 2 s.
+   * key costs the cluster little more than one for all. The call fails while some lane may be
+   * saving events that no owner in reach hears of.
    *
    * @throws IllegalArgumentException if a key is malformed, or the windows span more than a horizon
    */

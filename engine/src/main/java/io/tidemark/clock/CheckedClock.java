@@ -36,6 +36,7 @@ public final class CheckedClock implements Clock {
 
   /** A peer's {@link ClockReport}. A part that it lacked is null. */
   private record Sample(
+      long askedAtMicros,
       long takenAtMicros,
       @Nullable OffsetBounds reading,
       OffsetBounds believed,
@@ -47,6 +48,7 @@ public final class CheckedClock implements Clock {
   private final ClockJumpGuard guard;
   private final Map<Integer, Sample> samples = new TreeMap<>();
   private final SecondOpinion secondOpinion;
+  private final WallLeaps leaps = new WallLeaps();
   private ClockVoters voters;
   private Set<Integer> gone = Set.of();
   private long firstMajorityAtMicros = Micros.NEVER;
@@ -79,6 +81,36 @@ public final class CheckedClock implements Clock {
   /** Call it at least every 200 ms, so that a leap of this node's clocks shows as a gap. */
   public void noteAwake() {
     secondOpinion.noteAwake(host.loop().nowMicros());
+    reviewLeaps();
+  }
+
+  /**
+   * Whether the machine may have been suspended, so that the time is later than this node believes.
+   * That lasts until most voting groups have confirmed its belief, or its clock is trusted again.
+   */
+  public boolean mayHaveSlept() {
+    if (agreed == null || trusted() != null) {
+      return false;
+    }
+    reviewLeaps();
+    return leaps.unexplainedAtMicros() != Micros.NEVER;
+  }
+
+  private void reviewLeaps() {
+    Stamp reading = host.clock().read();
+    long now = host.loop().nowMicros();
+    leaps.look(reading, now);
+    long leapMicros = leaps.unexplainedAtMicros();
+    if (agreed != null && leapMicros != Micros.NEVER) {
+      OffsetBounds own = agreed.carriedTo(now);
+      Map<Integer, OffsetBounds> beliefs =
+          ofPeers(sample -> sample.askedAtMicros() >= leapMicros ? sample.believed() : null, now);
+      beliefs.put(host.self(), own);
+      OffsetBounds most = majority(beliefs, now);
+      if (most != null && most.meets(own)) {
+        leaps.markExplained();
+      }
+    }
   }
 
   /** What to answer a peer that asks for the time. */
@@ -105,6 +137,7 @@ public final class CheckedClock implements Clock {
       samples.put(
           peer,
           new Sample(
+              askedAtMicros,
               now,
               reading,
               bounds.apply(report.believed()),

@@ -44,6 +44,8 @@ final class FreshAnswers {
 
   private static final Answer CATCHING_UP = declined("This owner is catching up with the view.");
 
+  private static final Answer TIME_UNKNOWN = declined("This node does not know the time yet.");
+
   private static final Answer TOO_LARGE =
       declined(
           "The key has more distinct values that are not final yet than a fresh read can take.");
@@ -105,7 +107,7 @@ final class FreshAnswers {
     }
   }
 
-  private record Group(String token, long view, int partition) {}
+  private record Group(String token, long view, int partition, boolean allowsStale) {}
 
   private record Placed(Part part, Tails.Place place, int hash) {}
 
@@ -193,7 +195,9 @@ final class FreshAnswers {
       host.loop().schedule(fetcher.isIdle() ? 0 : GATHER_MICROS, this::fetchGathered);
     }
     Pending pending = part.pending();
-    Group group = new Group(pending.token, part.wanted().view(), pending.query.partition());
+    Query.FreshKeys query = pending.query;
+    Group group =
+        new Group(pending.token, part.wanted().view(), query.partition(), query.allowsStale());
     gathered.computeIfAbsent(group, unused -> new ArrayList<>()).add(part);
   }
 
@@ -240,6 +244,7 @@ final class FreshAnswers {
     if (!batch.parts().isEmpty()) {
       fetcher.fetch(
           batch.tails(),
+          group.allowsStale(),
           failure -> {
             if (failure != null) {
               failAll(batch, declined(failure));
@@ -270,10 +275,7 @@ final class FreshAnswers {
     } else if (isFull(group.token())) {
       return new Answer.Unavailable("This owner has no memory left for this token's fresh reads.");
     }
-    return declined(
-        nowMicros == Micros.BEGINNING
-            ? "This node does not know the time yet."
-            : shard.whyBehind());
+    return nowMicros == Micros.BEGINNING ? TIME_UNKNOWN : declined(shard.whyBehind());
   }
 
   private @Nullable String faultOf(FreshKey wanted, ViewShard shard, long nowMicros) {
@@ -285,6 +287,10 @@ final class FreshAnswers {
     } else if (!view.fits(wanted.key())
         || view.partitionOf(wanted.key(), host.layout().partitions()) != shard.partition) {
       return "That is no key of the view in partition " + shard.partition + ".";
+    }
+    String keyFault = shard.plan().possibleKeys.faultOf(wanted.key().values());
+    if (keyFault != null) {
+      return keyFault;
     } else if (shard.plan().hasSubqueries) {
       return (shard.plan().live.newest().subqueries().isEmpty()
               ? "The view %s had an EXISTS in an earlier HAVING. To read it fresh, drop it and create it again."
@@ -370,6 +376,9 @@ final class FreshAnswers {
   }
 
   private Runnable count(Batch batch, long nowMicros) throws IOException {
+    if (nowMicros == Micros.BEGINNING) {
+      return () -> failAll(batch, TIME_UNKNOWN);
+    }
     Optional<FreshCount> count =
         FreshCount.of(context, batch.shard().store(), batch.tails(), batch.kept(), nowMicros);
     if (count.isEmpty()) {

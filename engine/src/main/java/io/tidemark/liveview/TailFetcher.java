@@ -21,6 +21,7 @@ final class TailFetcher {
   private static final class Fetch {
     final long id;
     final Tails tails;
+    final boolean allowsStale;
     final Consumer<@Nullable String> done;
 
     /** These are by source. */
@@ -29,9 +30,10 @@ final class TailFetcher {
     final int[] refusals;
     final long[] lateAtMicros;
 
-    Fetch(long id, Tails tails, Consumer<@Nullable String> done) {
+    Fetch(long id, Tails tails, boolean allowsStale, Consumer<@Nullable String> done) {
       this.id = id;
       this.tails = tails;
+      this.allowsStale = allowsStale;
       this.done = done;
       refusals = new int[tails.from.count()];
       lateAtMicros = new long[refusals.length];
@@ -64,8 +66,8 @@ final class TailFetcher {
   }
 
   /** Calls back once, in a later turn: with null, or with the reason why it has failed. */
-  void fetch(Tails tails, Consumer<@Nullable String> done) {
-    Fetch fetch = new Fetch(nextId++, tails, done);
+  void fetch(Tails tails, boolean allowsStale, Consumer<@Nullable String> done) {
+    Fetch fetch = new Fetch(nextId++, tails, allowsStale, done);
     open.put(fetch.id, fetch);
     for (int source = 0; source < tails.from.count(); source++) {
       askNext(fetch, source);
@@ -100,7 +102,7 @@ final class TailFetcher {
     }
     outbox
         .computeIfAbsent(next, unused -> new ArrayList<>())
-        .add(fetch.tails.want(fetch.id, source));
+        .add(fetch.tails.want(fetch.id, source, fetch.allowsStale));
     return true;
   }
 

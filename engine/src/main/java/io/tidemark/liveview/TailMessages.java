@@ -32,7 +32,8 @@ final class TailMessages {
       long variant,
       long fromMicros,
       List<ViewKey> keys,
-      List<Event> inHand) {
+      List<Event> inHand,
+      boolean allowsStale) {
 
     long memoryBytes() {
       return 128 + 64L * keys.size() + 1_024L * inHand.size();
@@ -45,6 +46,7 @@ final class TailMessages {
     private void writeTo(WireWriter out) {
       out.int64(fetch).varint(partition).int64(view).varint(variant).int64(fromMicros);
       out.list(keys, (to, key) -> to.bytes(key.bytes())).list(inHand, AnswerCodec::writeEvent);
+      out.bool(allowsStale);
     }
 
     private static Want read(WireReader in, int partitions) {
@@ -55,7 +57,8 @@ final class TailMessages {
           in.varint(),
           Micros.read(in),
           in.list(one -> ViewKey.parse(one.bytes())),
-          in.list(AnswerCodec::readEvent));
+          in.list(AnswerCodec::readEvent),
+          in.bool());
     }
   }
 

@@ -136,7 +136,7 @@ final class TailSource {
     private void end(List<Asked> batch, List<TailMessages.Outcome> outcomes) {
       isBusy = false;
       begin();
-      boolean mayLackMost =
+      boolean mayLackEvents =
           outcomes.stream()
               .filter(outcome -> outcome.refusal() == null)
               .limit(1)
@@ -146,8 +146,8 @@ final class TailSource {
         Asked one = batch.get(i);
         TailMessages.Outcome outcome = outcomes.get(i);
         waitingBytes -= one.want().memoryBytes();
-        if (mayLackMost) {
-          outcome = one.want().refused("It has not heard from most lanes lately.");
+        if (mayLackEvents && !one.want().allowsStale()) {
+          outcome = one.want().refused("Some lanes may be saving events out of its reach.");
         } else if (host.network().backlogBytes(one.node()) > host.busyLinkBytes() / 2) {
           // Lanes and feeds share the link, and must find room in it.
           outcome = one.want().refused("The link from it is busy.");

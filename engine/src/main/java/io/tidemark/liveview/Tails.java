@@ -62,7 +62,7 @@ final class Tails {
     return new Place(key, source, inHand.get(source).size() - 1);
   }
 
-  TailMessages.Want want(long fetch, int source) {
+  TailMessages.Want want(long fetch, int source, boolean allowsStale) {
     return new TailMessages.Want(
         fetch,
         from.partition(source),
@@ -70,7 +70,8 @@ final class Tails {
         plan.variant(),
         from.micros(source),
         keys,
-        inHand.get(source));
+        inHand.get(source),
+        allowsStale);
   }
 
   boolean has(int source) {

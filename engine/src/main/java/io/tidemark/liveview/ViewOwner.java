@@ -44,7 +44,8 @@ public final class ViewOwner {
    * What fresh reads must know of the present.
    *
    * @param nowMicros is {@link Micros#BEGINNING} while the node does not know the time
-   * @param isCutOff whether a partition with that frontier may lack most lanes' newest events
+   * @param isCutOff whether a partition with that frontier may lack events that were saved out of
+   *     reach
    */
   public record Present(LongSupplier nowMicros, LongPredicate isCutOff) {}
 
@@ -201,6 +202,10 @@ public final class ViewOwner {
         return new Answer.Invalid(
             "That is no key of the view in partition " + one.partition() + ".");
       }
+      fault = plan.possibleKeys.faultOf(one.key().values());
+      if (fault != null) {
+        return new Answer.Invalid(fault);
+      }
       end = one.endMicros() == Query.KeyOfView.NEWEST ? view.firstEndMicros() : one.endMicros();
     } else if (Arrays.binarySearch(view.partitions(partitions), query.partition()) < 0) {
       return new Answer.Invalid("The view has no keys in partition " + query.partition() + ".");
@@ -218,10 +223,11 @@ public final class ViewOwner {
     if (plan.windows.has(end)) {
       return null;
     }
+    long nowMicros = present.nowMicros().getAsLong();
     boolean mayBeCutThere =
         plan.settings.windowOf(end) == end
             && end > Math.max(view.fromMicros(), knownBeforeMicros.getAsLong())
-            && end <= present.nowMicros().getAsLong();
+            && (end <= nowMicros || nowMicros == Micros.BEGINNING);
     return mayBeCutThere
         ? notHeardOf("a window that ends then", query)
         : new Answer.Invalid(

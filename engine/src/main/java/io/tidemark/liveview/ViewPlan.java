@@ -18,6 +18,7 @@ import io.tidemark.time.Micros;
 import io.tidemark.views.AlertRule;
 import io.tidemark.views.LiveView;
 import io.tidemark.views.MergedView;
+import io.tidemark.views.PossibleKeys;
 import io.tidemark.views.View;
 import io.tidemark.views.ViewTotals;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ final class ViewPlan {
   final View view;
 
   final LiveView live;
+  final PossibleKeys possibleKeys;
 
   /** If so, its events depend on the signals around them. */
   final boolean hasSubqueries;
@@ -78,6 +80,7 @@ final class ViewPlan {
     this.live = live;
     merged = new MergedView(live);
     view = merged.view();
+    possibleKeys = new PossibleKeys(view, settings);
     hasSubqueries = !view.subqueries().isEmpty();
     outline = ViewOutline.of(schema, saved);
     ended = schema.ended(saved.id()).orElse(null);

@@ -1,43 +1,77 @@
 package io.tidemark.read;
 
+import io.tidemark.clock.CheckedClock;
+import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Tells when this node hears from few lanes, so that its zeros would make a busy key look quiet. An
- * old frontier alone is no reason: under a hold, {@code grace} or one stalled lane, the other
- * lanes' events still arrive and count.
+ * Tells when some lane may be saving events out of this node's reach, so that its zeros would make
+ * a busy key look quiet. Only a lane's home takes events, and it needs most of the lane's holders.
+ * An old frontier alone is no reason: under a hold or {@code grace}, or while a lane's home is in
+ * reach, all saved events still arrive and count. See journal/reads-in-a-cut.md.
  */
 public record LaneSilence(
-    Host host, LongSupplier nowMicros, FailureDetector peers, ClusterProgress progress) {
+    Host host, CheckedClock clock, FailureDetector peers, ClusterProgress progress) {
   /** A recent frontier has come from every lane, so it settles the usual case at no cost. */
-  public boolean isOfMost(long frontier) {
+  public boolean mayHideEvents(long frontier) {
+    if (clock.mayHaveSlept()) {
+      return true;
+    }
+    long now = clock.estimateMicros();
+    if (frontier >= now - limitMicros()) {
+      return false;
+    }
     Layout layout = host.layout();
-    long limitMicros = layout.settings().paced(Timing.FAILOVER_MICROS);
-    long now = nowMicros.getAsLong();
-    long latelyMicros = now - limitMicros;
-    if (frontier >= latelyMicros) {
+    int[] silent = IntStream.of(layout.members()).filter(this::isSilent).toArray();
+    if (silent.length == 0) {
       return false;
     }
-    int[] homes =
-        IntStream.of(layout.members())
-            .filter(node -> layout.countedFrom(node) != Micros.NEVER && !peers.isGone(node))
-            .toArray();
-    int[] silent =
-        IntStream.of(homes).filter(node -> peers.silenceMicros(node) > limitMicros).toArray();
-    if (2 * silent.length <= homes.length) {
-      return false;
-    }
-    // If all their lanes have gone on here since the last of them fell silent, they can't be saving
-    // events elsewhere. News of one lane may take seconds, so it need not be recent as well.
+    // A lane that has gone on here since the last node fell silent can't go on elsewhere. News of
+    // one lane may take seconds, so it need not be recent as well.
     long silenceMicros = IntStream.of(silent).mapToLong(peers::silenceMicros).min().orElseThrow();
-    long sinceMicros = Math.min(latelyMicros, now - silenceMicros + limitMicros);
-    return IntStream.of(silent).anyMatch(lane -> progress.quorumAtMicros(lane) < sinceMicros);
+    long sinceMicros = now - Math.max(limitMicros(), silenceMicros - limitMicros());
+    return IntStream.of(silent)
+        .filter(lane -> layout.countedFrom(lane) != Micros.NEVER)
+        .filter(lane -> progress.quorumAtMicros(lane) < sinceMicros)
+        .anyMatch(
+            lane -> mayHaveQuorumAmong(silent.length, lane, now - progress.quorumAtMicros(lane)));
+  }
+
+  /**
+   * Only its holders know for sure who holds a lane. So once news of a quorum is overdue, any
+   * silent nodes may be those.
+   */
+  private boolean mayHaveQuorumAmong(int silentNodes, int lane, long unheardMicros) {
+    Layout layout = host.layout();
+    if (2 * silentNodes <= layout.holders(lane).length) {
+      return false;
+    }
+    long newsMicros = layout.settings().paced(2 * progress.longestGapMicros());
+    if (unheardMicros > limitMicros() + newsMicros) {
+      return true;
+    }
+    long replacedMicros =
+        unheardMicros + layout.settings().paced(layout.settings().awayAfterMicros());
+    int[] lastHolders =
+        layout.holders(
+            lane,
+            Availability.of(node -> peers.silenceMicros(node) < replacedMicros, node -> true));
+    return 2 * IntStream.of(lastHolders).filter(this::isSilent).count() > lastHolders.length;
+  }
+
+  private boolean isSilent(int node) {
+    return node != host.self()
+        && !peers.isGone(node)
+        && (peers.silenceMicros(node) > limitMicros() || !peers.isHeardOrGone(node));
+  }
+
+  private long limitMicros() {
+    return host.layout().settings().paced(Timing.FAILOVER_MICROS);
   }
 }

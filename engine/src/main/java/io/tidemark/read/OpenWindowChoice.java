@@ -1,21 +1,24 @@
 package io.tidemark.read;
 
+import io.tidemark.clock.CheckedClock;
 import io.tidemark.clock.Clock;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.host.Host;
+import io.tidemark.host.Timing;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Says which window a query means by {@link Query.RecentTotals#OPEN}, so that no reader needs a
  * clock.
  */
 public record OpenWindowChoice(
-    Host host, Clock clock, ClusterProgress progress, QueryTransport.Local next)
+    Host host, LongSupplier presentMicros, ClusterProgress progress, QueryTransport.Local next)
     implements QueryTransport.Local {
   private static final Answer TIME_UNKNOWN =
       new Answer.Unavailable("This node does not know the time yet. Ask another.");
@@ -26,7 +29,7 @@ public record OpenWindowChoice(
         || totals.window() != Query.RecentTotals.OPEN) {
       return next.ask(query, token, waitMicros, reply);
     }
-    long nowMicros = nowMicros(clock);
+    long nowMicros = presentMicros.getAsLong();
     if (nowMicros == Micros.BEGINNING) {
       return host.loop().schedule(0, () -> reply.accept(TIME_UNKNOWN));
     }
@@ -35,8 +38,16 @@ public record OpenWindowChoice(
   }
 
   /** The time that decides which window is open, or {@link Micros#BEGINNING} if none is known. */
-  public static long nowMicros(Clock clock) {
+  public static long nowMicros(Clock clock, CheckedClock checked) {
     Stamp now = clock.trusted();
-    return now == null ? clock.passedMicros() : now.midpoint();
+    if (now != null) {
+      return now.midpoint();
+    }
+    // That is only a lower bound, and leaves out a pause until peers have vouched for it.
+    long passedMicros = clock.passedMicros();
+    return checked.mayHaveSlept()
+            || passedMicros < checked.estimateMicros() - Timing.FAILOVER_MICROS
+        ? Micros.BEGINNING
+        : passedMicros;
   }
 }

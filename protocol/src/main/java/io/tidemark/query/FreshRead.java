@@ -17,6 +17,7 @@ public final class FreshRead {
 
   final List<FreshKey> keys = new ArrayList<>();
   final int[] partitions;
+  boolean allowsStale;
   private final FreshResult[] results;
   private @Nullable Answer failure;
   private @Nullable Runnable done;
@@ -38,6 +39,14 @@ public final class FreshRead {
       partitions[keys.size()] = one.view().partitionOf(one.key(), layout.partitions());
       keys.add(new FreshKey(one.view().id(), one.key(), inHand));
     }
+  }
+
+  /**
+   * Takes results even from an owner that is cut off. Their {@code completeBeforeMicros} is old.
+   */
+  public FreshRead allowStale() {
+    allowsStale = true;
+    return this;
   }
 
   /** How many it asks. */

@@ -35,7 +35,7 @@ public final class FreshReader {
     }
   }
 
-  private record Target(int partition, long view) {}
+  private record Target(int partition, long view, boolean allowsStale) {}
 
   private static final class Batch {
     final List<Part> parts = new ArrayList<>();
@@ -60,13 +60,13 @@ public final class FreshReader {
   }
 
   private void gather(Part part, long view) {
-    Target target = new Target(part.read().partitions[part.place()], view);
+    Target target = new Target(part.read().partitions[part.place()], view, part.read().allowsStale);
     Batch batch = gathered.computeIfAbsent(target, unused -> new Batch());
     batch.parts.add(part);
     batch.bytes += part.key().memoryBytes();
     if (batch.bytes >= GATHERED_BYTES) {
       gathered.remove(target);
-      send(target.partition(), batch.parts);
+      send(target, batch.parts);
     } else if (nextSend == null) {
       nextSend = reads.loop().schedule(openQueries == 0 ? 0 : GATHER_MICROS, this::sendGathered);
     }
@@ -76,30 +76,31 @@ public final class FreshReader {
     if (nextSend != null) {
       nextSend.cancel();
       nextSend = null;
-      gathered.forEach((target, batch) -> send(target.partition(), batch.parts));
+      gathered.forEach((target, batch) -> send(target, batch.parts));
       gathered.clear();
     }
   }
 
-  private void send(int partition, List<Part> parts) {
+  private void send(Target target, List<Part> parts) {
     openQueries++;
     reads.ask(
-        new Query.FreshKeys(partition, parts.stream().map(Part::key).toList()),
+        new Query.FreshKeys(
+            target.partition(), parts.stream().map(Part::key).toList(), target.allowsStale()),
         PATIENCE_MICROS,
         answer -> {
-          take(partition, parts, answer);
+          take(target, parts, answer);
           if (--openQueries == 0) {
             sendGathered();
           }
         });
   }
 
-  private void take(int partition, List<Part> parts, Answer answer) {
+  private void take(Target target, List<Part> parts, Answer answer) {
     if (answer instanceof Answer.FreshResults fresh) {
       takeResults(parts, fresh.results());
     } else if (answer instanceof Answer.Invalid && parts.size() > 1) {
       // It may be about any one of them.
-      parts.forEach(part -> send(partition, List.of(part)));
+      parts.forEach(part -> send(target, List.of(part)));
     } else {
       parts.forEach(part -> part.read().end(answer));
     }

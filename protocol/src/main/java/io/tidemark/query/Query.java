@@ -48,6 +48,11 @@ public sealed interface Query {
     long window();
   }
 
+  /** A scorer's question about the present, to which a zero says that nothing has happened. */
+  sealed interface OfPresent extends Query {
+    boolean allowsStale();
+  }
+
   /** A subscription's question. Each answer says what to ask next. */
   sealed interface Chained extends Query {
     KeyFilter keys();
@@ -186,11 +191,11 @@ public sealed interface Query {
    * window. A key that a block lacks was idle.
    */
   record RecentTotals(int partition, List<String> keys, long window, int last, boolean allowsStale)
-      implements OfWindow {
-    /** The answer of a node that hears few lanes, unless the query {@code allowsStale}. */
+      implements OfWindow, OfPresent {
+    /** The answer to any {@link OfPresent} that does not allow what it says. */
     public static final Answer STALE =
         new Answer.Unavailable(
-            "It has not heard from most lanes lately, so its totals may lack most events. Ask in another region, or allow stale totals.");
+            "Some lanes may be saving events out of its reach, so its results may lack those. Ask in another region, or allow stale results.");
 
     /** Stands for the window that holds the present, by the clock of the node that answers. */
     public static final long OPEN = Micros.NEVER;
@@ -343,8 +348,12 @@ public sealed interface Query {
   }
 
   /** Keys of any views in their open windows. Answered at once by {@link Answer.FreshResults}. */
-  record FreshKeys(int partition, List<FreshKey> keys) implements Query {
+  record FreshKeys(int partition, List<FreshKey> keys, boolean allowsStale) implements OfPresent {
     public static final int MAX_KEYS = 1_024;
+
+    public FreshKeys(int partition, List<FreshKey> keys) {
+      this(partition, keys, false);
+    }
   }
 
   /** Who computes the partition now. Any node answers at once, with {@link Answer.Owners}. */

@@ -45,6 +45,7 @@ public final class QueryCodec {
   private static final int ALERTS = 31;
   private static final int FRESH_KEYS = 32;
   private static final int RAISED = 33;
+  private static final int STALE_KEYS = 34;
 
   private QueryCodec() {}
 
@@ -94,7 +95,8 @@ public final class QueryCodec {
     } else if (query instanceof Query.Raised raised) {
       raised.from().writeTo(out.int8(RAISED).int64(raised.view())).varint(raised.limit());
     } else if (query instanceof Query.FreshKeys fresh) {
-      out.int8(FRESH_KEYS).list(fresh.keys(), (to, key) -> key.writeTo(to));
+      out.int8(fresh.allowsStale() ? STALE_KEYS : FRESH_KEYS);
+      out.list(fresh.keys(), (to, key) -> key.writeTo(to));
     } else if (query instanceof Query.Locate) {
       out.int8(LOCATE);
     } else if (query instanceof Query.Busiest busiest && busiest.untilMicros() != Micros.NEVER) {
@@ -146,6 +148,7 @@ public final class QueryCodec {
       case ALERTS -> new Query.Alerts(partition, in.int64(), AlertPosition.read(in));
       case RAISED -> new Query.Raised(partition, in.int64(), AlertPosition.read(in), in.natural());
       case FRESH_KEYS -> new Query.FreshKeys(partition, in.list(FreshKey::read));
+      case STALE_KEYS -> new Query.FreshKeys(partition, in.list(FreshKey::read), true);
       case LOCATE -> new Query.Locate(partition);
       case BUSIEST -> new Query.Busiest(partition, in.natural());
       case BUSIEST_UNTIL -> new Query.Busiest(partition, in.natural(), in.int64());

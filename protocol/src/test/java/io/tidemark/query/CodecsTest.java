@@ -57,6 +57,7 @@ class CodecsTest {
           new Query.Changes(2, -3, KeyFilter.ALL, true),
           new Query.Window(3, WINDOW),
           new Query.Locate(9),
+          new Query.FreshKeys(2, List.of(new FreshKey(8, VIEW_KEY, null)), true),
           new Query.FreshKeys(
               2, List.of(new FreshKey(7, VIEW_KEY, EVENT), new FreshKey(8, VIEW_KEY, null))),
           new Query.Pairs(5, "m42", WINDOW, Grade.LIKELY, null, null, 9, true, false),

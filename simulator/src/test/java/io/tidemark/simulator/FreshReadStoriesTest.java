@@ -197,11 +197,55 @@ class FreshReadStoriesTest {
             world.layout().partitionOf("m"),
             List.of(new FreshKey(view.id(), ViewKey.of(List.of("m")), null)));
 
-    assertThat(story.ask(owner, query)).isInstanceOf(Answer.Missing.class);
+    assertThat(story.ask(owner, query)).isEqualTo(Query.RecentTotals.STALE);
     cut.cancel();
     story.awaitWhole();
     world.runFor(3 * SECOND);
     assertThat(story.ask(owner, query)).isInstanceOf(Answer.FreshResults.class);
+    end(1);
+  }
+
+  @Test
+  void theLargerSideOfACutRefusesInAboutASecondUnlessStaleResultsAreAllowed() {
+    ViewOutline view = create("larger", 1, 60, DEVICE);
+    int[] holders = world.layout().holders(0);
+    Cancellable cut = world.network().isolate(holders[0], holders[1]);
+    world.runFor(12 * SECOND);
+
+    FreshRead strict = begin(holders[2], null, "d", view);
+    FreshRead cutOff = begin(holders[0], null, "d", view);
+    FreshRead lenient = readOf(null, "d", view).allowStale();
+    readerAt(holders[2]).start(lenient, () -> {});
+    world.runFor(3 * SECOND / 2);
+
+    assertThat(strict.failure()).isInstanceOf(Answer.Unavailable.class);
+    assertThat(cutOff.failure()).isInstanceOf(Answer.Unavailable.class);
+    assertThat(lenient.results().get(0).completeBeforeMicros())
+        .isLessThan(world.nowMicros() - 12 * SECOND);
+    cut.cancel();
+    story.awaitWhole();
+    end(1);
+  }
+
+  @Test
+  void anOwnerThatWakesFromASuspensionGivesNoOldWindow() {
+    ViewOutline view = create("woken", 1, 60, KEY);
+    int owner = story.owners("m").get(0);
+    int partition = world.layout().partitionOf("m");
+    List<FreshKey> keys = List.of(new FreshKey(view.id(), ViewKey.of(List.of("m")), null));
+    nodes.allowances().suspended();
+    Cancellable cut = world.network().isolate(owner);
+    world.machine(owner).suspend();
+    world.runFor(8 * SECOND);
+    world.machine(owner).resume();
+
+    for (boolean allowsStale : List.of(false, true)) {
+      assertThat(story.ask(owner, new Query.FreshKeys(partition, keys, allowsStale)))
+          .isNotInstanceOf(Answer.FreshResults.class);
+    }
+    cut.cancel();
+    story.awaitWhole();
+    assertThat(count(read(owner, null, "m", view).get(0))).isZero();
     end(1);
   }
 

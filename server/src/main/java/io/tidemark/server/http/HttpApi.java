@@ -189,22 +189,22 @@ public final class HttpApi {
             READ,
             on -> call -> ResultEventStream.open(on.engine, call)),
         Call.of(
-            "GET /v1/views/{view}/keys/{value1}?window_end&wait&local&fresh",
+            "GET /v1/views/{view}/keys/{value1}?window_end&wait&local&fresh&allow_stale",
             READ,
             on -> on.views::result),
         Call.of(
-            "GET /v1/views/{view}/keys/{value1}/{value2}?window_end&wait&local&fresh",
+            "GET /v1/views/{view}/keys/{value1}/{value2}?window_end&wait&local&fresh&allow_stale",
             READ,
             on -> on.views::result),
         Call.of(
-            "GET /v1/views/{view}/keys/{value1}/{value2}/{value3}?window_end&wait&local&fresh",
+            "GET /v1/views/{view}/keys/{value1}/{value2}/{value3}?window_end&wait&local&fresh&allow_stale",
             READ,
             on -> on.views::result),
         Call.of(
-            "GET /v1/views/{view}/keys/{value1}/{value2}/{value3}/{value4}?window_end&wait&local&fresh",
+            "GET /v1/views/{view}/keys/{value1}/{value2}/{value3}/{value4}?window_end&wait&local&fresh&allow_stale",
             READ,
             on -> on.views::result),
-        Call.of("POST /v1/views/read", READ, on -> on.fresh::several),
+        Call.of("POST /v1/views/read?allow_stale", READ, on -> on.fresh::several),
         Call.of("GET /v1/views/{view}/alerts?from&to", READ, on -> on.views::alerts),
         Call.of(
             "GET /v1/views/{view}/raised?cursor&limit&wait",

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.tidemark.event.Event;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -110,6 +111,42 @@ class FreshCallsTest {
     assertThat(node.get("/v1/views/picky/keys/m/7?fresh=true&wait=1s").problem())
         .isEqualTo("400 malformed");
     SavedEventsFixture.runSql(node, "DROP VIEW picky");
+  }
+
+  @Test
+  void aKeyThatNoEventCanGiveIsRefusedAndAnIdleOneIsNot() {
+    SavedEventsFixture.runSql(
+        node,
+        """
+        CREATE VIEW spelt AS SELECT COUNT(*) AS n
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
+        WHERE key LIKE 'fresh%' GROUP BY key, kind, amount > 5, window_start, window_end""");
+    Map<String, String> details =
+        Map.of(
+            "m/signal/True",
+            "one of: 'false', 'true'",
+            "m/SIGNAL/true",
+            "one of: 'authorization', 'signal'",
+            "m%09/signal/true",
+            "control character",
+            "m".repeat(Event.MAX_KEY_BYTES + 1) + "/signal/true",
+            "bytes");
+
+    for (String how : List.of("", "?fresh=true", "?fresh=true&allow_stale=true")) {
+      SharedClusters.await(
+          () -> other.get("/v1/views/spelt/keys/m/signal/true" + how).status() == 200);
+      details.forEach(
+          (key, detail) -> {
+            HttpTestClient.Response reply = other.get("/v1/views/spelt/keys/" + key + how);
+            assertThat(reply.problem()).as(key + how).isEqualTo("400 malformed");
+            assertThat(reply.json().get("detail").asText()).contains(detail);
+          });
+    }
+    String empty = "[{\"view\": \"spelt\", \"key\": [\"\", \"signal\", \"true\"]}]";
+    assertThat(other.call("POST", READ + "?allow_stale=true", empty).body()).contains("0 bytes");
+    assertThat(other.get("/v1/views/spelt/keys/m/signal/true?allow_stale=true").problem())
+        .isEqualTo("400 malformed");
+    SavedEventsFixture.runSql(node, "DROP VIEW spelt");
   }
 
   private JsonNode read(String body) {

@@ -65,7 +65,7 @@ class OpenApiTest {
       List<String> described = new ArrayList<>();
       for (JsonNode parameter : operation.spec().path("parameters")) {
         String shared = parameter.path("$ref").asText().replaceAll(".*/", "");
-        if (List.of("wait", "local", "limit", "cursor").contains(shared)) {
+        if (List.of("wait", "local", "limit", "cursor", "allow_stale").contains(shared)) {
           described.add(shared);
         } else if (parameter.path("in").asText().equals("query")) {
           described.add(parameter.get("name").asText());

@@ -64,6 +64,8 @@ final class ReaderLinks {
       return call(
           (sender, back) -> sender.ask(owner, query, waitMicros, back),
           answer -> {
+            new PresentCheck(nodes.world(), nodes.allowances())
+                .heard(owner, query, askedAt, answer);
             if (query instanceof Query.OfView ofView) {
               nodes.views().heard(owner, ofView, askedAt, answer);
             } else if (query instanceof Query.FreshKeys fresh) {

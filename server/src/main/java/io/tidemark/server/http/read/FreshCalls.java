@@ -81,7 +81,7 @@ public final class FreshCalls {
         schema -> {
           Request request = parse.apply(schema);
           return engine
-              .fill(call, readOf(request))
+              .fill(call, readOf(request, call.flag("allow_stale")))
               .thenComposeAsync(
                   over -> {
                     Answer failure = over.failure();
@@ -113,9 +113,12 @@ public final class FreshCalls {
             });
   }
 
-  private FreshRead readOf(Request request) {
+  // allow_stale: off by default, as an owner that is cut off gives zeros for a busy key. Turn it on
+  // to be answered during a cut or a stall. See journal/reads-in-a-cut.md.
+  private FreshRead readOf(Request request, boolean allowsStale) {
     try {
-      return new FreshRead(engine.layout(), request.keys(), request.inHand());
+      FreshRead read = new FreshRead(engine.layout(), request.keys(), request.inHand());
+      return allowsStale ? read.allowStale() : read;
     } catch (IllegalArgumentException e) {
       throw Problem.malformed("event", String.valueOf(e.getMessage()));
     }

@@ -41,6 +41,8 @@ public final class ViewCalls {
     // gains the last second. See journal/fresh-reads.md.
     if (call.flag("fresh")) {
       return fresh.one(call);
+    } else if (call.flag("allow_stale")) {
+      throw Problem.malformed("allow_stale", "'allow_stale' goes only with 'fresh=true'.");
     }
     return withView(
         call,
