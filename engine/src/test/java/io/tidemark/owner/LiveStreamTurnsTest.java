@@ -3,6 +3,7 @@ package io.tidemark.owner;
 import static io.tidemark.owner.EventFixtures.ms;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.batch.SavedBatch;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.host.MemoryBudget;
@@ -15,9 +16,11 @@ import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +81,38 @@ class LiveStreamTurnsTest {
   @Test
   void itIsAnsweredBeforeTheEventsThatWaitForItsPartition() {
     assertThat(windowsAnsweredBehindABacklog(6)).hasSize(6).containsOnly(1L);
+  }
+
+  @Test
+  void finalsThatExistAreReadAheadOfABacklogThatCameBeforeTheQuestion() {
+    OwnerFixture fixture =
+        new OwnerFixture(1, Settings.of(Map.of("partitions", "1")), 64 << 20, List.of());
+    fixture.settle(ms(0));
+    fixture.settle(ms(2_000));
+    for (int second = 2; second < 40; second++) {
+      String id = "s" + second;
+      Random random = new Random(second);
+      Stamp stamp = new Stamp(ms(1_000 * second), ms(1_000 * second));
+      fixture
+          .feed()
+          .sink
+          .events(
+              0,
+              SavedBatch.of(
+                  IntStream.range(0, 200)
+                      .mapToObj(
+                          n ->
+                              Event.signal(id, new BigInteger(960, random).toString(32))
+                                  .withStamp(stamp))
+                      .toList()));
+      fixture.feed().deliverOnly(ms(1_000 * second), event -> false);
+    }
+
+    Answer answer =
+        fixture.ask(
+            new Query.Finals(0, ms(0), Stage.TOTALS_FINAL, KeyFilter.only(List.of("m"))), 0);
+
+    assertThat(((Answer.Blocks) answer).nextMicros()).isBetween(ms(2_000), ms(20_000));
   }
 
   @Test

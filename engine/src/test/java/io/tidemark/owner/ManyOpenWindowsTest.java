@@ -219,6 +219,19 @@ class ManyOpenWindowsTest {
   }
 
   @Test
+  void aCatchUpReadsNoNeighboursBackFromTheArchive() {
+    Settings settings = Settings.of(Map.of("window", "10ms", "partitions", "1"));
+    OwnerFixture fixture = new OwnerFixture(1, settings, 64 << 20, steady(12, 100));
+    fixture.settle(ms(0), ms(12_000));
+    fixture.machine.disk().failReads(1);
+
+    fixture.settle(ms(20_000));
+    fixture.world.runFor(10 * Micros.SECOND);
+
+    assertThat(fixture.owner.workedBeforeMicros(0)).isEqualTo(ms(20_000));
+  }
+
+  @Test
   void windowsGetRunningTotalsAgainOnceAllFit() {
     OwnerFixture fixture = withRoomFor(512, 1, SETTINGS, steady(12, 100));
     fixture.settle(ms(0), ms(8_000));
