@@ -222,10 +222,12 @@ class ManyOpenWindowsTest {
   void aCatchUpReadsNoNeighboursBackFromTheArchive() {
     Settings settings = Settings.of(Map.of("window", "10ms", "partitions", "1"));
     OwnerFixture fixture = new OwnerFixture(1, settings, 64 << 20, steady(12, 100));
-    fixture.settle(ms(0), ms(12_000));
+    fixture.settle(ms(6_000), ms(12_000));
+    Runnable countAgain = fixture.machine.disk().stall("owner-count-0");
+    fixture.settle(ms(20_000));
     fixture.machine.disk().failReads(1);
 
-    fixture.settle(ms(20_000));
+    countAgain.run();
     fixture.world.runFor(10 * Micros.SECOND);
 
     assertThat(fixture.owner.workedBeforeMicros(0)).isEqualTo(ms(20_000));

@@ -113,7 +113,7 @@ class WindowTotalsTest {
   }
 
   private int row(WindowTotals of, String key) {
-    byte[] name = key.getBytes(StandardCharsets.US_ASCII);
+    byte[] name = key.getBytes(StandardCharsets.UTF_8);
     return of.row((int) hash.of(key), name, 0, name.length);
   }
 
