@@ -298,8 +298,9 @@ def one_name(v: Visitor) -> Evidence:
     with repeating(subscriber.listen):
         web.eventually(lambda: any("closing" in alert for alert in subscriber.alerts))
     got = [(alert["version"], *alert["key"], alert["grade"], "closing" in alert) for alert in subscriber.alerts]
-    yield same("the last alerts", got[-2:], [(2, "after", "certain", False), (2, "after", "none", True)])
-    yield same("the first alert, which is of the day so far", got[0], (1, "before", "certain", False))
+    before, after = ([alert for alert in got if alert[1] == key] for key in ("before", "after"))
+    yield same("the alerts of the day so far", before, [(1, "before", "certain", False), (2, "before", "none", False)])
+    yield same("the last alerts", after[-2:], [(2, "after", "certain", False), (2, "after", "none", True)])
     keys = {(1, "before"), (2, "before"), (2, "after")}
     yield same("the versions and keys with alerts", {alert[:2] for alert in got}, keys)
 
