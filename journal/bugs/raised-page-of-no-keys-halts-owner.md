@@ -6,3 +6,5 @@
 So any reader could stop an owner of a view that had a raised key.
 
 **Fix.** An owner answers `invalid` unless the limit is from 1 to 10,000. `ViewStoriesTest` asks for both ends.
+
+**Since then** a run of `live-queries` has finished its 10,000 inputs with no finding, and a read that meets a bug [fails alone](../what-halts-a-node.md).
