@@ -2,7 +2,6 @@ package io.tidemark.owner.archive;
 
 import io.tidemark.host.Disk;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeSet;
@@ -61,7 +60,7 @@ final class PageSegments {
   void read(Place place, byte[] into) throws IOException {
     String path = path(place.segment());
     try (Disk.File file =
-        disk.openExisting(path).orElseThrow(() -> new NoSuchFileException(path))) {
+        disk.openExisting(path).orElseThrow(() -> new IOException("The file has gone"))) {
       file.read(place.offset(), into, 0, into.length);
     }
   }

@@ -4,7 +4,6 @@ import io.tidemark.host.Disk;
 import io.tidemark.host.DiskUnavailableException;
 import io.tidemark.wire.Checksums;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -188,7 +187,7 @@ public final class ScratchFile {
   private Disk.File runsFile() throws IOException {
     Disk.File open = file;
     if (open == null) {
-      throw new NoSuchFileException(path);
+      throw new IOException("The file has gone");
     }
     return open;
   }
