@@ -4,7 +4,9 @@ import json
 import logging
 import os
 import pickle
+import socket
 import threading
+import time
 import unittest
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -56,9 +58,21 @@ class Handler(BaseHTTPRequestHandler):
         pass
 
 
+class SlowReader(Handler):
+    """Reads a body at 3 MB a second at most."""
+
+    def do_POST(self):
+        left = int(self.headers["Content-Length"])
+        del self.headers["Content-Length"]
+        while left and (part := self.rfile.read(min(left, 30_000))):
+            left -= len(part)
+            time.sleep(0.01)
+        self.do_GET()
+
+
 class ClientTest(unittest.TestCase):
-    def node(self, *answers):
-        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+    def node(self, *answers, handler=Handler):
+        server = ThreadingHTTPServer(("127.0.0.1", 0), handler)
         server.answers, server.calls, server.url = list(answers), [], f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         self.addCleanup(server.server_close)
@@ -125,6 +139,19 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(tidemark.Unreachable, "503 unavailable"):
             client.result("m", 0)
         self.assertEqual(self.not_saved(client).receipts[0]["status"], "unknown")
+
+    def test_a_long_wait_at_a_hanging_address_leaves_patience_for_the_next(self):
+        hanging = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        urls = [f"http://127.0.0.1:{hanging.getsockname()[1]}", self.node(ok({"key": "m"})).url]
+
+        with tidemark.Client(urls, timeout=0.1, patience=3) as client:
+            self.assertEqual(client.result("m", 0, wait=3), {"key": "m"})
+
+    def test_an_upload_may_take_longer_than_the_timeout_if_it_goes_on(self):
+        node = self.node(ok([SAVED]), handler=SlowReader)
+
+        with tidemark.Client([node.url], timeout=3, patience=0) as client:
+            self.assertEqual(client.send([{"id": "a", "note": "x" * 18_000_000}]), [SAVED])
 
     def test_a_read_moves_on_at_a_failure_and_not_at_an_answer(self):
         first = self.node(problem(503, "unavailable"))

@@ -5,11 +5,12 @@ import logging
 import os
 import random
 import selectors
+import socket
 import ssl
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -23,6 +24,7 @@ T = TypeVar("T")
 _IDLE_CONNECTIONS = 16
 _FIRST_PAUSE_S = 0.05
 _LONGEST_PAUSE_S = 1.0
+_SLICE_BYTES = 64 * 1024
 
 
 @dataclass(frozen=True)
@@ -41,6 +43,7 @@ class Failed(Exception):
         super().__init__(str(why))
         self.in_doubt = in_doubt
         self.untrusted = untrusted
+        self.waited_s = 0.0  # How much of its request's `wait_s` the attempt has used.
 
 
 def error_of(body: Mapping[str, Any]) -> Exception:
@@ -76,9 +79,12 @@ class Address:
         """Gives an answer that says success. Trouble while the caller reads it becomes a `Failed` too."""
         connection = self._take_idle() or self._connect()
         response, is_reusable = None, False
+        began = time.monotonic()
         try:
-            connection.sock.settimeout(self._timeout_s + request.wait_s)
-            connection.request(request.method, request.path, request.body, {**self._headers, **request.headers})
+            connection.sock.settimeout(self._timeout_s)
+            self._send(connection, request)
+            # After a slow upload, the end of the body is still in buffers on the way.
+            connection.sock.settimeout(self._timeout_s + request.wait_s + time.monotonic() - began)
             response = connection.getresponse()
             if response.getheader("Content-Type") == "application/problem+json":
                 raise error_of(parse(response.read()))
@@ -86,8 +92,10 @@ class Address:
                 raise Failed(f"It answered {response.status}, and not as a Tidemark node would.", in_doubt=True)
             yield response
             is_reusable = response.isclosed() and not response.will_close
-        except (OSError, http.client.HTTPException, ValueError) as broken:
-            raise Failed(repr(broken), in_doubt=True) from broken
+        except (Failed, OSError, http.client.HTTPException, ValueError) as broken:
+            failure = broken if isinstance(broken, Failed) else Failed(repr(broken), in_doubt=True)
+            failure.waited_s = min(request.wait_s, time.monotonic() - began)
+            raise failure from None
         finally:
             if is_reusable and len(self._idle) < _IDLE_CONNECTIONS:
                 self._idle.append((os.getpid(), connection))
@@ -99,6 +107,15 @@ class Address:
     def close(self) -> None:
         while connection := self._take_idle():
             connection.close()
+
+    def _send(self, connection: http.client.HTTPConnection, request: Request) -> None:
+        """A socket's timeout bounds a whole write, so only a body in slices makes it a bound on silence."""
+        headers, slices = {**self._headers, **request.headers}, None
+        if request.body is not None:
+            body = memoryview(request.body)
+            headers["Content-Length"] = str(len(body))
+            slices = (body[start : start + _SLICE_BYTES] for start in range(0, len(body), _SLICE_BYTES))
+        connection.request(request.method, request.path, slices, headers)
 
     def _take_idle(self) -> http.client.HTTPConnection | None:
         while True:
@@ -123,6 +140,9 @@ class Address:
             connection.close()
             untrusted = isinstance(refused, ssl.SSLCertVerificationError)
             raise Failed(refused, in_doubt=False, untrusted=untrusted) from refused
+        # The kernel would else take megabytes at once, and their slow progress would look like silence.
+        with suppress(AttributeError, OSError):
+            connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 2 * _SLICE_BYTES)
         return connection
 
 
@@ -172,6 +192,8 @@ class Tries:
         self._troubles[address] = failure
         if not before:
             LOG.warning("%s: %s", address.url, failure)
+            # Each address may use up the wait once, or a long wait at a hanging one would leave the others untried.
+            self._deadline += failure.waited_s
         untrusted = sum(trouble.untrusted for trouble in self._troubles.values())
         if time.monotonic() >= self._deadline or untrusted == len(self._addresses.all):
             raise Unreachable(" ".join(f"{one.url}: {trouble}" for one, trouble in self._troubles.items())) from None
