@@ -31,12 +31,12 @@ public final class ClusterOptions {
   @Option(names = "--dir", paramLabel = "D", description = "Instead, a local cluster's folder.")
   private @Nullable Path dir;
 
+  // A `defaultValue` would not do, since picocli expands each $ in the variable's value.
   @Option(
       names = "--token",
       paramLabel = "TOKEN",
-      defaultValue = "${env:TIDEMARK_TOKEN}",
       description = "Default: $TIDEMARK_TOKEN, which other users can't see.")
-  private @Nullable String token;
+  private @Nullable String token = System.getenv("TIDEMARK_TOKEN");
 
   @Option(names = "--ca", paramLabel = "FILE", description = "The authority to trust, in PEM.")
   private @Nullable Path authority;

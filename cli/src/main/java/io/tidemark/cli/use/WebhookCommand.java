@@ -41,13 +41,13 @@ final class WebhookCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "VIEW", description = "The view's name.")
   private String view;
 
+  // A `defaultValue` would not do, since picocli expands each $ in the variable's value.
   @Parameters(
       index = "1",
       arity = "0..1",
       paramLabel = "WEBHOOK",
-      defaultValue = "${env:TIDEMARK_WEBHOOK}",
       description = "Its URL. Default: $TIDEMARK_WEBHOOK, which other users can't see.")
-  private @Nullable String url;
+  private @Nullable String url = System.getenv("TIDEMARK_WEBHOOK");
 
   @Option(
       names = "--position",

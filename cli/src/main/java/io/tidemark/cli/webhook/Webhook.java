@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,12 @@ public final class Webhook {
   private static final long FIRST_PAUSE_MILLIS = 250;
   private static final long LONGEST_PAUSE_MILLIS = 30_000;
   private static final long LONGEST_RETRY_AFTER_MILLIS = 3_600_000;
+
+  /**
+   * How the JDK fails a 204 whose headers announce a body, which RFC 9112 (6.3) has clients take.
+   * It calls no body handler then, so the status is known from this text alone.
+   */
+  private static final String REFUSED_204 = "unexpected content length header with 204 response";
 
   private final HttpClient client;
   private final HttpRequest.Builder template;
@@ -130,21 +137,33 @@ public final class Webhook {
     if (signer != null) {
       request.setHeader("webhook-signature", signer.sign(id, seconds, body));
     }
+    var head = new AtomicReference<HttpResponse.@Nullable ResponseInfo>();
     // A request's own timeout would not cover the answer's body.
     CompletableFuture<HttpResponse<Void>> answer =
-        client.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding());
+        client.sendAsync(
+            request.build(),
+            info -> {
+              head.set(info);
+              return HttpResponse.BodySubscribers.discarding();
+            });
+    String trouble = "no answer within %d ms".formatted(timeout.toMillis());
     try {
-      return judge(answer.get(timeout.toMillis(), TimeUnit.MILLISECONDS));
+      answer.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException e) {
-      return new Failure("no answer within %d ms".formatted(timeout.toMillis()), 0);
+      // The status may have come, and it alone counts.
     } catch (ExecutionException e) {
-      return new Failure(String.valueOf(e.getCause()), 0);
+      trouble = String.valueOf(e.getCause());
     } finally {
       answer.cancel(true);
     }
+    HttpResponse.ResponseInfo response = head.get();
+    if (response != null) {
+      return judge(response);
+    }
+    return trouble.endsWith(REFUSED_204) ? null : new Failure(trouble, 0);
   }
 
-  private static @Nullable Failure judge(HttpResponse<Void> response) {
+  private static @Nullable Failure judge(HttpResponse.ResponseInfo response) {
     int status = response.statusCode();
     if (status == HttpURLConnection.HTTP_GONE) {
       throw new Gone();

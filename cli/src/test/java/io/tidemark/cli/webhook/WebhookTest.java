@@ -1,16 +1,26 @@
 package io.tidemark.cli.webhook;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.server.local.Ports;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Scanner;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WebhookTest {
   @TempDir private Path dir;
@@ -58,6 +68,36 @@ class WebhookTest {
                 ""))
         .map(header -> Webhook.retryAfterMillis(header, now))
         .containsExactly(7_000L, 9_000L, 0L, 3_600_000L, 0L, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "204 No Content\r\nContent-Length: 4",
+        "204 No Content\r\nTransfer-Encoding: chunked",
+        "200 OK\r\nContent-Length: 4"
+      })
+  void aSuccessCountsThoughTheBodyThatItAnnouncesNeverComes(String head) throws Exception {
+    try (var server = new ServerSocket(Ports.findFree(1), 1, InetAddress.getByName("127.0.0.1"))) {
+      var receiver =
+          new FutureTask<>(
+              () -> {
+                try (Socket socket = server.accept()) {
+                  var request = new Scanner(socket.getInputStream(), UTF_8);
+                  String body = request.findWithinHorizon("\\{}", 0);
+                  socket.getOutputStream().write(("HTTP/1.1 " + head + "\r\n\r\n").getBytes(UTF_8));
+                  socket.shutdownOutput();
+                  return body;
+                }
+              });
+      new Thread(receiver).start();
+      String url = "http://127.0.0.1:" + server.getLocalPort();
+
+      new Webhook(url, List.of(), null, null, Duration.ofMinutes(1), Assertions::fail)
+          .deliver("a", "{}");
+
+      assertThat(receiver.get()).isEqualTo("{}");
+    }
   }
 
   @Test
