@@ -19,7 +19,7 @@ Reads the cluster file, and refuses one that no pod could run. It gives, as JSON
 {{- $domain := printf "tidemark.%s.svc.%s" .Release.Namespace .Values.clusterDomain }}
 {{- $sets := dict }}
 {{- $elsewhere := list }}
-{{- range $file.node }}
+{{- range concat $file.node ($file.joined | default list) }}
   {{- $host := printf "%s.%s" .name $domain }}
   {{- if has .name ($file.removed | default list) }}
   {{- else if not (contains (printf ".%s:" $domain) .peer) }}

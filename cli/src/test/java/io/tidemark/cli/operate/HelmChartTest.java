@@ -74,6 +74,13 @@ class HelmChartTest {
   }
 
   @Test
+  void aMemberThatHasJoinedGetsAPod() throws Exception {
+    Files.writeString(chart.clusterFile(), file + joined());
+
+    assertThat(chart.statefulSet("tokyo", PLACED).at("/spec/replicas").asInt()).isEqualTo(2);
+  }
+
+  @Test
   void aClusterFileThatNoPodCouldRunIsRefusedWithTheCause() throws Exception {
     Map<String, String> files =
         Map.of(
@@ -126,8 +133,7 @@ class HelmChartTest {
     until(() -> kubectl("get pdb tidemark --output=jsonpath={.status.expectedPods}").equals("4"));
     String kept = kubectl("get pod london-2 tokyo-0 --output=jsonpath={..metadata.uid}");
 
-    String added = file.substring(file.lastIndexOf("[[node]]")).replace("tokyo-0", "tokyo-1");
-    Files.writeString(chart.clusterFile(), "removed = [\"london-0\"]\n" + file + added);
+    Files.writeString(chart.clusterFile(), "removed = [\"london-0\"]\n" + file + joined());
     succeeds(chart.helm("upgrade tidemark", PLACED, values, "--set=image.tag=next"));
 
     awaitPods("london-1 london-2 tokyo-0 tokyo-1 london-gateway-0 london-gateway-1");
@@ -137,6 +143,13 @@ class HelmChartTest {
     succeeds(chart.run(List.of("helm", "uninstall", "tidemark", "--namespace=payments")));
     assertThat(kubectl("get pvc --output=jsonpath={..ownerReferences}")).isEmpty();
     assertThat(kubectl("get pvc --output=name")).contains("/data-london-0", "/data-tokyo-1");
+  }
+
+  /** The entry that `members add` writes for tokyo-1. */
+  private String joined() {
+    return file.substring(file.lastIndexOf("[[node]]"))
+        .replace("[[node]]", "[[joined]]")
+        .replace("tokyo-0", "tokyo-1");
   }
 
   private void awaitPods(String names) throws Exception {
