@@ -11,10 +11,17 @@ import io.tidemark.server.runtime.SetupException;
 import io.tidemark.server.runtime.SharedThreads;
 import io.tidemark.server.runtime.SystemTime;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What nodes and gateways take from their machine alike. */
 final class Machine {
+  /** Of the hosts that resolve to loopback, these do so on every machine. */
+  private static final Pattern ALWAYS_LOOPBACK =
+      Pattern.compile("(?i)[\\d.]+|.*:.*|(.*\\.)?localhost\\.?");
+
   private Machine() {}
 
   static ClockSource clock(ClusterFile file, @Nullable ClockSpec simulated, SharedThreads threads) {
@@ -31,9 +38,19 @@ final class Machine {
 
   /** {@code mayBeOpen} is whether others than this machine may reach it. */
   static InetSocketAddress bindAddress(
-      HostPort advertised, @Nullable String listen, boolean mayBeOpen) {
+      HostPort advertised, @Nullable String listen, boolean mayBeOpen, ClusterFile file) {
+    List<HostPort> members = file.present().stream().map(node -> file.node(node).peer()).toList();
+    return bindAddress(advertised, listen, mayBeOpen, members, HostPort::resolve);
+  }
+
+  static InetSocketAddress bindAddress(
+      HostPort advertised,
+      @Nullable String listen,
+      boolean mayBeOpen,
+      List<HostPort> members,
+      Function<HostPort, InetSocketAddress> resolver) {
     InetSocketAddress address =
-        (listen == null ? advertised : new HostPort(listen, advertised.port())).resolve();
+        resolver.apply(listen == null ? advertised : new HostPort(listen, advertised.port()));
     if (address.isUnresolved()) {
       throw new RetriableSetupException(
           "Can't find the host "
@@ -46,6 +63,24 @@ final class Machine {
               + address.getHostString()
               + " without credentials: anybody could send, read and join. Make some with `tidemark init`, or pass --insecure.");
     }
-    return address;
+    // Debian gives a machine's own name 127.0.1.1, which is not what other machines mean by it.
+    boolean isLoopbackOnlyHere =
+        listen == null
+            && mayBeOpen
+            && address.getAddress().isLoopbackAddress()
+            && !ALWAYS_LOOPBACK.matcher(advertised.host()).matches()
+            && members.stream().map(resolver).anyMatch(Machine::isElsewhere);
+    return isLoopbackOnlyHere ? new InetSocketAddress(advertised.port()) : address;
+  }
+
+  /** Where a listener is bound, for the log. */
+  static String describe(InetSocketAddress bound) {
+    return bound.getAddress().isAnyLocalAddress()
+        ? "all addresses"
+        : bound.getAddress().getHostAddress();
+  }
+
+  private static boolean isElsewhere(InetSocketAddress member) {
+    return !member.isUnresolved() && !member.getAddress().isLoopbackAddress();
   }
 }

@@ -63,7 +63,7 @@ final class RunningGateway {
     ClusterFile file = shared.file();
     port =
         Machine.bindAddress(
-            entry.client(), entry.listen(), file.security() != null || shared.insecure());
+            entry.client(), entry.listen(), file.security() != null || shared.insecure(), file);
     credentials =
         new NodeCredentials(
             shared.config(),
@@ -110,10 +110,11 @@ final class RunningGateway {
               listener = opened;
               service.start();
               LOG.info(
-                  "{}: Serving clients at {}, in {}.",
+                  "{}: Serving clients at {}, in {}. It listens on {}.",
                   entry.name(),
                   service.ownAddress(),
-                  entry.region());
+                  entry.region(),
+                  Machine.describe(port));
             });
   }
 

@@ -115,8 +115,8 @@ final class RunningNode implements NodeContext {
           }
         };
     boolean mayBeOpen = file.security() != null || shared.insecure();
-    peerPort = Machine.bindAddress(entry.peer(), entry.listen(), mayBeOpen);
-    clientPort = Machine.bindAddress(entry.client(), entry.listen(), mayBeOpen);
+    peerPort = Machine.bindAddress(entry.peer(), entry.listen(), mayBeOpen, file);
+    clientPort = Machine.bindAddress(entry.client(), entry.listen(), mayBeOpen, file);
     credentials = new NodeCredentials(shared.config(), file.security(), name, this::disconnect);
     Tls tls = credentials.tls();
     var counters = new Counters();
@@ -161,11 +161,12 @@ final class RunningNode implements NodeContext {
         .thenRun(
             () ->
                 LOG.info(
-                    "{}: Serving clients at {} and peers at {}. Its data is in {}.",
+                    "{}: Serving clients at {} and peers at {}. Its data is in {}. It listens for peers on {}.",
                     name,
                     clientAddress(self),
                     entry.peer(),
-                    entry.data()));
+                    entry.data(),
+                    Machine.describe(peerPort)));
   }
 
   /** Sends the clients away and passes the work on. Completes when the process may end. */
