@@ -98,11 +98,17 @@ final class CheckpointCheck {
 
   /** Comes after the replay, and reads on if that has ended early. */
   void finish(ParallelJobs jobs) throws IOException {
-    if (!checkpoint.clusterId().equals(source.clusterId())) {
+    boolean hasOtherId = !checkpoint.clusterId().equals(source.clusterId());
+    // A restore with a new cluster file changes the id, so there the hashes alone decide.
+    if (hasOtherId && source.losses().forks().isEmpty()) {
       findings.checkpointMismatch(
           "it is of the cluster %s, and this history is of %s"
               .formatted(checkpoint.clusterId(), source.clusterId()));
       return;
+    } else if (hasOtherId) {
+      findings.note(
+          "The checkpoint names the cluster %s, and this restored history has the id %s."
+              .formatted(checkpoint.clusterId(), source.clusterId()));
     }
     if (checkpoint.removedReachMicros() >= fromMicros) {
       reportRemoved("a removed member's lane", checkpoint.removedReachMicros());
@@ -123,7 +129,7 @@ final class CheckpointCheck {
     if (nextSliceMicros.isEmpty()) {
       compare(
           Checkpoint.of(
-              source.clusterId(),
+              checkpoint.clusterId(),
               source.layout().settings(),
               checkpoint.frontierMicros(),
               marks,

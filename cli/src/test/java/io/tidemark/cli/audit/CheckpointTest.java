@@ -97,13 +97,7 @@ class CheckpointTest {
   /** That of the same history, had another member come and gone with some events. */
   private Checkpoint withClosedLane(Checkpoint made, int closed) throws IOException {
     AuditSource source = DataFolders.find(List.of(folder));
-    SortedMap<Integer, Boundary> marks = new TreeMap<>();
-    for (int lane = 0; lane < closed; lane++) {
-      LaneEntries entries = source.openLane(lane, new AuditFindings());
-      var chain = new LaneChain(entries, made.frontierMicros(), (last, next) -> {});
-      chain.readTo(Micros.NEVER);
-      marks.put(lane, chain.mark().orElseThrow());
-    }
+    SortedMap<Integer, Boundary> marks = marksAt(made, source, closed);
     return Checkpoint.of(
         made.clusterId(),
         source.layout().settings(),
@@ -128,6 +122,51 @@ class CheckpointTest {
     assertThat(findings(cluster, before, World.EPOCH_MICROS)).isEmpty();
     assertThat(findings(cluster, cluster.checkpoint(folder), World.EPOCH_MICROS)).isEmpty();
     assertThat(findings(cluster, ofLost, World.EPOCH_MICROS)).isNotEmpty();
+  }
+
+  @Test
+  void afterARestoreItsHashesDecideWhateverTheClustersId() throws IOException {
+    var settings = Map.of("horizon", "2s", "partitions", "1");
+    BusyCluster cluster = new BusyCluster(3, settings);
+    cluster.world.runFor(10 * SECOND);
+    Checkpoint made = cluster.checkpoint(folder);
+    Checkpoint ofEarlierFile = withId(made, "earlier");
+    assertThat(findings(cluster, ofEarlierFile, World.EPOCH_MICROS))
+        .anyMatch(one -> one.detail().contains("of the cluster earlier"));
+    cluster.world.runFor(2 * SECOND);
+    cluster.world.machine(2).crash();
+    cluster.world.runFor(20 * SECOND);
+    Checkpoint ofLost = withId(cluster.checkpoint(folder), "earlier");
+
+    AcceptedLossAuditTest.lose(cluster, Set.of(0, 1));
+
+    assertThat(findings(cluster, ofEarlierFile, World.EPOCH_MICROS)).isEmpty();
+    assertThat(findings(cluster, ofLost, World.EPOCH_MICROS)).isNotEmpty();
+  }
+
+  /** That of the same history, had its cluster file had another id. */
+  private Checkpoint withId(Checkpoint made, String clusterId) throws IOException {
+    AuditSource source = DataFolders.find(List.of(folder));
+    return Checkpoint.of(
+        clusterId,
+        source.layout().settings(),
+        made.frontierMicros(),
+        marksAt(made, source, 3),
+        made.ends(),
+        made.removedReachMicros(),
+        made.statements());
+  }
+
+  private static SortedMap<Integer, Boundary> marksAt(
+      Checkpoint made, AuditSource source, int lanes) throws IOException {
+    SortedMap<Integer, Boundary> marks = new TreeMap<>();
+    for (int lane = 0; lane < lanes; lane++) {
+      LaneEntries entries = source.openLane(lane, new AuditFindings());
+      var chain = new LaneChain(entries, made.frontierMicros(), (last, next) -> {});
+      chain.readTo(Micros.NEVER);
+      marks.put(lane, chain.mark().orElseThrow());
+    }
+    return marks;
   }
 
   @Test
