@@ -1,0 +1,11 @@
+# The manual's way back to 0.3.0 ended in a stall
+
+**Found by.** An independent tester of operators' tools, at a7b1cbc49.
+
+**How it showed.** After the steps of "Going back", 0.3.0 called every folder an old copy, and its `adopt` refused.
+
+**Cause.** The manual had the notes and marks deleted only for earlier releases. 0.3.0 reads them too, and the new release had moved them on. `check/upgrade.py` deletes them for every release, so it passed.
+
+**Fix.** The step is for every release.
+
+**Test.** `way_back` in `check/upgrade.py` takes the steps that the manual now has. No test reads the manual's text.
