@@ -29,6 +29,7 @@ The versions differ between runs, and other work shared the cores. We did not ti
 **What is left.** On a small node, views that are behind get between a quarter of a core and half of its cores. While cuts come faster than they can catch up with that, alerts stand still.
 
 **Test.** `ViewStoriesTest`: `theAlertsOfAViewThatHasEndedNeedNoEventsFromAfterItsEnd` read 88,219 events for a view that had 600, and `anOwnerDoesNotReadWhatOthersHaveGivenWhileItWasBusy`.
+`ViewsAfterPowerCutTest`, expected to fail, shows what is left. After a power cut, three owners read 9,000 events for one view, and 64,000 for ten. It counts events, since the simulation charges no time for a view's computing.
 
 **A second reading** found nothing to mend. A withdrawal that is lost or late, or that names a position which the feed has since given up, costs only a needless scan or one more ask. No shard asks for events from after its view's end.
 Forty new seeds held. So did real processes whose members changed during 35 faults, with 14 views replaced and 9,440 alerts checked. The flood was not run again.

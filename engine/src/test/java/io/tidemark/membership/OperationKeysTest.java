@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.MemberChange.KeyUse;
 import io.tidemark.cluster.MemberChange.Operation;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.testkit.KnownBug;
+import io.tidemark.time.Micros;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +42,22 @@ class OperationKeysTest {
 
     keys.expire(MAX_USES_OF_A_TOKEN + LIFETIME_MICROS);
     assertThat(keys.objection(ofFile("new", "till"))).isEmpty();
+  }
+
+  /** A small file takes two entries. */
+  @Test
+  void aJobMaySendAFileEveryTenSecondsForAWeek() {
+    for (long time = 0; time < LIFETIME_MICROS; time += 5 * Micros.SECOND) {
+      KeyUse use = ofFile("file" + time / (10 * Micros.SECOND), "till");
+      if (keys.objection(use).isEmpty()) {
+        keys.add(new Proposal(time, 1, use));
+      }
+    }
+    keys.expire(LIFETIME_MICROS);
+
+    KnownBug.expectFailure(
+        "frequent-files-fill-the-table",
+        () -> assertThat(keys.objection(ofFile("next", "till"))).isEmpty());
   }
 
   private void fill(String token) {

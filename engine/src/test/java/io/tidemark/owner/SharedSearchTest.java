@@ -9,8 +9,12 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.event.Kind;
 import io.tidemark.host.Disk;
 import io.tidemark.host.Host;
+import io.tidemark.host.SizeLimit;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.result.KeyFilter;
+import io.tidemark.result.Stage;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -59,6 +63,46 @@ class SharedSearchTest {
         .hasAtLeastOneElementOfType(Answer.Found.class)
         .hasAtLeastOneElementOfType(Answer.NotFound.class)
         .hasAtLeastOneElementOfType(Answer.Missing.class);
+  }
+
+  /** The simulated disk charges nothing for a read, so their number stands for the time. */
+  @Test
+  void aFewSavedEventsAreFoundNoSlowerTogetherThanOneAfterAnother() {
+    fixture.settle(ms(300_000));
+    List<Query> queries = List.of(find("a200", 100_000), find("a260", 130_000));
+    reads = 0;
+    assertThat(askTogether(queries)).hasSize(2).hasOnlyElementsOfType(Answer.Found.class);
+    int readsTogether = reads;
+
+    reads = 0;
+    queries.forEach(query -> fixture.ask(query, Answer.Found.class));
+
+    KnownBug.expectFailure(
+        "old-look-ups-fail-together", () -> assertThat(readsTogether).isLessThanOrEqualTo(reads));
+  }
+
+  /** Counting their pairs takes so long that all have been found before the first is answered. */
+  @Test
+  void aLateStreamTakesTurnsWithLookUpsOfTheSameToken() {
+    fixture.settle(ms(300_000));
+    int partition = fixture.partitionOf(KEY);
+    Runnable goOn = fixture.machine.disk().stall("owner-query-" + partition);
+    List<Answer> answers = new ArrayList<>();
+    for (int n = 200; n < 300; n++) {
+      fixture.owner.ask(find("a" + n, 500L * n), "reader", 0, answers::add);
+    }
+    fixture.world.runFor(Micros.SECOND);
+    Query finals = new Query.Finals(partition, ms(100_000), Stage.FINAL, KeyFilter.ALL);
+    fixture.owner.ask(finals, "reader", 0, answers::add);
+
+    goOn.run();
+    fixture.world.runFor(5 * Micros.SECOND);
+
+    assertThat(answers).hasSize(101).filteredOn(Answer.Found.class::isInstance).hasSize(100);
+    long ahead = answers.stream().takeWhile(Answer.Found.class::isInstance).count();
+    KnownBug.expectFailure(
+        "look-ups-starve-a-late-subscriber",
+        () -> assertThat(ahead).isLessThanOrEqualTo(2 * SizeLimit.QUERY_JOBS_BY_TOKEN.usual()));
   }
 
   private Query find(String id, long sentMillis) {

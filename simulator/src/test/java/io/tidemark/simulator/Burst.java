@@ -41,7 +41,7 @@ final class Burst {
       long savedPerSecond, long refused, long failovers, long takeovers, List<Long> lagsMillis) {}
 
   final World world;
-  private final SimulatedCluster nodes;
+  final SimulatedCluster nodes;
   private final List<String> keys;
   private final List<SimulatedSubscriber> subscribers = new ArrayList<>();
   private double rate;
@@ -87,8 +87,10 @@ final class Burst {
     nodes.boot(Scenario.AMPLE);
     new RecoveryCheck(nodes).awaitReady();
     world.runFor(3 * SECOND - world.nowMicros() % SECOND);
-    for (int region = 0; region < 6; region++) {
-      var interest = new Interest(Stage.TOTALS_FINAL, new KeyFilter(region, 6, List.of()), false);
+    int regions = Math.min(6, size);
+    for (int region = 0; region < regions; region++) {
+      var interest =
+          new Interest(Stage.TOTALS_FINAL, new KeyFilter(region, regions, List.of()), false);
       subscribers.add(
           new SimulatedSubscriber(nodes, interest, world.nowMicros(), nodes.reads(region, true)));
     }

@@ -195,6 +195,27 @@ class NewIdentityTest extends LossStories {
   }
 
   @Test
+  void uploadsGoOnIfAnEndedParentIsDeletedOnceKeepHasPassedTheRestore() {
+    found(Map.of());
+    pay(10);
+    uploadAll();
+    int parent = identity();
+    stop();
+    restore(parent, Map.of("keep", "20s"));
+    ClusterDescription.storeOf(store, parent).end(identity());
+    long own = save(0, "own", 3);
+    for (int second = 0; second < 90 && !(result(own) instanceof Answer.Removed); second += 3) {
+      pay(1);
+    }
+    assertThat(result(own)).isInstanceOf(Answer.Removed.class);
+
+    objectsOf(parent).keySet().forEach(store::delete);
+    pay(30);
+
+    KnownBug.expectFailure("deleted-parent-stops-uploads", this::assertThatUploadsGoOn);
+  }
+
+  @Test
   void whatALiveParentsKeepRemovesIsRemovedAndTheRestStays() {
     found(Map.of("keep", "200s"));
     long old = save(0, "old", 7);

@@ -12,6 +12,8 @@ import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
+import io.tidemark.history.HistoryRequest;
+import io.tidemark.history.HistoryService;
 import io.tidemark.host.Host;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.node.Node;
@@ -205,6 +207,11 @@ final class BusyCluster {
     world.machine(0).host().loop().execute(() -> node.querySender().ask(0, query, 0, answers::add));
     await(() -> !answers.isEmpty());
     return answers.get(0);
+  }
+
+  void serveHistory(int node, HistoryRequest request, HistoryService.Asker asker) {
+    Node serving = Objects.requireNonNull(nodes.get(node));
+    world.machine(node).host().loop().execute(() -> serving.serveHistory(request, asker));
   }
 
   boolean allAreWhole() {
