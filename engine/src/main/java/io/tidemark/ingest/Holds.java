@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,7 +68,7 @@ public final class Holds {
   private final TreeMap<Long, Integer> countByFrom = new TreeMap<>();
   private final Map<String, Integer> logLines = new TreeMap<>();
   private long logLinesResetAtMicros = Long.MIN_VALUE;
-  private LongSupplier onChange = () -> 0;
+  private ChangeListener onChange = () -> 0;
 
   /** By name, what must be durable before a hold is confirmed. Restored ones need nothing. */
   private final Map<String, Origin> origins = new HashMap<>();
@@ -89,12 +88,13 @@ public final class Holds {
     this.horizonMicros = horizonMicros;
   }
 
-  /**
-   * Takes the holds that the last process left, before any other is placed.
-   *
-   * @param onChange is called after each change, and gives it a number
-   */
-  void restore(List<SavedHolds.Entry> saved, LongSupplier onChange) {
+  interface ChangeListener {
+    /** Called after each change. Returns the number that it gives that change. */
+    long changed();
+  }
+
+  /** Takes the holds that the last process left, before any other is placed. */
+  void restore(List<SavedHolds.Entry> saved, ChangeListener onChange) {
     this.onChange = onChange;
     lapsingSuspended = !saved.isEmpty();
     for (SavedHolds.Entry old :
@@ -170,7 +170,7 @@ public final class Holds {
         new Hold(fromMicros, token, passedMicros, old != null, loop.nowMicros() + horizonMicros);
     holds.put(name, hold);
     count(hold, 1);
-    long change = onChange.getAsLong();
+    long change = onChange.changed();
     boolean needsSaving = old == null || fromMicros < old.fromMicros();
     origins.put(name, needsSaving ? new Origin(change, old == null || origin.isNew) : origin);
     return null;
@@ -244,7 +244,7 @@ public final class Holds {
       lapsingSuspended = false;
       resumedAtMicros = loop.nowMicros();
       holds.replaceAll((name, hold) -> resumed(hold));
-      onChange.getAsLong();
+      onChange.changed();
     }
     dropLapsed();
     return holds.isEmpty()
@@ -282,7 +282,7 @@ public final class Holds {
     Hold removed = holds.remove(name);
     if (removed != null) {
       count(removed, -1);
-      onChange.getAsLong();
+      onChange.changed();
     }
     return removed != null;
   }
