@@ -490,7 +490,7 @@ public final class ChangeLog {
   /** With no objection, it never got into its lane, or was judged before a later change. */
   private ChangeOutcome verdict(Proposal decided) {
     Layout layout = host.layout();
-    return layout.history().contains(decided)
+    return layout.history().contains(decided.asAccepted())
         ? new ChangeOutcome.Accepted(layout)
         : layout
             .objection(decided.change())

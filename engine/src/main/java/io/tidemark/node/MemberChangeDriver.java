@@ -125,7 +125,12 @@ final class MemberChangeDriver {
     if (!running.isEmpty()
         && (running.size() == joining.length
             || roundsWithoutNewJoiner >= ROUNDS_TO_WAIT_FOR_JOINERS)) {
-      propose(new MemberChange.Activate(running));
+      List<Integer> reliedOn =
+          running.stream()
+              .flatMap(node -> stayingVoters(layout, node, reports).stream())
+              .distinct()
+              .toList();
+      propose(new MemberChange.Activate(running, reliedOn));
     }
   }
 
@@ -152,12 +157,10 @@ final class MemberChangeDriver {
 
   private static LaneConfiguration configurationAtHome(
       int lane, Map<Integer, ReplicaStatus> reports) {
-    return Stream.ofNullable(reports.get(lane))
-        .flatMap(report -> report.holdings().lanes().stream())
-        .filter(copy -> copy.lane() == lane)
-        .map(copy -> copy.membership().configuration())
-        .findFirst()
-        .orElse(LaneConfiguration.NONE);
+    ReplicaStatus report = reports.get(lane);
+    return report == null
+        ? LaneConfiguration.NONE
+        : report.copyOf(lane).membership().configuration();
   }
 
   private static Stream<ReplicaStatus.HeldLane> copyOf(

@@ -1,6 +1,7 @@
 package io.tidemark.survey;
 
 import io.tidemark.lane.Lane;
+import io.tidemark.lane.fenced.LaneMembership;
 import io.tidemark.lane.fenced.StoredLane;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -79,6 +80,14 @@ public record ReplicaStatus(
   /** The lanes of which its disk has committed entries. */
   public List<StoredLane> stored() {
     return holdings.lanes().stream().filter(copy -> copy.committed() > 0).toList();
+  }
+
+  /** What its disk has of that lane, which may be nothing. */
+  public StoredLane copyOf(int lane) {
+    return holdings.lanes().stream()
+        .filter(copy -> copy.lane() == lane)
+        .findFirst()
+        .orElseGet(() -> StoredLane.empty(lane, LaneMembership.NONE));
   }
 
   public boolean has(Symptom.Kind kind) {

@@ -15,15 +15,18 @@ import java.util.stream.IntStream;
  * order, so of two that conflict, the later is rejected everywhere.
  */
 final class ChangeRules {
+  private static final Set<MemberState> STAYING = Set.of(MemberState.JOINING, MemberState.ACTIVE);
+
   private ChangeRules() {}
 
   static Optional<String> objection(Layout layout, MemberChange change) {
     if (change instanceof MemberChange.Join join) {
       return toJoin(layout.cluster(), join.nodes());
     } else if (change instanceof MemberChange.Activate activate) {
-      return unlessIn(layout, activate.nodes(), EnumSet.of(MemberState.JOINING));
+      return unlessIn(layout, activate.nodes(), EnumSet.of(MemberState.JOINING))
+          .or(() -> unlessStaying(layout, activate.reliedOn()));
     } else if (change instanceof MemberChange.Leave leave) {
-      return unlessIn(layout, leave.nodes(), EnumSet.of(MemberState.JOINING, MemberState.ACTIVE))
+      return unlessIn(layout, leave.nodes(), STAYING)
           .or(() -> tooFewLeft(layout, leave.nodes()))
           .or(() -> survivesLess(layout, leave));
     } else if (change instanceof MemberChange.Configure configure) {
@@ -83,6 +86,10 @@ final class ChangeRules {
       }
     }
     return joiners.isEmpty() ? Optional.of("Name at least one node.") : Optional.empty();
+  }
+
+  private static Optional<String> unlessStaying(Layout layout, List<Integer> nodes) {
+    return nodes.isEmpty() ? Optional.empty() : unlessIn(layout, nodes, STAYING);
   }
 
   private static Optional<String> unlessIn(

@@ -124,7 +124,7 @@ public final class Layout {
 
   /** The same, for a rule that judges a change by what it leads to. */
   Layout with(Proposal proposal) {
-    ChangeHistory longer = history.followedBy(List.of(proposal));
+    ChangeHistory longer = history.followedBy(List.of(proposal.asAccepted()));
     if (proposal.change() instanceof MemberChange.Settle) {
       return new Layout(founding, longer, tables, schema, null);
     } else if (proposal.change() instanceof MemberChange.Define define) {

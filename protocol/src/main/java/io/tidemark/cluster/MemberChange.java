@@ -56,8 +56,17 @@ public sealed interface MemberChange {
     }
   }
 
-  /** Counts the lanes of joining nodes, and gives those nodes their share of the work. */
-  record Activate(List<Integer> nodes) implements MemberChange {}
+  /**
+   * Counts the lanes of joining nodes, and gives those nodes their share of the work.
+   *
+   * @param reliedOn holders that are a quorum in each of those lanes. It is rejected if one has
+   *     begun to leave. {@link Proposal#asAccepted} leaves them out
+   */
+  record Activate(List<Integer> nodes, List<Integer> reliedOn) implements MemberChange {
+    public Activate(List<Integer> nodes) {
+      this(nodes, List.of());
+    }
+  }
 
   /** Takes all work from these nodes. One that is still joining has none, and is removed. */
   record Leave(List<Integer> nodes) implements MemberChange {}
@@ -243,7 +252,9 @@ public sealed interface MemberChange {
     if (this instanceof Join join) {
       return writeNodes(out.int8(0).list(join.nodes(), MemberChange::writeJoiner), join.away());
     } else if (this instanceof Activate activate) {
-      return writeNodes(out.int8(1), activate.nodes());
+      return activate.reliedOn().isEmpty()
+          ? writeNodes(out.int8(1), activate.nodes())
+          : writeNodes(writeNodes(out.int8(10), activate.nodes()), activate.reliedOn());
     } else if (this instanceof Leave leave) {
       return writeNodes(out.int8(2), leave.nodes());
     } else if (this instanceof Configure configure) {
@@ -280,6 +291,7 @@ public sealed interface MemberChange {
       case 5 -> new Settle(in.natural());
       case 6 -> Define.readBody(in);
       case 9 -> KeyUse.readBody(in);
+      case 10 -> new Activate(in.list(WireReader::natural), in.list(WireReader::natural));
       default -> throw new MalformedException("There is no change of type " + type + ".");
     };
   }

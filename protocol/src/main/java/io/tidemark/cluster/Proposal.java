@@ -17,6 +17,13 @@ public record Proposal(long timeMicros, long id, MemberChange change) {
   public static final Comparator<Proposal> ORDER =
       Comparator.comparingLong(Proposal::timeMicros).thenComparingLong(Proposal::id);
 
+  /** As a layout's history has it, which clients read too: without what only served to judge it. */
+  public Proposal asAccepted() {
+    return change instanceof MemberChange.Activate activate
+        ? new Proposal(timeMicros, id, new MemberChange.Activate(activate.nodes()))
+        : this;
+  }
+
   public WireWriter writeTo(WireWriter out) {
     return change.writeTo(out.int64(timeMicros).int64(id));
   }

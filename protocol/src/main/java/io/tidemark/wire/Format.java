@@ -48,9 +48,10 @@ public enum Format {
 
   /**
    * The hash chain covers an entry's bytes, so a saved entry is never encoded again. Version 3 only
-   * adds a kind of proposal: the use of an operation's key.
+   * adds a kind of proposal: the use of an operation's key. So does 4: an activation that names
+   * holders.
    */
-  LANE_ENTRY(Scope.REPLICATED, 1, 3),
+  LANE_ENTRY(Scope.REPLICATED, 1, 4),
   /** Saved events in columns, within entries and feeds. */
   BATCH(Scope.REPLICATED, 1, 1),
   /** What a view is compiled to. Version 3 only adds a mark for how its statement ends a view. */

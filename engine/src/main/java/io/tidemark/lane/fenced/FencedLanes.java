@@ -50,6 +50,7 @@ public final class FencedLanes {
   private final BitSet heardSinceWord = new BitSet();
 
   private final FencedLane home;
+  private final LaneReseating reseating;
 
   private int layoutVersion = -1;
   private boolean replicaDiskFull;
@@ -103,6 +104,7 @@ public final class FencedLanes {
             () -> storedFrontiers,
             this::trail);
     home = open(host.self());
+    reseating = new LaneReseating(home);
     followLayout();
     host.loop().every(Timing.TICK_MICROS, this::tick);
     host.loop().every(Timing.REFRESH_MICROS, this::tellUnconfirmed);
@@ -333,9 +335,13 @@ public final class FencedLanes {
         : Optional.of("It has not yet saved who holds each lane.");
   }
 
-  /** What keeps this node's own lane from being founded, in words. */
+  /** What keeps this node's own lane from being founded or reseated, in words. */
   public Optional<String> blockerToFounding() {
-    return home.blockerToFounding();
+    return home.blockerToFounding().or(reseating::blocker);
+  }
+
+  public LaneReseating reseating() {
+    return reseating;
   }
 
   /** True while too much waits in memory for this node's own disk, even if others have saved it. */

@@ -131,12 +131,6 @@ final class HolderDiscovery {
 
   /** Whom a new lane still waits for, in words for an operator. */
   Optional<String> blocker() {
-    if (host.layout().state(holders.lane) == MemberState.JOINING
-        && hasLostMostToRemovals()
-        && !foundsAgain()) {
-      return Optional.of(
-          "Most holders of its lane were removed before it had joined. It has saved no event. Remove this node, and add another.");
-    }
     if (!asksFounders()) {
       return Optional.empty();
     }

@@ -143,6 +143,14 @@ public record LaneConfiguration(
         generation, term, version + 1, holders, nextHolders, sinceMicros, doubt);
   }
 
+  /**
+   * For {@link LaneReseating}. Both of a pair of holders are in every quorum, so the first leader
+   * has all that either has. It then finishes the change as any other.
+   */
+  LaneConfiguration reseated(long newTerm, List<Integer> pair, List<Integer> nextHolders) {
+    return new LaneConfiguration(generation, newTerm, 1, pair, nextHolders, sinceMicros, doubt);
+  }
+
   LaneConfiguration changed() {
     return new LaneConfiguration(
         generation, term, version + 1, next, List.of(), sinceMicros, doubt);

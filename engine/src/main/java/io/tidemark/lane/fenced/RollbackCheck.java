@@ -252,8 +252,12 @@ final class RollbackCheck {
     return entry.generation() == lane.generation();
   }
 
+  /** An entry from before the lane counted has no events, and a reseating may have left it out. */
   private boolean isGivenUp(CommitPoint entry) {
-    return entry.generation() < lane.generation();
+    return entry.generation() < lane.generation()
+        || (isSinceLastLoss(entry)
+            && entry.term() < lane.holders.configuration().term()
+            && entry.frontierMicros() < lane.shared.host().layout().countedFrom(lane.id()));
   }
 
   private static LogPosition endAt(CommitPoint entry) {
@@ -263,9 +267,11 @@ final class RollbackCheck {
   /** As {@link Lane#rulesOut}. */
   boolean rulesOut(CommitPoint entry) {
     long committed = log.committed();
-    if (!isSinceLastLoss(entry)) {
+    if (isGivenUp(entry)) {
+      return false;
+    } else if (!isSinceLastLoss(entry)) {
       // A copy that has only missed an accepted loss ends before the lane resumed.
-      return !isGivenUp(entry) && log.frontierAt(committed) > entry.frontierMicros();
+      return log.frontierAt(committed) > entry.frontierMicros();
     }
     long term = lane.termAt(Math.min(committed, entry.number()));
     return committed > entry.number()

@@ -1,23 +1,15 @@
 package io.tidemark.lane.fenced;
 
-import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.MemberState;
-import io.tidemark.cluster.Settings;
 import io.tidemark.host.MessageTopic;
-import io.tidemark.node.Node;
 import io.tidemark.recovery.loss.DiskLoss;
-import io.tidemark.testkit.KnownBug;
-import io.tidemark.testkit.world.World;
 import io.tidemark.wire.WireReader;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -27,12 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holders of a joining node's lane are removed before its first leader. Times are simulated. */
 @Tag("slow")
-class RemovedBeforeBirthTest {
-  private static final int JOINER = 5;
-
-  private final World world = new World(1, Cluster.standard(JOINER, Settings.DEFAULTS));
-  private final Node[] nodes = new Node[JOINER + 1];
-
+class RemovedBeforeBirthTest extends JoinerFixture {
   @Test
   void theNodeJoinsWithoutOneOfThem() {
     remove(foundLaneWithoutReportsOf(1));
@@ -53,14 +40,6 @@ class RemovedBeforeBirthTest {
     awaitRemoval(holders);
     await(() -> world.layout().state(JOINER) == MemberState.ACTIVE);
     awaitWholeNodesAndFinals();
-  }
-
-  @Test
-  void aNodeThatHasLostBothSaysSo() {
-    loseBothHoldersOnceTheyCouldElect();
-    world.runFor(30 * SECOND);
-
-    assertThat(nodes[JOINER].status().toString()).contains("Remove this node, and add another.");
   }
 
   @ParameterizedTest
@@ -134,46 +113,12 @@ class RemovedBeforeBirthTest {
   }
 
   @Test
-  void aLeaderThatSleptThroughTheLossOfBothStopsNoFinal() {
-    lose(pauseItAtItsFirstCommit());
-
-    world.machine(JOINER).resume();
-    world.runFor(20 * SECOND);
-
-    int founder = world.layout().members()[0];
-    assertThat(nodes[founder].status().frontier()).isGreaterThan(world.nowMicros() - 5 * SECOND);
-  }
-
-  /** The others are kept from moving the lane away. Returns the other holders. */
-  private List<Integer> pauseItAtItsFirstCommit() {
-    List<Integer> holders = addNode(2);
-    world.machine(JOINER).start();
-    while (nodes[JOINER] == null
-        || nodes[JOINER].status().copies().stored().stream().noneMatch(c -> c.lane() == JOINER)) {
-      world.runFor(5 * MILLI);
-    }
-    world.machine(JOINER).pause();
-    world.network().drop((from, to, message) -> holders.contains(from) && isOfItsLane(message));
-    return holders;
-  }
-
-  private static boolean isOfItsLane(byte[] message) {
-    if (message[0] != MessageTopic.LANE.code()) {
-      return false;
-    }
-    WireReader in = new WireReader(message);
-    in.varint();
-    return LaneMessageHeader.read(in).lane() == JOINER;
-  }
-
-  @Test
   void aNodeJoinsThoughTheLostHoldersMayHaveHadALeader() {
     loseBothHoldersOnceTheyCouldElect();
     world.runFor(60 * SECOND);
 
-    KnownBug.expectFailure(
-        "joiner-loses-most-holders",
-        () -> assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.ACTIVE));
+    assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.ACTIVE);
+    awaitWholeNodesAndFinals();
   }
 
   @ParameterizedTest
@@ -208,15 +153,6 @@ class RemovedBeforeBirthTest {
     lose(foundLane(2, report -> report.is(HolderReport.VOTES)));
   }
 
-  /** They die one after the other, so that the other lanes go on. */
-  private void lose(List<Integer> holders) {
-    for (int node : holders) {
-      world.machine(node).kill();
-      world.runFor(15 * SECOND);
-    }
-    remove(holders);
-  }
-
   /** They answer hellos, so the lane is founded with them, but their reports never arrive. */
   private List<Integer> foundLaneWithoutReportsOf(int count) {
     return foundLane(count, report -> true);
@@ -233,15 +169,6 @@ class RemovedBeforeBirthTest {
     return leaving;
   }
 
-  /** It is not started yet. Returns so many of the other holders of its lane. */
-  private List<Integer> addNode(int count) {
-    world.boot(host -> (nodes[host.self()] = Node.open(host))::receive);
-    world.runFor(3 * SECOND);
-    propose(new MemberChange.Join(List.of(new MemberChange.Joiner("late", 0, Map.of()))));
-    await(() -> world.layout().cluster().size() > JOINER);
-    return LaneConfiguration.listOf(world.layout().holders(JOINER)).subList(1, 1 + count);
-  }
-
   private static boolean isReport(byte[] message, Predicate<HolderReport> test) {
     if (message[0] != MessageTopic.LANE.code()) {
       return false;
@@ -254,42 +181,5 @@ class RemovedBeforeBirthTest {
     }
     SessionHeader.read(in);
     return test.test(HolderReport.read(in));
-  }
-
-  private void remove(List<Integer> leaving) {
-    propose(new MemberChange.Leave(leaving));
-    awaitRemoval(leaving);
-  }
-
-  private void awaitRemoval(List<Integer> leaving) {
-    await(() -> leaving.stream().noneMatch(world.layout()::isMember));
-    // A removed node may run on for a while, and must not halt as one whose disk is lost.
-    world.runFor(3 * SECOND);
-    leaving.forEach(node -> world.machine(node).kill());
-  }
-
-  private void propose(MemberChange change) {
-    int running =
-        IntStream.of(world.layout().members())
-            .filter(node -> world.machine(node).isUp())
-            .findFirst()
-            .orElseThrow();
-    nodes[running].propose(change, outcome -> {});
-  }
-
-  private void awaitWholeNodesAndFinals() {
-    long laterMicros = world.nowMicros() + 10 * SECOND;
-    await(
-        () ->
-            IntStream.of(world.layout().members())
-                .mapToObj(node -> nodes[node].status())
-                .allMatch(status -> status.whole() && status.frontier() > laterMicros));
-  }
-
-  private void await(BooleanSupplier done) {
-    for (int second = 0; second < 120 && !done.getAsBoolean(); second++) {
-      world.runFor(SECOND);
-    }
-    assertThat(done.getAsBoolean()).isTrue();
   }
 }

@@ -1,0 +1,175 @@
+package io.tidemark.lane.fenced;
+
+import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.MemberState;
+import io.tidemark.host.MessageTopic;
+import io.tidemark.lane.CommitPoint;
+import io.tidemark.testkit.KnownBug;
+import io.tidemark.wire.WireReader;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A joining node's lane has had a leader, and most of its holders are then removed. */
+@Tag("slow")
+class LaneReseatingTest extends JoinerFixture {
+  @Test
+  void aLeaderThatSleptThroughTheLossOfBothStopsNoFinalAndJoins() {
+    lose(cutOff(pauseItAtItsFirstCommit()));
+
+    world.machine(JOINER).resume();
+
+    for (int second = 0; second < 20; second++) {
+      world.runFor(SECOND);
+      assertThat(nodes[world.layout().members()[0]].status().frontier())
+          .isGreaterThan(world.nowMicros() - 5 * SECOND);
+    }
+    awaitJoinWithoutLoss();
+  }
+
+  @Test
+  void itWaitsForEveryMemberAndIsNotActivatedMeanwhile() {
+    lose(cutOff(pauseItAtItsFirstCommit()));
+    int silent = world.layout().members()[0];
+    world.machine(silent).pause();
+
+    world.machine(JOINER).resume();
+    world.runFor(20 * SECOND);
+
+    assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.JOINING);
+    assertThat(nodes[JOINER].status().toString())
+        .contains("what it has of it. Start " + world.layout().cluster().name(silent));
+    world.machine(silent).resume();
+    awaitJoinWithoutLoss();
+  }
+
+  @Test
+  void itGoesOnFromALearnerThatHasMoreThanItsHome() {
+    List<Integer> holders = pauseItAtItsFirstCommit();
+    int learner = awaitLearner(holders);
+    cutOff(holders);
+    long committed = copyOn(learner).committed();
+    lose(holders);
+
+    world.machine(JOINER).resume();
+
+    awaitJoinWithoutLoss();
+    assertThat(copyOn(JOINER).committed()).isGreaterThan(committed);
+  }
+
+  @Test
+  void aRemovedLeadersWordOfAnEntryThatNoMemberHasStopsNothing() {
+    List<Integer> holders = cutOff(pauseItAtItsFirstCommit());
+    StoredLane copy = copyOn(JOINER);
+    var entry = new CommitPoint(0, 30, copy.term(), copy.frontierMicros() + 3 * SECOND);
+    byte[] hello = LaneHello.request(1, copy.membership(), Optional.of(entry)).toReply(JOINER);
+    lose(holders);
+    world.machine(JOINER).resume();
+
+    int member = world.layout().members()[0];
+    world.machine(member).host().network().send(JOINER, hello, 0);
+
+    awaitJoinWithoutLoss();
+  }
+
+  /** Release 0.4.0 made such a node active, and all finals then stood still. */
+  @Test
+  void aClusterThatHasActivatedItComesBackAtItsNextStart() {
+    lose(cutOff(pauseItAtItsFirstCommit()));
+    propose(new MemberChange.Activate(List.of(JOINER)));
+    await(() -> world.layout().state(JOINER) == MemberState.ACTIVE);
+    world.runFor(20 * SECOND);
+    assertThat(nodes[world.layout().members()[0]].status().frontier())
+        .isLessThan(world.nowMicros() - 10 * SECOND);
+
+    IntStream.of(world.layout().members()).forEach(node -> world.machine(node).crash());
+    IntStream.of(world.layout().members()).forEach(node -> world.machine(node).start());
+
+    awaitJoinWithoutLoss();
+  }
+
+  @Test
+  void aGapThatOnlyTheRemovedHoldersCouldFillIsReported() {
+    List<Integer> holders = pauseItAtItsFirstCommit();
+    var noHistory =
+        world
+            .network()
+            .drop(
+                (from, to, message) ->
+                    message[0] == MessageTopic.HISTORY.code()
+                        || message[0] == MessageTopic.LANE_TAIL.code());
+    assertThat(copyOn(awaitLearner(holders)).missing()).isNotEmpty();
+    cutOff(holders);
+    for (int node : holders) {
+      world.machine(node).kill();
+      world.runFor(15 * SECOND);
+    }
+    noHistory.cancel();
+    remove(holders);
+
+    world.machine(JOINER).resume();
+    world.runFor(30 * SECOND);
+
+    assertThat(nodes[JOINER].status().toString()).contains("Remove this node, and add another.");
+    KnownBug.expectFailure(
+        "joiner-loses-most-holders",
+        () -> assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.ACTIVE));
+  }
+
+  /** Returns the other holders of its lane. */
+  private List<Integer> pauseItAtItsFirstCommit() {
+    List<Integer> holders = addNode(2);
+    world.machine(JOINER).start();
+    awaitClosely(() -> nodes[JOINER] != null && copyOn(JOINER).committed() > 0);
+    world.machine(JOINER).pause();
+    return holders;
+  }
+
+  /** The node that the other holders have invited to take the paused one's seat. */
+  private int awaitLearner(List<Integer> holders) {
+    IntPredicate learns = node -> !holders.contains(node) && copyOn(node).committed() > 0;
+    awaitClosely(() -> IntStream.range(0, JOINER).anyMatch(learns));
+    return IntStream.range(0, JOINER).filter(learns).findFirst().orElseThrow();
+  }
+
+  private void awaitClosely(BooleanSupplier done) {
+    long deadlineMicros = world.nowMicros() + 60 * SECOND;
+    while (!done.getAsBoolean()) {
+      assertThat(world.nowMicros()).isLessThan(deadlineMicros);
+      world.runFor(5 * MILLI);
+    }
+  }
+
+  /** Keeps them from moving the lane to other nodes. */
+  private List<Integer> cutOff(List<Integer> holders) {
+    world.network().drop((from, to, message) -> holders.contains(from) && isOfItsLane(message));
+    return holders;
+  }
+
+  private static boolean isOfItsLane(byte[] message) {
+    if (message[0] != MessageTopic.LANE.code()) {
+      return false;
+    }
+    WireReader in = new WireReader(message);
+    in.varint();
+    return LaneMessageHeader.read(in).lane() == JOINER;
+  }
+
+  private StoredLane copyOn(int node) {
+    return nodes[node].status().copies().copyOf(JOINER);
+  }
+
+  private void awaitJoinWithoutLoss() {
+    await(() -> world.layout().state(JOINER) == MemberState.ACTIVE);
+    awaitWholeNodesAndFinals();
+    assertThat(nodes[JOINER].lossRecords().list()).isEmpty();
+  }
+}
