@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Timing;
@@ -46,6 +47,10 @@ final class FollowerReplicator {
   private final Loop loop;
   private final Alarm alarm;
   private final BooleanSupplier isSpare;
+
+  /** A gap in such a lane could outlive all who can fill it, and stop a {@link LaneReseating}. */
+  private final BooleanSupplier homeIsJoining;
+
   private final long term;
   private final long openedAtMicros;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
@@ -82,6 +87,7 @@ final class FollowerReplicator {
   FollowerReplicator(
       LanePeer peer, LaneReplica replica, AwakeClock clock, Host host, BooleanSupplier isSpare) {
     this.isSpare = isSpare;
+    homeIsJoining = () -> host.layout().state(replica.lane) == MemberState.JOINING;
     tuning = host.tuning();
     loop = host.loop();
     alarm = new Alarm(loop, this::release);
@@ -224,7 +230,8 @@ final class FollowerReplicator {
       sent = Math.min(report.received(), log.last());
       inFlight.clear();
       inFlightBytes = 0;
-      if (log.committed() - sent > (sent == 0 ? 0 : catchUpEntries(report))) {
+      if (log.committed() - sent > (sent == 0 ? 0 : catchUpEntries(report))
+          && !homeIsJoining.getAsBoolean()) {
         skip();
         send(List.of());
       }

@@ -36,7 +36,7 @@ final class LaneReplica {
   }
 
   final LaneLog log;
-  private final int lane;
+  final int lane;
   private final Journal store;
   private final AwakeClock clock;
   private final Runnable onSaved;

@@ -2,6 +2,7 @@ package io.tidemark.lane.fenced;
 
 import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.MemberChange;
@@ -57,12 +58,14 @@ class LaneReseatingTest extends JoinerFixture {
     int learner = awaitLearner(holders);
     cutOff(holders);
     long committed = copyOn(learner).committed();
+    long term = copyOn(learner).last().term();
     lose(holders);
+    assertThat(copyOn(JOINER).last().number()).isLessThan(committed);
 
     world.machine(JOINER).resume();
 
     awaitJoinWithoutLoss();
-    assertThat(copyOn(JOINER).committed()).isGreaterThan(committed);
+    assertThat(requireNonNull(nodes[JOINER].lanes().get(JOINER)).termAt(committed)).isEqualTo(term);
   }
 
   @Test
@@ -97,26 +100,32 @@ class LaneReseatingTest extends JoinerFixture {
   }
 
   @Test
-  void aGapThatOnlyTheRemovedHoldersCouldFillIsReported() {
+  void aLearnerIsLeftWithNoGapThatOnlyTheRemovedHoldersCouldFill() {
     List<Integer> holders = pauseItAtItsFirstCommit();
-    var noHistory =
-        world
-            .network()
-            .drop(
-                (from, to, message) ->
-                    message[0] == MessageTopic.HISTORY.code()
-                        || message[0] == MessageTopic.LANE_TAIL.code());
-    assertThat(copyOn(awaitLearner(holders)).missing()).isNotEmpty();
-    cutOff(holders);
-    for (int node : holders) {
-      world.machine(node).kill();
-      world.runFor(15 * SECOND);
-    }
-    noHistory.cancel();
-    remove(holders);
+    world
+        .network()
+        .drop(
+            (from, to, message) ->
+                holders.contains(from) && message[0] == MessageTopic.HISTORY.code());
+    awaitLearner(holders);
+    lose(cutOff(holders));
 
     world.machine(JOINER).resume();
-    world.runFor(30 * SECOND);
+
+    awaitJoinWithoutLoss();
+  }
+
+  @Test
+  void aNodeThatHasLostItsOwnCopyTooSaysSo() {
+    List<Integer> holders = pauseItAtItsFirstCommit();
+    int learner = awaitLearner(holders);
+    lose(cutOff(holders));
+    for (int node : List.of(learner, JOINER)) {
+      world.machine(node).crash();
+      world.machine(node).disk().wipe();
+      world.machine(node).start();
+      world.runFor(30 * SECOND);
+    }
 
     assertThat(nodes[JOINER].status().toString()).contains("Remove this node, and add another.");
     KnownBug.expectFailure(
@@ -130,6 +139,8 @@ class LaneReseatingTest extends JoinerFixture {
     world.machine(JOINER).start();
     awaitClosely(() -> nodes[JOINER] != null && copyOn(JOINER).committed() > 0);
     world.machine(JOINER).pause();
+    // Or it would find their entries waiting when it wakes.
+    world.network().drop((from, to, message) -> holders.contains(from) && to == JOINER);
     return holders;
   }
 
