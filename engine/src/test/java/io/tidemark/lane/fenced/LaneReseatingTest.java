@@ -12,7 +12,6 @@ import io.tidemark.lane.CommitPoint;
 import io.tidemark.testkit.KnownBug;
 import io.tidemark.wire.WireReader;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -73,12 +72,10 @@ class LaneReseatingTest extends JoinerFixture {
     List<Integer> holders = cutOff(pauseItAtItsFirstCommit());
     StoredLane copy = copyOn(JOINER);
     var entry = new CommitPoint(0, 30, copy.term(), copy.frontierMicros() + 3 * SECOND);
-    byte[] hello = LaneHello.request(1, copy.membership(), Optional.of(entry)).toReply(JOINER);
     lose(holders);
-    world.machine(JOINER).resume();
 
-    int member = world.layout().members()[0];
-    world.machine(member).host().network().send(JOINER, hello, 0);
+    world.machine(JOINER).resume();
+    world.machine(JOINER).host().loop().execute(() -> nodes[JOINER].lanes().check(JOINER, entry));
 
     awaitJoinWithoutLoss();
   }
