@@ -1,11 +1,40 @@
-# A joining node's lane without a leader: taken back
+# A joining node's lane that has lost most of its holders
 
-A new node's lane runs before the node is activated. If most of its holders die in between, [the node stays joining](bugs/joiner-loses-most-holders.md). The lane has no events, but it may have committed entries, so nobody can safely begin it again.
+A new node's lane runs before the node is activated. If most of its holders die in between and are removed, [the node stayed joining](bugs/joiner-loses-most-holders.md), or [was activated and stopped all finals](bugs/joiner-stays-joining.md).
+The lane has no events, but it may have committed entries, so nobody can safely begin it again.
 
-**The design below ended that hang, and was taken back,** since it broke the recovery from lost disks in one seed (see the end). The hang loses nothing, and has a way out. The rest of this page describes the commit "Elect a joining node's first leader only after its activation".
+## The lane is reseated
+
+Every earlier option tried to begin the lane again, which means cutting copies. **It does not have to begin again.** Removed nodes are not listened to, so only members' copies matter, and the best of those covers all the others.
+The home surveys every member, and gives the lane a joint configuration: on one side itself and the member with the best other copy, on the other the usual holders. The ordinary election and the ordinary end of a change do the rest (`LaneReseating`).
+
+| Option | Why not |
+|---|---|
+| A new generation, agreed as a change of members | Copies are cut only while a disk is opened, so several engines restart at once. And where 0.4.0 has activated the node, the frontier stands still, so no change can be agreed |
+| The nodes record a loss that gives up nothing | All members freeze, and a record needs every one. One death meanwhile would stop all finals, for a hang that stopped none. A way to abandon a ballot would have to be built |
+| Elect nobody until the activation | Built once, and taken back (below). It does nothing for lanes that have entries already |
+| Have the new holders skip to a high entry number | The entries before it would be a gap for every later holder, the cold store and the audit |
+| **Reseat** | Chosen. No new message, no freeze, no cut, and the same steps mend a lane that 0.4.0 has activated |
+
+It costs a wait for every member that is not declared gone, as founding again does. Status names the silent ones.
+
+Three objections had been raised against leaving removed voters out, and each needed a rule:
+
+- *A learner may have committed more than the voters that are left.* So all members are asked, and the best copy is in every quorum until the change ends.
+- *A crash may take a member's layout back.* So an answer counts only once the removal is on that member's disk. `model/join.pml` breaks without either rule.
+- *Copies may have gaps that nobody can fill.* This was real: a test's learner skipped 61 entries just before both holders died, and the node stayed joining. Now no follower of a joining node's lane skips what the leader's journal still has.
+
+Two more came from reading the code. A removed leader may have named an entry that no member has, which passed for a rollback and stopped the reseated lane. Such entries of earlier terms now prove nothing, if they are from before the lane counted.
+And a disk that is lost or removed may know a higher term than any member. So the new term follows from the time of the removal. That time is the same for every process of the home, so a late choice by a replaced one outranks no leader.
+
+**A wrong guess.** The first test of the gap passed without the rule. The paused home found the missing entries waiting when it woke, so the tests now drop those.
+
+## Electing nobody until the activation: taken back
+
+**The design below ended that hang, and was taken back,** since it broke the recovery from lost disks in one seed (see the end). The rest of this page describes the commit "Elect a joining node's first leader only after its activation".
 It had no second reading, and never ran on real processes.
 
-## The options
+### The options
 
 Only the last was built. The others were thought through.
 
@@ -24,7 +53,7 @@ The activation now waits until the home could be elected: no voter is blank, a q
 
 `model/lane.pml` is unchanged. It leaves out founding and the poll, and the new rule only forbids elections.
 
-## What it costs
+### What it costs
 
 In a simulated cluster of five, the first entry was committed 0.6 s into those 3 s, and after 1.6 s if the home died at its activation. Nodes that are added cost finals nothing new. These are means over six seeds, in ms:
 

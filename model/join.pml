@@ -1,6 +1,6 @@
 /*
- * A joining node's lane whose other holders are removed, as steps 15 and 22 of
- * docs/internals/lane-protocol.md describe it, for SPIN. model/run checks it, and then once with each
+ * A joining node's lane whose other holders are removed, as step 22 of
+ * docs/internals/lane-protocol.md describes it, for SPIN. model/run checks it, and then once with each
  * rule taken out (-DWITHOUT_...), which must break an invariant.
  *
  * The home and two others hold the lane. Those two are a quorum, and may go on committing for ever, even
