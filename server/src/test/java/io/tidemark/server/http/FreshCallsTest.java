@@ -54,7 +54,7 @@ class FreshCallsTest {
         .containsExactly("2 14 none", "1 7 none", "0 null none");
     JsonNode third = read(withEvent.formatted(keys, "a2"));
     JsonNode plain = other.get("/v1/views/by_till/keys/t%2F1?fresh=true").json();
-    node.call("DELETE", "/v1/holds/fresh", "");
+    SharedClusters.nodeBehind(node).call("DELETE", "/v1/holds/fresh", "");
 
     assertThat(summary(third)).containsExactly("3 21 certain", "2 14 none", "0 null none");
     assertThat(third.findValuesAsText("status")).containsOnly("provisional");

@@ -83,7 +83,10 @@ class ReadTest {
       assertThat(node.get(start + "1799070000").body()).contains("malformed", "looks like seconds");
       assertThat(node.get(start + "1799070000000").body()).contains("looks like milliseconds");
     }
-    assertThat(node.call("PUT", "/v1/holds/unit", "{\"from\": 1799070000}").body())
+    assertThat(
+            SharedClusters.nodeBehind(node)
+                .call("PUT", "/v1/holds/unit", "{\"from\": 1799070000}")
+                .body())
         .contains("looks like seconds");
   }
 

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.time.Micros;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -39,15 +41,13 @@ public final class SavedEventsFixture {
           {"status": "final", "count": 2, "sum": 4700, "sum_low": 1200, "sum_high": 4700, "signals": 3}
           """);
 
-  private static long window;
+  private static final Map<String, Long> WINDOW_BY_ADDRESS = new HashMap<>();
 
   private SavedEventsFixture() {}
 
   public static synchronized long window() {
-    if (window == 0) {
-      window = tell(SharedClusters.node(0));
-    }
-    return window;
+    String address = SharedClusters.plain().address(0);
+    return WINDOW_BY_ADDRESS.computeIfAbsent(address, unused -> tell(SharedClusters.node(0)));
   }
 
   public static String path(String key) {
@@ -58,7 +58,9 @@ public final class SavedEventsFixture {
   public static long holdFreshWindow(HttpTestClient node, String hold) {
     while (true) {
       long start = (SharedClusters.now() / Micros.SECOND + 2) * Micros.SECOND;
-      var held = node.call("PUT", "/v1/holds/" + hold, "{\"from\": " + start + "}");
+      var held =
+          SharedClusters.nodeBehind(node)
+              .call("PUT", "/v1/holds/" + hold, "{\"from\": " + start + "}");
       if (held.status() == 200) {
         SharedClusters.await(() -> SharedClusters.now() > start + Micros.SECOND);
         return start;
@@ -120,7 +122,8 @@ public final class SavedEventsFixture {
       add(events, key, "s-possible", start, 110, 200);
     }
     save(node, events);
-    assertThat(node.call("DELETE", "/v1/holds/story", "").status()).isEqualTo(204);
+    assertThat(SharedClusters.nodeBehind(node).call("DELETE", "/v1/holds/story", "").status())
+        .isEqualTo(204);
     node.get("/v1/windows/" + (start + Micros.SECOND) + "?wait=100s");
     return start;
   }
@@ -155,7 +158,7 @@ public final class SavedEventsFixture {
       if (start < end) {
         save(node, events);
       }
-      node.call("DELETE", "/v1/holds/" + name, "");
+      SharedClusters.nodeBehind(node).call("DELETE", "/v1/holds/" + name, "");
       // On a busy machine the step may have been too short for all that.
       if (start < end) {
         return new Switch(end, step);

@@ -22,6 +22,8 @@ public final class SharedClusters implements BeforeAllCallback {
 
   private static LocalCluster plain;
   private static LocalCluster secure;
+  private static LocalCluster withGateways;
+  private static boolean usesGateways;
 
   @Override
   public void beforeAll(ExtensionContext context) {
@@ -31,7 +33,20 @@ public final class SharedClusters implements BeforeAllCallback {
         .getOrComputeIfAbsent(SharedClusters.class, key -> (AutoCloseable) SharedClusters::stop);
   }
 
+  /** While this is on, the plain cluster is another, whose nodes are reached through gateways. */
+  static synchronized void useGateways(boolean isOn) {
+    usesGateways = isOn;
+    if (isOn && withGateways == null) {
+      LocalSpec spec = spec().nodes(NODES).perProcess(NODES);
+      withGateways =
+          LocalCluster.start(spec.gateways(NODES).gatewaysPerProcess(NODES)).awaitReady();
+    }
+  }
+
   public static synchronized LocalCluster plain() {
+    if (usesGateways) {
+      return withGateways;
+    }
     if (plain == null) {
       plain = LocalCluster.start(spec().nodes(NODES).perProcess(NODES)).awaitReady();
     }
@@ -47,8 +62,15 @@ public final class SharedClusters implements BeforeAllCallback {
     return secure;
   }
 
-  public static HttpTestClient node(int number) {
-    return new HttpTestClient(plain().address(number), null);
+  public static synchronized HttpTestClient node(int number) {
+    return new HttpTestClient(
+        usesGateways ? plain().gateways().address(number) : plain().address(number), null);
+  }
+
+  /** For a call that only nodes take: the node of that gateway's region, or else the same. */
+  static synchronized HttpTestClient nodeBehind(HttpTestClient client) {
+    int gateway = usesGateways ? plain().gateways().addresses().indexOf(client.url) : -1;
+    return gateway < 0 ? client : new HttpTestClient(plain().address(gateway), null);
   }
 
   public static long now() {
@@ -74,7 +96,8 @@ public final class SharedClusters implements BeforeAllCallback {
   }
 
   private static synchronized void stop() throws IOException {
-    for (LocalCluster cluster : Stream.of(plain, secure).filter(Objects::nonNull).toList()) {
+    for (LocalCluster cluster :
+        Stream.of(plain, secure, withGateways).filter(Objects::nonNull).toList()) {
       cluster.stop();
       Folders.delete(cluster.dir());
     }

@@ -94,7 +94,7 @@ class TotalsTest {
     ArrayNode events = HttpTestClient.JSON.createArrayNode();
     SavedEventsFixture.add(events, "scored & read", "a1", window, 100, 104).put("amount", 1_250);
     SavedEventsFixture.save(node, events);
-    node.call("DELETE", "/v1/holds/scored", "");
+    SharedClusters.nodeBehind(node).call("DELETE", "/v1/holds/scored", "");
 
     for (int number = 0; number < SharedClusters.NODES; number++) {
       HttpTestClient asked = SharedClusters.node(number);

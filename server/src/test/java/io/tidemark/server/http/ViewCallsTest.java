@@ -49,7 +49,8 @@ class ViewCallsTest {
                 .get(VIEW + "/keys/idle/1?wait=60s&window_end=" + (since() + Micros.SECOND))
                 .json());
     assertThat(first.get("partial").asBoolean()).isTrue();
-    assertThat(node.get("/metrics").body() + other.get("/metrics").body())
+    assertThat(
+            SharedClusters.nodeBehind(node).get("/metrics").body() + other.get("/metrics").body())
         .contains("tidemark_view_lag_seconds{view=\"spree\"}");
     long start = SavedEventsFixture.holdFreshWindow(node, "spree");
     long end = start + Micros.SECOND;
@@ -66,7 +67,7 @@ class ViewCallsTest {
     String path = VIEW + "/keys/a%2Fb/-5?window_end=" + end;
     assertThat(description.checked("getViewResult", other.get(path).json()).get("status").asText())
         .isEqualTo("provisional");
-    node.call("DELETE", "/v1/holds/spree", "");
+    SharedClusters.nodeBehind(node).call("DELETE", "/v1/holds/spree", "");
 
     JsonNode straddling =
         description.checked("getViewResult", other.get(path + "&wait=60s").json());
@@ -125,7 +126,7 @@ class ViewCallsTest {
       SavedEventsFixture.add(events, "listed", "a" + n, start, 100, 104).put("amount", n);
     }
     SavedEventsFixture.save(node, events);
-    node.call("DELETE", "/v1/holds/listed", "");
+    SharedClusters.nodeBehind(node).call("DELETE", "/v1/holds/listed", "");
     SharedClusters.await(() -> !node.get(path).json().path("results").isEmpty());
     // Until the new version's first window has ended, the old one's keys stay raised.
     SavedEventsFixture.runSql(node, sql.formatted("m", "DAY"));
@@ -165,7 +166,7 @@ class ViewCallsTest {
     SavedEventsFixture.add(events, "large", "a", start, 900, 1_100).put("amount", 7);
     SavedEventsFixture.add(events, "large", "a2", start, 100, 104).put("amount", 5);
     SavedEventsFixture.save(node, events);
-    node.call("DELETE", "/v1/holds/large", "");
+    SharedClusters.nodeBehind(node).call("DELETE", "/v1/holds/large", "");
     String stream = "/v1/views/large/alerts?from=" + (start + 2 * Micros.SECOND);
 
     assertThat(
@@ -207,7 +208,7 @@ class ViewCallsTest {
       ArrayNode events = HttpTestClient.JSON.createArrayNode();
       SavedEventsFixture.add(events, "handover", name, start, 100, 104);
       SavedEventsFixture.save(node, events);
-      node.call("DELETE", "/v1/holds/handover", "");
+      SharedClusters.nodeBehind(node).call("DELETE", "/v1/holds/handover", "");
       SharedClusters.await(() -> SharedClusters.now() > start + Micros.SECOND);
     }
     SavedEventsFixture.runSql(node, "DROP VIEW handover");
