@@ -27,4 +27,4 @@ No run under a peak has shown the gain by itself.
 
 ## What is left
 
-A question still reaches the loop behind the events that wait, once for each window. With a backlog of over a second, readers fall behind again.
+A question still reached the loop behind the events that wait, once for each window. One for finals that exist [now passes them](counting-in-a-stall.md).

@@ -1,6 +1,6 @@
 # After a long stall under heavy load, finals are slow to return, and producers give up
 
-**Open, and not traced.** No confirmed event was lost, and no answer was wrong. An event that is shed has been refused, and its producer is told.
+**Traced on six nodes, and mended there: see [long-stall-never-catches-up](long-stall-never-catches-up.md).** The run below has not been repeated. No confirmed event was lost, and no answer was wrong. An event that is shed has been refused, and its producer is told.
 
 **Found by.** [The timings of 0.4.0](../release-timings.md).
 

@@ -1,5 +1,7 @@
 # Windows of 10 ms caught up at about the speed of time
 
+**Partly fixed.**
+
 **Found by.** An independent tester of the system's limits.
 
 **How it showed.** After a stall of 40 s at 20,000 events a second, finals were still 101 s behind a minute after the load had ended.
@@ -8,6 +10,9 @@
 But counting a window lists the pages of the 75 or so before it, whose records were then read back from the archive for each window.
 
 **Fix.** A stored window also stays for as long as it is a neighbour of the next to be counted, unless memory is short or the disk is full.
+
+**What is left.** Five nodes on four cores, with that load and stall, began to gain only 20 s after the restart, and then made up 2 to 2.6 s in each second under the load. They were not current after 40 s.
+65,200 copies were refused, and none shed. Each window still takes a job to count and one to store, and lists its neighbours in memory.
 
 **Cost.** In a catch-up, about one more second of events is in memory.
 
