@@ -27,6 +27,8 @@ Three objections had been raised against leaving removed voters out, and each ne
 Two more came from reading the code. A removed leader may have named an entry that no member has, which passed for a rollback and stopped the reseated lane. Such entries of earlier terms now prove nothing, if they are from before the lane counted.
 And a disk that is lost or removed may know a higher term than any member. So the new term follows from the time of the removal. That time is the same for every process of the home, so a late choice by a replaced one outranks no leader.
 
+A sweep over 20 seeds, with three and five holders, found that the removal itself could wait for ever, in 10 of them. A member that still voted in the dead lane was not whole, and a removal waits until all are. So a joining node's lane that has lost its quorum to leaving nodes now counts for no other node's health (`LaneConfiguration.isDeserted`).
+
 **A wrong guess.** The first test of the gap passed without the rule. The paused home found the missing entries waiting when it woke, so the tests now drop those.
 
 ## Electing nobody until the activation: taken back

@@ -376,14 +376,16 @@ final class NodeHealth {
   }
 
   /**
-   * Whether it is the lane of another node that is joining, and has no entry here. It has no events
-   * anywhere. If it runs, the holders that have entries say who lags.
+   * Whether it is the lane of another node that is joining, and has no entry here or is deserted.
+   * It has no events anywhere. If it runs, the holders that have entries say who lags.
    */
   private boolean awaitsItsHome(int lane) {
     Lane copy = lanes.get(lane);
     return lane != host.self()
         && host.layout().state(lane) == MemberState.JOINING
-        && (copy == null || copy.committed() == 0);
+        && (copy == null
+            || copy.committed() == 0
+            || lanes.stored(lane).membership().configuration().isDeserted(host.layout()));
   }
 
   /**

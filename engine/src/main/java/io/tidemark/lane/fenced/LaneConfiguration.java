@@ -1,5 +1,7 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.history.Ranges;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
@@ -117,6 +119,15 @@ public record LaneConfiguration(
   /** Whether it shows that the lane has had a leader. */
   public boolean hasRun() {
     return term > 0 || generation > 0;
+  }
+
+  /**
+   * Whether too few of its voters stay in the cluster to be a quorum. A joining node's lane then
+   * counts for no other node's health, or their removal and its reseating would wait for each
+   * other.
+   */
+  public boolean isDeserted(Layout layout) {
+    return exists() && !isQuorum(node -> layout.state(node).compareTo(MemberState.LEAVING) < 0);
   }
 
   boolean isJoint() {

@@ -91,7 +91,7 @@ final class LaneDirectory {
 
   /**
    * The lanes that it has not learnt since the node started. A joining node's lane is asked about,
-   * but counts only once it is known to have run.
+   * but counts only once it is known to have run, and while it is not deserted.
    */
   IntStream unlearnt() {
     Layout layout = host.layout();
@@ -99,7 +99,9 @@ final class LaneDirectory {
         .filter(lane -> !learnt.get(lane) && layout.holders(lane).length > 0)
         .filter(
             lane ->
-                layout.state(lane) != MemberState.JOINING || get(lane).configuration().hasRun());
+                layout.state(lane) != MemberState.JOINING
+                    || (get(lane).configuration().hasRun()
+                        && !get(lane).configuration().isDeserted(layout)));
   }
 
   /** Whether this node had once learnt every lane, but could not read that at its start. */

@@ -110,7 +110,7 @@ final class ChunkRules implements SeriesRules {
     LaneLog log = logs.apply(lane);
     boolean isProper = IntStream.of(properNodes(lane)).anyMatch(node -> node == host.self());
     String copy = "Its copy of " + host.layout().cluster().name(lane) + "'s lane ";
-    if (log.committed() == 0
+    if ((log.committed() == 0 || !log.isHeldHere())
         && lane != host.self()
         && host.layout().state(lane) == MemberState.JOINING) {
       return Optional.empty();

@@ -113,6 +113,18 @@ class LaneReseatingTest extends JoinerFixture {
   }
 
   @Test
+  void aMemberThatVotesInTheDeadLaneDoesNotHoldUpTheRemoval() {
+    List<Integer> holders = pauseItAtItsFirstCommit();
+    int learner = awaitLearner(holders);
+    awaitClosely(() -> copyOn(learner).membership().configuration().hasVoter(learner));
+    lose(cutOff(holders));
+
+    world.machine(JOINER).resume();
+
+    awaitJoinWithoutLoss();
+  }
+
+  @Test
   void aNodeThatHasLostItsOwnCopyTooSaysSo() {
     List<Integer> holders = pauseItAtItsFirstCommit();
     int learner = awaitLearner(holders);
