@@ -17,8 +17,8 @@ On two cores, the slowest receipt took 359 and 389 ms without it, and 390 and 67
 **What is left to try.** `ReadShare` charges a thread only after it has worked, so many may work at once. It could also limit their number.
 An owner's loop reads the asks that other nodes pass on as they come, up to 1 MB for each token, and not in turns.
 
-**Test.** `BackPressureTest.theLoopGoesOnWhileThousandsOfAsksAreWithdrawn` shows the withdrawals. Only the probe has shown the refusal.
-An attempt to show it in simulated time failed. Three nodes that [pay for their work](../charging-for-work.md) took 20,000 events a second. For 10 s one was offered 12,000 such queries a second, and those still open were cancelled each second.
+**Test.** `BackPressureTest.theLoopGoesOnWhileThousandsOfAsksAreWithdrawn` shows the withdrawals. [A later test](#asks-that-are-passed-on) shows the lost lane.
+A first attempt to show it in simulated time failed. Three nodes that [pay for their work](../charging-for-work.md) took 20,000 events a second. For 10 s one was offered 12,000 such queries a second, and those still open were cancelled each second.
 
 | How the queries entered the loop | Result |
 |---|---|
@@ -40,4 +40,17 @@ In these runs three nodes and the flood shared two cores. The other token sent a
 
 The refusals came in about the first two seconds of the flood. Just before, the flooded node's loop had run for 49 ms and waited 167 ms for a core in one run, and for 97 and 617 ms in the other. Compilers and workers waited with it.
 So the loop was not in one long task. In the first run no pause was long enough to cost a lane, which takes 400 ms of silence.
-No arrangement gave the refusal every time without other programs' help, so there is still no test.
+No arrangement gave the refusal every time without other programs' help.
+
+## Asks that are passed on
+
+`ReadFloodsTest.queriesThatAnotherNodePassesOnCostTheOwnerNoLane` is expected to fail. A quick node passes 12,000 queries a second on to an owner with one core, and at most 10,000 are open.
+That way has no turns in the server either, so the objection to the first attempt does not apply.
+
+| The owner is slower by | A takeover within 4 s |
+|---|---|
+| 1 | No |
+| 2, 4 and 6 | Yes, and about a third of the events had no `saved` by then |
+| 6, without the flood | No |
+
+So this is one cause of the symptom. That it was the probe's is not proven.

@@ -6,6 +6,6 @@
 
 **Cause.** The manual had the notes and marks deleted only for earlier releases. 0.3.0 reads them too, and the new release had moved them on. `check/upgrade.py` deletes them for every release, so it passed.
 
-**Fix.** The step is for every release.
+**Fix.** The step is for every release. On real processes that brings back 0.3.0, and 0.4.0 with `recover moved`.
 
 **Test.** `way_back` in `check/upgrade.py` takes the steps that the manual now has. No test reads the manual's text.

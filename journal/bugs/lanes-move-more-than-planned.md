@@ -1,6 +1,6 @@
 # On some seeds, lanes move more than two stories allow
 
-**The first case is fixed.** The second is open, and was not traced. No answer was wrong.
+**The first case is fixed.** The second is open. No answer was wrong.
 
 **How it shows.** While all six simulated nodes were starved alike, lanes changed holders in two of seven seeds, though no other node could do better.
 And in one of five seeds, a returning region got five seats back within a second, where `SlowStartTest` allows four.
@@ -11,4 +11,8 @@ And in one of five seeds, a returning region got five seats back within a second
 
 **Fix.** A quick disk behind a late loop no longer counts as better. None of 30 seeds moves a lane now.
 
-**Test.** `ImpairedFinalsTest.norDoesStarvingAllNodesWithAnyOtherSeed`. The second case has none.
+**Test.** `ImpairedFinalsTest.norDoesStarvingAllNodesWithAnyOtherSeed`.
+
+**The second case.** Each node counts its turn from its own start, and `SlowStart` lets a node that was late go as soon as it is on time. Nothing spaces such nodes out again.
+With eleven seeds and no fault, the most seats in any one second were four, and in two seeds five. If all of the region's nodes are late for their first 6 s, it is seven.
+That is `SlowStartTest.aRegionTakesItsLanesBackAFewAtATimeThoughItsNodesWereLateAtFirst`, expected to fail. Whether the same cause gives the fifth seat in the calm seeds was not traced.

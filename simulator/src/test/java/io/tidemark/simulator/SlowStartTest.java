@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -136,6 +139,29 @@ class SlowStartTest {
       }
     }
     assertThat(IntStream.of(region)).allMatch(this::hasAllItsLanes);
+  }
+
+  /** Turns are counted from the start, so those that were put off all come at the same moment. */
+  @Test
+  void aRegionTakesItsLanesBackAFewAtATimeThoughItsNodesWereLateAtFirst() {
+    boot(48);
+    int[] region = world.layout().nodesIn(0);
+    killUntilReplaced(region);
+    List<Cancellable> stalls = IntStream.of(region).mapToObj(this::startWithStalls).toList();
+    world.runFor(6 * SECOND);
+    stalls.forEach(Cancellable::cancel);
+
+    List<Integer> gains = new ArrayList<>();
+    for (int second = 0; second < 15; second++) {
+      int before = IntStream.of(region).map(this::seats).sum();
+      world.runFor(SECOND);
+      gains.add(IntStream.of(region).map(this::seats).sum() - before);
+    }
+
+    int all = IntStream.of(region).map(this::usualSeats).sum();
+    assertThat(IntStream.of(region)).allMatch(this::hasAllItsLanes);
+    KnownBug.expectFailure(
+        "lanes-move-more-than-planned", () -> assertThat(gains).allMatch(gain -> gain <= all / 5));
   }
 
   @Test
