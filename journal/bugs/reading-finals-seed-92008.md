@@ -15,6 +15,6 @@ In a copy of the simulation that allows 120 s, the seed passes.
 | 77200406 | Storing all. The store had lost an object, and the nodes noticed that only 14 to 24 s later |
 | 77200564 | Storing all, in objects of 1 KB. Two lanes got a new manifest only every 15 to 18 s |
 
-All four still failed in the work on 0.5.0, with the engine much changed, so their sizes matter more than their timing. 92008 itself passed.
+All four still failed early in the work on 0.5.0, when 92008 itself passed. Some changes later, 77200184 and 77200406 passed too, and 77200064 still failed.
 
-**Test.** `TinyMemoryWithColdStoreTest`, expected to fail, runs those four until one shows it.
+**Test.** `TinyMemoryWithColdStoreTest`, expected to fail, runs 77200064.
