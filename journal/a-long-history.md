@@ -18,5 +18,5 @@ A digest counts each change's views too. Otherwise a client whose token had gain
 ## What is left
 
 - A manifest in the cold store still ends with a deflated copy of the whole description: [long-history-makes-manifests-large](bugs/long-history-makes-manifests-large.md).
-- A connection between nodes of different versions, and a gateway's or client's first, still begin with the whole history.
+- A gateway or a client that starts, and a node with an empty disk, still get the whole history. So does a gateway that calls a node which is behind it.
 - The table of operations' keys is in the head, so it is encoded at each save.

@@ -7,7 +7,6 @@ import io.tidemark.binary.Frame;
 import io.tidemark.cluster.ChangeHistory;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Member;
-import io.tidemark.cluster.Proposal;
 import io.tidemark.event.EventBatch;
 import io.tidemark.gateway.GatewayLink;
 import io.tidemark.gateway.ProducerGuard;
@@ -25,7 +24,6 @@ import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,6 +62,7 @@ final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGua
   /** News with the whole history may be longer than {@link #MAX_UNSENT_BYTES} by itself. */
   private int longestNewsBytes;
 
+  private ChangeHistory.Prefix knownChanges = ChangeHistory.Prefix.NONE;
   private boolean takesNewerChangesOnly;
   private boolean closed;
   private boolean hasTooMuchUnsent;
@@ -142,6 +141,7 @@ final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGua
     } else {
       name = gateway;
       takesNewerChangesOnly = version >= 5;
+      knownChanges = ClusterDirectory.knownTo(hello);
       ClientConnection.of(channel).exempt();
       Sockets.giveUpAfter(channel, GIVE_UP_MILLIS);
       port.add(this);
@@ -182,13 +182,12 @@ final class AcceptedLink extends LinkChannel implements GatewayLink, ProducerGua
    * @param encoder encodes that news for a gateway which has the given changes
    */
   @SuppressWarnings("ReferenceEquality") // The port keeps one object for as long as its news last.
-  void tell(ClusterNews news, Function<List<Proposal>, byte[]> encoder) {
+  void tell(ClusterNews news, Function<ChangeHistory.Prefix, byte[]> encoder) {
     if (news != toldNews) {
-      byte[] body =
-          encoder.apply(
-              toldNews != null && takesNewerChangesOnly
-                  ? toldNews.directory().history()
-                  : ChangeHistory.EMPTY);
+      byte[] body = encoder.apply(knownChanges);
+      if (takesNewerChangesOnly) {
+        knownChanges = ChangeHistory.of(news.directory().history()).whole();
+      }
       toldNews = news;
       knownCredential = null;
       longestNewsBytes = Math.max(longestNewsBytes, body.length);

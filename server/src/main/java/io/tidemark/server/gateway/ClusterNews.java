@@ -1,6 +1,7 @@
 package io.tidemark.server.gateway;
 
 import io.tidemark.binary.ClusterDirectory;
+import io.tidemark.cluster.ChangeHistory;
 import io.tidemark.cluster.ChangeLists;
 import io.tidemark.cluster.Proposal;
 import io.tidemark.server.security.Tokens;
@@ -19,18 +20,16 @@ public record ClusterNews(int node, ClusterDirectory directory, Tokens tokens) {
     return ClusterDirectory.recency(directory.history());
   }
 
-  /** The changes that were in the link's last news, {@code told}, are not written again. */
-  public byte[] encode(List<Proposal> told) {
-    return tokens
-        .writeTo(directory.write(new WireWriter().varint(node), ChangeLists.after(told)))
-        .toBytes();
+  /** The changes that the link's last news or else its greeting had are not written again. */
+  public byte[] encode(ChangeHistory.Prefix known) {
+    return tokens.writeTo(directory.writeFor(known, new WireWriter().varint(node))).toBytes();
   }
 
-  public static ClusterNews decode(byte[] bytes, List<Proposal> told) {
+  public static ClusterNews decode(byte[] bytes, List<Proposal> known) {
     var in = new WireReader(bytes);
     var news =
         new ClusterNews(
-            in.natural(), ClusterDirectory.read(in, ChangeLists.after(told)), Tokens.read(in));
+            in.natural(), ClusterDirectory.read(in, ChangeLists.after(known)), Tokens.read(in));
     if (news.node >= news.directory.addresses().size()) {
       throw new MalformedException("A node is not in its own directory.");
     }

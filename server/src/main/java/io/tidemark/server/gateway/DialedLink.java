@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
 import io.tidemark.binary.Frame;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.gateway.GatewayLink;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
@@ -34,6 +35,8 @@ final class DialedLink extends LinkChannel implements GatewayLink {
   private final Map<Long, CompletableFuture<OptionalLong>> confirming = new HashMap<>();
   private @Nullable Channel channel;
   private @Nullable ClusterNews news;
+  private List<Proposal> knownChanges = List.of();
+  private long partAtMicros = Micros.BEGINNING;
   private long lastCall;
   private long heardAtMicros;
   private boolean closed;
@@ -49,7 +52,11 @@ final class DialedLink extends LinkChannel implements GatewayLink {
     inward = new SimulatedDistance(loop, delayMicros);
   }
 
-  void open(CompletableFuture<Channel> dialing, byte[] hello) {
+  /**
+   * @param named the changes that the greeting says this gateway has
+   */
+  void open(CompletableFuture<Channel> dialing, byte[] hello, List<Proposal> named) {
+    knownChanges = named;
     dialing.whenComplete(
         (dialed, failure) -> {
           if (failure != null) {
@@ -73,6 +80,16 @@ final class DialedLink extends LinkChannel implements GatewayLink {
   /** Null until the node has let this gateway in. */
   @Nullable ClusterNews news() {
     return news;
+  }
+
+  /** Whether it has got some of its first news since that time, and awaits the rest. */
+  boolean isGettingNews(long sinceMicros) {
+    return !closed && news == null && partAtMicros > sinceMicros;
+  }
+
+  @Override
+  void onPartOfFrame(long bodyBytes) {
+    partAtMicros = loop.nowMicros();
   }
 
   long heardAtMicros() {
@@ -122,7 +139,8 @@ final class DialedLink extends LinkChannel implements GatewayLink {
     switch (type) {
       case MESSAGE -> arrive(() -> listener.receive(body, 0, body.length));
       case NEWS -> {
-        news = ClusterNews.decode(body, news == null ? List.of() : news.directory().history());
+        news = ClusterNews.decode(body, knownChanges);
+        knownChanges = news.directory().history();
         loop.execute(links::review);
       }
       case CONFIRMED -> {

@@ -6,15 +6,16 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.tidemark.binary.ClusterDirectory;
+import io.tidemark.cluster.ChangeHistory;
 import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Timing;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.security.Tls;
 import io.tidemark.server.security.Tokens;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -92,7 +93,7 @@ public final class GatewayPort {
     ClusterNews newest = news != null && now.equals(news) ? news : now;
     news = newest;
     // Nearly all links were told the same before, so they share one encoding.
-    IdentityHashMap<List<Proposal>, byte[]> encodings = new IdentityHashMap<>();
+    Map<ChangeHistory.Prefix, byte[]> encodings = new HashMap<>();
     links.forEach(
         link -> link.tell(newest, told -> encodings.computeIfAbsent(told, newest::encode)));
   }

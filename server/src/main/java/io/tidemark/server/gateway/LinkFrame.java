@@ -5,7 +5,10 @@ package io.tidemark.server.gateway;
  * part of the format.
  */
 enum LinkFrame {
-  /** The gateway's first: the version, the cluster's id, its own name and the node's. */
+  /**
+   * The gateway's first: the version, the cluster's id, its own name and the node's. Since version
+   * 5, the changes that it has follow.
+   */
   HELLO,
   /** The node's last: why it will not serve this gateway. */
   REFUSED,

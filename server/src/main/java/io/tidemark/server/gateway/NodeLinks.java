@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.channel.EventLoop;
 import io.tidemark.binary.ClusterDirectory;
 import io.tidemark.binary.Frame;
+import io.tidemark.cluster.ChangeHistory;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Regions;
@@ -187,14 +188,14 @@ final class NodeLinks {
       NodeDialer.Target target, GatewayLink.Listener listener, long delayMicros) {
     var link = new DialedLink(this, loop, target, listener, delayMicros);
     links.add(link);
-    link.open(
-        dialer.dial(target, thread, true),
+    ChangeHistory history = layout.history();
+    WireWriter hello =
         new WireWriter()
             .varint(Frame.VERSION)
             .string(file.id())
             .string(self.name())
-            .string(target.name())
-            .toBytes());
+            .string(target.name());
+    link.open(dialer.dial(target, thread, true), history.whole().writeTo(hello).toBytes(), history);
     return link;
   }
 
@@ -202,12 +203,26 @@ final class NodeLinks {
     searching.retainAll(links);
     if (!answering(OptionalInt.empty()).isEmpty()) {
       searches = 0;
-    } else if (searching.size() < MAX_SEARCHING) {
+    } else if (searching.size() < MAX_SEARCHING
+        && searching.stream().noneMatch(this::isGettingNews)) {
       List<NodeDialer.Target> known = searchOrder();
       DialedLink link = open(known.get(searches++ % known.size()), DEAF, 0);
       searching.add(link);
-      loop.schedule(SEARCH_LINK_MICROS, link::close);
+      loop.schedule(SEARCH_LINK_MICROS, () -> endSearch(link));
     }
+  }
+
+  /** News with a long history may take any time, as long as they keep coming and are needed. */
+  private void endSearch(DialedLink link) {
+    if (isGettingNews(link) && answering(OptionalInt.empty()).isEmpty()) {
+      loop.schedule(SEARCH_MICROS, () -> endSearch(link));
+    } else {
+      link.close();
+    }
+  }
+
+  private boolean isGettingNews(DialedLink link) {
+    return link.isGettingNews(loop.nowMicros() - SILENCE_MICROS);
   }
 
   /** Nodes of its own region and others take turns, and gateways begin at different ones. */

@@ -14,9 +14,11 @@ import io.tidemark.server.runtime.Sockets;
 import io.tidemark.server.security.Tls;
 import io.tidemark.wire.MalformedException;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * its disk: it can't talk to its peers in the usual way, since it does not know its own number yet.
  */
 public final class LayoutRequest extends ChannelInboundHandlerAdapter {
-  private static final int TIMEOUT_MILLIS = 3_000;
+  /** A long history may take any time, as long as it keeps coming. */
+  private static final int SILENCE_MILLIS = 3_000;
 
   /**
    * A layout, the founding and present identities of the cluster that has it, and how many losses
@@ -38,6 +41,7 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
   private final PeerFrameCodec frames = new PeerFrameCodec(PeerHello.MAX_BYTES);
   private final CompletableFuture<Shown> answer = new CompletableFuture<>();
   private @Nullable PeerHello greeting;
+  private boolean hasAdvanced;
 
   private LayoutRequest(ClusterFile file, Tls tls, String self, int identity, int peer) {
     this.file = file;
@@ -64,7 +68,8 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
             Optional.empty(),
             false,
             PeerHello.NO_LOSS,
-            Descent.UNKNOWN);
+            Descent.UNKNOWN,
+            0);
   }
 
   /**
@@ -90,10 +95,22 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
             request.answer.completeExceptionally(attempt.cause());
           }
         });
-    return request
-        .answer
-        .orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-        .whenComplete((layout, failure) -> connecting.channel().close());
+    request.watch(thread);
+    return request.answer.whenComplete((layout, failure) -> connecting.channel().close());
+  }
+
+  private void watch(EventLoop thread) {
+    thread.schedule(
+        () -> {
+          if (hasAdvanced) {
+            hasAdvanced = false;
+            watch(thread);
+          } else {
+            answer.completeExceptionally(new TimeoutException());
+          }
+        },
+        SILENCE_MILLIS,
+        TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -106,10 +123,11 @@ public final class LayoutRequest extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object read) {
     ByteBuf bytes = (ByteBuf) read;
+    hasAdvanced = greeting != null;
     try {
       for (byte[] message; !answer.isDone() && (message = frames.read(bytes)) != null; ) {
         if (greeting != null) {
-          Layout layout = PeerHello.withHistory(new Layout(file.cluster()), message);
+          Layout layout = PeerHello.withHistory(new Layout(file.cluster()), List.of(), message);
           answer.complete(
               new Shown(layout, greeting.identity(), greeting.descent(), greeting.losses()));
         } else {

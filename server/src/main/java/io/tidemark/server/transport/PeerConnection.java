@@ -9,17 +9,19 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Network;
 import io.tidemark.server.limits.ClientConnection;
 import io.tidemark.server.runtime.Sockets;
 import io.tidemark.wire.MalformedException;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One TCP connection to a peer: the dialer's hello, the other's hello, the history of changes from
+ * One TCP connection to a peer: the dialer's hello, the other's hello, the further changes from
  * whichever has the newer layout, and then messages both ways. A {@linkplain Spares spare} is
  * greeted in the same way, and then carries only copies, from its dialer. So is a {@linkplain
  * StripedWriter stripe}, which carries only pieces.
@@ -54,9 +56,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private @Nullable PeerLink link;
   private @Nullable PeerHello ours;
 
+  /** The changes that {@link #ours} has named. */
+  private List<Proposal> named = List.of();
+
   /** Set while the peer's newer history is awaited. */
   private @Nullable PeerHello theirs;
 
+  private boolean hasSentHistory;
   private boolean hangingUp;
   private @Nullable Throwable failure;
 
@@ -190,6 +196,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       live.age(state);
       bulk.age();
     }
+    if (hangingUp && hasSentHistory && unsentBytes() > 0) {
+      // A long history takes its time. TCP gives up if none of it is taken.
+      keepOpen();
+    }
     if (++quietSeconds > idleSeconds()) {
       socket.close();
     } else if (reader.age() > ConnectionWatch.UNANSWERED_SECONDS || watch.isDead()) {
@@ -198,10 +208,18 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       // process.
       secondsUnheard = ConnectionWatch.UNANSWERED_SECONDS;
       socket.close();
-    } else if (link != null && watch.isAnswerDue()) {
+    } else if ((link != null || awaitsHistoryForLink()) && watch.isAnswerDue()) {
       watch.noteAnswered();
       send(new byte[] {LossGuard.PROBE});
     }
+  }
+
+  /** The other end has begun to use this connection, and expects signs of life on it. */
+  private boolean awaitsHistoryForLink() {
+    return theirs != null
+        && !hangingUp
+        && original == null
+        && theirs.spareFor() == PeerHello.NO_CONNECTION;
   }
 
   private long idleSeconds() {
@@ -242,6 +260,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   private void read(ByteBuf bytes) {
     watch.noteBytes(bytes.readableBytes());
+    if (theirs != null && !isGreeted()) {
+      keepOpen();
+    }
     for (byte[] message;
         !hangingUp && socket.isReading() && (message = frames.read(bytes)) != null; ) {
       if (link != null || turnedAway) {
@@ -258,7 +279,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       } else if (theirs == null) {
         greet(PeerHello.decode(message));
       } else {
-        network.learn(theirs, message);
+        network.learn(theirs, named, message);
         admit(theirs);
       }
     }
@@ -371,7 +392,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     } else {
       if (newer < 0 || hello.layoutVersion() == PeerHello.NO_LAYOUT) {
         // This is also how a removed node is told so.
-        send(network.history());
+        send(hello.historyOf(network.layout()));
+        hasSentHistory = true;
       }
       admit(hello);
     }
@@ -418,6 +440,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   private void say(PeerHello hello) {
     ours = hello;
+    named = network.layout().history();
     send(hello.encode());
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.server.transport;
 
 import io.netty.channel.Channel;
+import io.tidemark.cluster.ChangeHistory;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.server.runtime.HostPort;
@@ -99,6 +100,7 @@ final class PeerHandshake {
       long connection,
       long spareFor,
       Optional<List<Long>> metProcesses) {
+    ChangeHistory.Prefix changes = network.layout().history().whole();
     return new PeerHello(
         setup.file().id(),
         network.identity(),
@@ -108,7 +110,7 @@ final class PeerHandshake {
         terms,
         settled,
         duplicateRuns,
-        setup.layout().get().version(),
+        changes.size(),
         setup.addresses().peer(setup.self()),
         setup.addresses().client(setup.self()),
         theirAddress,
@@ -118,7 +120,8 @@ final class PeerHandshake {
         metProcesses,
         !network.mayRunElsewhere(setup.cluster().numberOf(to)),
         network.lastLoss(),
-        network.descent());
+        network.descent(),
+        changes.digest());
   }
 
   /** Whether the sender is who it says, in this cluster, and so is to be answered. */

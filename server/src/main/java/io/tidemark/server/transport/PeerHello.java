@@ -2,6 +2,8 @@ package io.tidemark.server.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.cluster.ChangeHistory;
+import io.tidemark.cluster.ChangeLists;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.cluster.Layout;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param duplicateRuns whether the sender turns the receiver away, since it hears another process
  *     of that name. Only the engine's notices follow
  * @param layoutVersion that of the sender's layout, or {@link #NO_LAYOUT}. The end with the higher
- *     one sends its history of changes next, if both have the same identity
+ *     one sends the changes that the other lacks next, if both have the same identity
  * @param yourAddress where the sender believed the receiver to be
  * @param connection a random number by which the sender knows this connection
  * @param spareFor the receiver's number for the connection whose {@linkplain Spares spare} this is,
@@ -44,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  *     up
  * @param lastLoss the id of the record of the last loss that the sender has accepted, or {@link
  *     #NO_LOSS}
+ * @param layoutDigest that of the changes in the sender's layout
  */
 public record PeerHello(
     String clusterId,
@@ -64,7 +67,8 @@ public record PeerHello(
     Optional<List<Long>> metProcesses,
     boolean current,
     long lastLoss,
-    Descent descent) {
+    Descent descent,
+    int layoutDigest) {
   static final int MAX_BYTES = 8 << 10;
   static final int MAX_HISTORY_BYTES = Schema.MAX_SAVED_BYTES + (16 << 20);
 
@@ -84,16 +88,22 @@ public record PeerHello(
   /** A term on which two nodes differ, and what their operator can do, in words. */
   record Difference(String what, String remedy) {}
 
-  static byte[] encodeHistory(Layout layout) {
-    return new WireWriter().list(layout.history(), (out, change) -> change.writeTo(out)).toBytes();
+  /** For the sender of this greeting. The changes that it has named are only referred to. */
+  byte[] historyOf(Layout layout) {
+    var known = new ChangeHistory.Prefix(Math.max(0, layoutVersion), layoutDigest);
+    return ChangeLists.after(layout.history(), known)
+        .write(new WireWriter(), layout.history())
+        .toBytes();
   }
 
   /**
    * The layout with a peer's newer changes too. It keeps its own settings. A peer whose changes
    * differ is heard all the same, since only then can both engines find that out, and stop.
+   *
+   * @param named the changes that this end's greeting has named
    */
-  static Layout withHistory(Layout layout, byte[] history) {
-    List<Proposal> theirs = new WireReader(history).list(Proposal::read);
+  static Layout withHistory(Layout layout, List<Proposal> named, byte[] history) {
+    List<Proposal> theirs = ChangeLists.after(named).read(new WireReader(history));
     return layout.fits(theirs) ? layout.upTo(theirs) : layout;
   }
 
@@ -140,6 +150,7 @@ public record PeerHello(
     boolean current = in.remaining() > 0 && in.bool();
     long lastLoss = in.remaining() > 0 ? in.int64() : NO_LOSS;
     Descent descent = in.remaining() > 0 ? readDescent(in, identity) : Descent.UNKNOWN;
+    int layoutDigest = in.remaining() > 0 ? in.int32() : 0;
     return new PeerHello(
         clusterId,
         identity,
@@ -159,7 +170,8 @@ public record PeerHello(
         metProcesses,
         current,
         lastLoss,
-        descent);
+        descent,
+        layoutDigest);
   }
 
   private static Descent readDescent(WireReader in, int founding) {
@@ -190,7 +202,10 @@ public record PeerHello(
         .bool(metProcesses.isPresent());
     metProcesses.ifPresent(met -> out.list(met, WireWriter::int64));
     out.bool(current).int64(lastLoss);
-    return out.int32(descent.identity()).int64(descent.joinsBeforeMicros()).toBytes();
+    return out.int32(descent.identity())
+        .int64(descent.joinsBeforeMicros())
+        .int32(layoutDigest)
+        .toBytes();
   }
 
   /** Whether both ends belong to a cluster, and not to the same one. */

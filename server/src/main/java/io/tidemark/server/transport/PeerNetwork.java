@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.host.LinkHealth;
@@ -408,16 +409,16 @@ public final class PeerNetwork implements Network {
     return talksTo(peer) ? duplicateNotices.apply(peer) : List.of();
   }
 
-  byte[] history() {
-    return PeerHello.encodeHistory(setup.layout().get());
+  Layout layout() {
+    return setup.layout().get();
   }
 
   /** A disk from before an accepted loss may have a change that was lost with it. */
-  void learn(PeerHello sender, byte[] history) {
+  void learn(PeerHello sender, List<Proposal> named, byte[] history) {
     if (sender.losses() < losses() || !takesLayouts.test(sender.descent())) {
       return;
     }
-    Layout newer = PeerHello.withHistory(setup.layout().get(), history);
+    Layout newer = PeerHello.withHistory(layout(), named, history);
     try {
       learner.accept(newer, sender.descent());
     } catch (Throwable bug) {

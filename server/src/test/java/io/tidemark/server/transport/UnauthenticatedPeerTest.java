@@ -169,7 +169,8 @@ class UnauthenticatedPeerTest {
             Optional.empty(),
             false,
             PeerHello.NO_LOSS,
-            Descent.UNKNOWN);
+            Descent.UNKNOWN,
+            0);
     ByteBuf frames = Unpooled.buffer();
     PeerFrameCodec.write(hello.encode(), frames);
     PeerFrameCodec.write("gossip".getBytes(StandardCharsets.US_ASCII), frames);
