@@ -67,15 +67,19 @@ final class FileSender {
   }
 
   private final Context context;
+  private final TimedFiles timed;
   private final SentFile file;
   private FileHistory history = FileHistory.NONE;
   private long heardAtNanos;
   private boolean isTracked;
   private boolean hasClaimed;
-  private boolean owesNote;
-  private volatile boolean mayHaveSaved;
   private long round;
   private long losses;
+
+  /** Once events go out, these two are the outbox's thread's. */
+  private boolean owesNote;
+
+  private boolean mayHaveSaved;
 
   /** An earlier run has saved the events before this one. */
   private long skipBefore;
@@ -83,25 +87,38 @@ final class FileSender {
   /** All events before this one are saved. The outbox's thread moves it. */
   private final AtomicLong savedBefore = new AtomicLong();
 
-  private FileSender(Context context, SentFile file) {
+  private FileSender(Context context, TimedFiles timed, SentFile file) {
     this.context = context;
+    this.timed = timed;
     this.file = file;
   }
 
   /** Sends nothing unless all files may be sent, and no more once one has stopped. */
   static void sendAll(Context context, List<SentFile> files, CheckedFile.Events events)
       throws IOException {
-    List<FileSender> senders = files.stream().map(file -> new FileSender(context, file)).toList();
-    try {
-      for (FileSender sender : senders) {
-        sender.prepare();
+    try (var timed = new TimedFiles(context.table(), files)) {
+      List<FileSender> senders =
+          files.stream().map(file -> new FileSender(context, timed, file)).toList();
+      try {
+        for (FileSender sender : senders) {
+          sender.prepare();
+        }
+        for (FileSender sender : senders) {
+          sender.send(events);
+        }
+      } catch (Stopped e) {
+        context.outbox().drain();
+        context.err().println(e.getMessage());
+      } finally {
+        context.outbox().drain();
+        timed.awaitNotes(
+            (file, why) ->
+                context
+                    .err()
+                    .printf(
+                        "%s could not be noted, so a run with other options would count it twice. %s%n",
+                        file.name(), why.getMessage()));
       }
-      for (FileSender sender : senders) {
-        sender.send(events);
-      }
-    } catch (Stopped e) {
-      context.outbox().drain();
-      context.err().println(e.getMessage());
     }
   }
 
@@ -149,11 +166,12 @@ final class FileSender {
    */
   private void prepareTimed() throws Stopped {
     try {
-      hear(context.table().read(file));
+      hear(timed.historyOf(file));
     } catch (IOException e) {
       say(
           "is sent, though the cluster can't tell whether it was sent with other options. %s"
               .formatted(e.getMessage()));
+      owesNote = true;
       return;
     }
     boolean isKnown =
@@ -171,18 +189,21 @@ final class FileSender {
   private void noteIfOwed() {
     if (owesNote && mayHaveSaved) {
       owesNote = false;
-      try {
-        hear(context.table().add(file, progress(0, file.count(), clusterMicros())));
-      } catch (IOException e) {
-        say(
-            "could not be noted, so a run with other options would count it twice. %s"
-                .formatted(e.getMessage()));
+      FileProgress whole = progress(0, file.count(), clusterMicros());
+      if (history.equals(FileHistory.NONE)) {
+        timed.noteIfNew(file, whole);
+      } else {
+        timed.note(file, whole);
       }
     }
   }
 
   /** Takes just this file's rows. */
   private void send(CheckedFile.Events events) throws IOException, Stopped {
+    if (file.needsSent()) {
+      // Its first part must not wait behind the events of timed files.
+      context.outbox().drain();
+    }
     int partSize = FIRST_PART;
     for (long from = 0; from < file.count(); ) {
       long beganNanos = System.nanoTime();
@@ -199,10 +220,12 @@ final class FileSender {
       if (!wasQuick) {
         context.outbox().drain();
       }
-      noteIfOwed();
+      context.outbox().inTurn(this::noteIfOwed);
+    }
+    if (!file.needsSent()) {
+      return;
     }
     context.outbox().drain();
-    noteIfOwed();
     if (isTracked && savedBefore.get() > history.savedBefore(file, round)) {
       try {
         hear(context.table().add(file, progress(savedBefore.get(), savedBefore.get(), 0)));

@@ -12,6 +12,9 @@ import java.util.concurrent.TimeoutException;
 
 /** The cluster's memory of the files that were sent. */
 interface FileTable {
+  /** For a file whose events have their own times, and so grow too old while it waits. */
+  long TIMED_PATIENCE_SECONDS = 3;
+
   /** Fails by {@link IOException}, with the reason, if no node can know it all. */
   FileHistory read(SentFile file) throws IOException;
 
@@ -21,9 +24,6 @@ interface FileTable {
   record OverHttp(NodeHttp nodes) implements FileTable {
     /** In a stall each node takes seconds to give up, and there may be hundreds. */
     private static final long PATIENCE_SECONDS = 20;
-
-    /** For a file whose events have their own times, and so grow too old while it waits. */
-    private static final long TIMED_PATIENCE_SECONDS = 3;
 
     @Override
     public FileHistory read(SentFile file) throws IOException {

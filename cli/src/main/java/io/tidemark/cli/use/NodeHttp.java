@@ -187,8 +187,8 @@ public final class NodeHttp {
       byte @Nullable [] body) {
     String first = null;
     IOException last = null;
-    for (int tried = 0; tried < urls.size(); tried++, moveOn()) {
-      String url = current;
+    String url = current;
+    for (int tried = 0; tried < urls.size(); tried++, url = moveOnFrom(url)) {
       try {
         HttpURLConnection request = request(url + path, waitMicros, headers);
         request.setRequestMethod(method);
@@ -215,8 +215,15 @@ public final class NodeHttp {
   }
 
   void moveOn() {
+    moveOnFrom(current);
+  }
+
+  /** Calls that fail side by side at one node all go on at the next. */
+  private String moveOnFrom(String failed) {
     List<String> all = urls;
-    current = all.get((all.indexOf(current) + 1) % all.size());
+    String next = all.get((all.indexOf(failed) + 1) % all.size());
+    current = next;
+    return next;
   }
 
   private HttpURLConnection request(String url, long waitMicros, Map<String, String> headers)

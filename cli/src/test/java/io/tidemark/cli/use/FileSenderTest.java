@@ -17,13 +17,54 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 /** When the cluster can note nothing, following what {@code send} says counts nothing twice. */
 class FileSenderTest {
   private static final SentFile FILE = new SentFile("day.csv", "", 1, 2, 1, true);
+
+  private static final List<SentFile> TIMED =
+      IntStream.range(0, 20).mapToObj(i -> new SentFile("f" + i, "", i, i, 1, false)).toList();
+
+  /** It knows no file. */
+  private abstract static class NotingTable implements FileTable {
+    private static final FileHistory EMPTY = new FileHistory(1, 0, "t", List.of());
+
+    final List<SentFile> noted = new CopyOnWriteArrayList<>();
+
+    abstract void beforeRead() throws InterruptedException;
+
+    void beforeAdd() throws InterruptedException {}
+
+    @Override
+    public FileHistory read(SentFile file) throws IOException {
+      try {
+        beforeRead();
+      } catch (InterruptedException e) {
+        throw new IOException(e);
+      }
+      return EMPTY;
+    }
+
+    @Override
+    public FileHistory add(SentFile file, FileProgress progress) throws IOException {
+      try {
+        beforeAdd();
+      } catch (InterruptedException e) {
+        throw new IOException(e);
+      }
+      noted.add(file);
+      return EMPTY;
+    }
+  }
 
   private record FullTable(List<Entry> entries) implements FileTable {
     @Override
@@ -89,8 +130,66 @@ class FileSenderTest {
     assertThat(send(opened, false, unknown)).contains("An earlier run had saved");
   }
 
-  /** Returns all that it prints. */
+  /** No look-up ends before all have begun, and no note before all events are out. */
+  @Test
+  @Timeout(60)
+  void timedFilesAreLookedUpTogetherAndWaitForNoNote() throws IOException {
+    var unasked = new CountDownLatch(TIMED.size());
+    var unsent = new CountDownLatch(TIMED.size());
+    var table =
+        new NotingTable() {
+          @Override
+          void beforeRead() throws InterruptedException {
+            unasked.countDown();
+            unasked.await();
+          }
+
+          @Override
+          void beforeAdd() throws InterruptedException {
+            unsent.await();
+          }
+        };
+
+    assertThat(sendTimed(table, unsent)).contains("Saved 20 of 20").doesNotContain("not be noted");
+    assertThat(table.noted).containsExactlyInAnyOrderElementsOf(TIMED);
+  }
+
+  @Test
+  @Tag("slow")
+  @Timeout(60)
+  void timedFilesGoOutInAStallAndAreNotedOnceItEnds() throws IOException {
+    var unsent = new CountDownLatch(TIMED.size());
+    var table =
+        new NotingTable() {
+          @Override
+          void beforeRead() throws InterruptedException {
+            unsent.await();
+          }
+        };
+
+    assertThat(sendTimed(table, unsent)).contains("can't tell", "Saved 20 of 20");
+    assertThat(table.noted).containsExactlyInAnyOrderElementsOf(TIMED);
+  }
+
+  private String sendTimed(FileTable table, CountDownLatch unsent) throws IOException {
+    return send(
+        table,
+        TIMED,
+        false,
+        event -> {
+          unsent.countDown();
+          return new Receipt.Saved(event.savedStamp());
+        });
+  }
+
   private String send(List<Entry> entries, boolean again, Receipt receipt) throws IOException {
+    return send(new FullTable(entries), List.of(FILE), again, event -> receipt);
+  }
+
+  /** Returns all that it prints. */
+  private String send(
+      FileTable table, List<SentFile> files, boolean again, Function<Event, Receipt> node)
+      throws IOException {
     var said = new StringWriter();
     var out = new PrintWriter(said);
     var line = new CommandLine(new SendCommand()).setOut(out).setErr(out);
@@ -98,22 +197,28 @@ class FileSenderTest {
     var report =
         new SendReport((ClusterOptions) line.getMixins().get("options"), Settings.DEFAULTS);
     var checked = new CheckedFile(scratch);
-    checked.beginFile("");
-    checked.add(new InputRow.Sound(2, Event.signal("s", "m")));
-    report.finishCheck(1, checked.findConflicts(report::addMalformed));
+    for (SentFile file : files) {
+      Event event =
+          file.needsSent()
+              ? Event.signal("s", "m")
+              : Event.signal(file.name(), "m").withStamp(new Stamp(1, 2));
+      checked.beginFile("");
+      checked.add(new InputRow.Sound(2, event));
+    }
+    report.finishCheck(files.size(), checked.findConflicts(report::addMalformed));
     try (var outbox = new Outbox(report)) {
       var context =
           new FileSender.Context(
               Settings.DEFAULTS,
-              new FullTable(entries),
+              table,
               (events, sent) -> events.stream().map(one -> copy).toList(),
-              event -> CompletableFuture.completedFuture(receipt),
+              event -> CompletableFuture.completedFuture(node.apply(event)),
               outbox,
               report,
               out,
               again,
               null);
-      FileSender.sendAll(context, List.of(FILE), checked.events());
+      FileSender.sendAll(context, files, checked.events());
     }
     report.finish();
     return said.toString();
