@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.client.ClientConfig;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -50,14 +53,30 @@ class IntervalBoundaryTest {
         Thread.sleep(100);
       }
 
+      // A transaction has just ended, so the next has this key's alerts and the closing ones.
+      var second = (Receipt.Saved) client.send(Event.signal("second", "m43")).get();
+      long window = client.layout().settings().windowOf(second.stamp().latest());
+      while (!ledger.isFinal(window, Duration.ofSeconds(5))) {
+        Thread.sleep(100);
+      }
       AlertsStartTest.runSql(cluster, "DROP VIEW busy", "drop");
 
       assertThat(kafka.awaitTask("out", "FAILED")).contains("was dropped");
       // Readers see a transaction a moment after its commit.
-      while (ledger.committedIn("alerts").stream()
-          .noneMatch(alert -> alert.value().contains("\"closing\":true"))) {
+      while (!gradesIn(ledger).contains("m43 none")) {
         Thread.sleep(100);
       }
+      // A key is possible first if its event's stamp reaches over a window's edge.
+      assertThat(gradesIn(ledger))
+          .doesNotHaveDuplicates()
+          .filteredOn(grade -> !grade.endsWith("possible") && !grade.endsWith("likely"))
+          .containsExactly("m42 certain", "m43 certain", "m42 none", "m43 none");
     }
+  }
+
+  private static List<String> gradesIn(Ledger ledger) {
+    return ledger.committedIn("alerts").stream()
+        .map(alert -> alert.key() + alert.value().replaceAll(".*\"grade\":\"(\\w+)\".*", " $1"))
+        .toList();
   }
 }
