@@ -1,10 +1,11 @@
 import json
 import math
+import operator
 import os
 import ssl
 import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import Any, Self
+from typing import Any, Self, SupportsIndex
 from urllib.parse import quote, urlencode
 
 from . import _sending
@@ -157,21 +158,26 @@ class Client:
         return self._addresses.first_answer(lambda address: address.call(request))
 
 
-def _listed(values: str | int | Iterable[str | int]) -> list[str | int]:
-    return [_plain(value) for value in ([values] if isinstance(values, str | int | bytes) else values)]
+def _each(values: object) -> Iterable[object]:
+    return values if isinstance(values, Iterable) and not isinstance(values, str | bytes) else [values]
+
+
+def _listed(values: str | Iterable[str]) -> list[str | int]:
+    return [_plain(value) for value in _each(values)]
 
 
 def _plain(value: object) -> str | int:
-    """Any other value would be spelled as a key that nobody has, and so read as zeros."""
-    if isinstance(value, bool) or not isinstance(value, str | int):
+    """The text or number that an event would carry. `str()` may spell a key that nobody has, as it does of an enum."""
+    if isinstance(value, str):
+        return str.__str__(value)
+    if isinstance(value, bool) or not isinstance(value, SupportsIndex):
         raise TypeError(f"Give a str or an int, not {value!r}.")
-    return value
+    return operator.index(value)
 
 
 def _view_key(key: ViewKey) -> list[str | int]:
     """A view has a boolean as the text `true` or `false`."""
-    values = [key] if isinstance(key, str | int | bytes) else key
-    return [json.dumps(value) if isinstance(value, bool) else _plain(value) for value in values]
+    return [json.dumps(value) if isinstance(value, bool) else _plain(value) for value in _each(key)]
 
 
 def _path(*segments: str | int) -> str:
@@ -180,5 +186,9 @@ def _path(*segments: str | int) -> str:
 
 
 def _query(parameters: Mapping[str, object]) -> str:
-    given = {name: value for name, value in parameters.items() if value is not None}
+    given = {
+        name: _plain(value) if isinstance(value, str) else value
+        for name, value in parameters.items()
+        if value is not None
+    }
     return "?" + urlencode(given, doseq=True, quote_via=quote) if given else ""
