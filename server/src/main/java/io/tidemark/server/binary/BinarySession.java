@@ -252,7 +252,10 @@ final class BinarySession extends ByteToMessageDecoder {
     String token = hello.optional();
     client.connection().noteToken(token);
     Caller caller = node.caller(token);
-    if (caller.isAnonymous()) {
+    if (caller.equals(Caller.UNJUDGED)) {
+      closeWithError(Frame.ErrorCode.OVERLOADED, Caller.WHY_UNJUDGED);
+      return;
+    } else if (caller.isAnonymous()) {
       node.accessLog().denied(caller, client.connection(), "the binary protocol");
       closeWithError(
           Frame.ErrorCode.FORBIDDEN, "The token is missing or unknown. Ask the operator for one.");

@@ -228,7 +228,9 @@ public final class GatewayService implements GatewayContext, NodeLinks.Observer 
   /** By its nodes' tokens, and by those of its own file only until it has reached one. */
   @Override
   public Caller caller(@Nullable String token) {
-    return links.news().map(ClusterNews::tokens).orElseGet(credentials::tokens).caller(token);
+    Optional<Tokens> ofNodes = links.news().map(ClusterNews::tokens);
+    Caller caller = ofNodes.orElseGet(credentials::tokens).caller(token);
+    return ofNodes.isEmpty() && token != null && caller.isAnonymous() ? Caller.UNJUDGED : caller;
   }
 
   @Override

@@ -12,6 +12,15 @@ public record Caller(String name, Set<Permission> permissions) {
   /** Has shown no token, or an unknown one, to a cluster that has tokens. */
   public static final Caller ANONYMOUS = new Caller("(anonymous)", Set.of());
 
+  /**
+   * Has shown a token that only the nodes may know, to a gateway that has reached none. It has no
+   * rights, and is told to ask again.
+   */
+  public static final Caller UNJUDGED = new Caller("(unjudged)", Set.of());
+
+  public static final String WHY_UNJUDGED =
+      "This gateway has reached no node yet, so it can't judge that token. Ask another.";
+
   /** Every caller of a cluster that runs without credentials. */
   public static final Caller ANYONE = new Caller(Holds.NO_TOKEN, Set.of(Permission.values()));
 

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
+import io.tidemark.event.Refusal;
 import io.tidemark.server.http.call.HttpCall;
 import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.limits.ClientConnection;
@@ -52,6 +53,8 @@ public final class AccessControl {
   void require(Permission permission, Caller caller, HttpRoute route, ClientConnection client) {
     if (caller.may(permission)) {
       return;
+    } else if (caller.equals(Caller.UNJUDGED)) {
+      throw Problem.refused(Refusal.UNAVAILABLE, Caller.WHY_UNJUDGED);
     }
     node.accessLog()
         .denied(caller, client, route.method() + " /" + String.join("/", route.pattern()));
