@@ -199,6 +199,9 @@ class ViewEdgesTest {
     assertThat(old.subscription.view()).isEqualTo(view());
     assertThat(old.alerted).containsExactly("shop");
     assertThat(old.raisedAtMicros).isEqualTo(view().sinceMicros());
+    assertThat(old.lastEndMicros)
+        .as("only a statement of today clears the key")
+        .isEqualTo(view().sinceMicros() + (isOldStatement ? 0 : SECOND));
   }
 
   @ParameterizedTest

@@ -108,7 +108,7 @@ class ViewShapePairsTest {
 
     for (String name : names) {
       List<ViewResult> got = alerts.get(name);
-      assertThat(got.stream().filter(one -> one.grade() != AlertGrade.NONE))
+      assertThat(got.stream().filter(one -> countsAsGraded(name, one)))
           .as(name)
           .map(one -> one.ownKey().get(0))
           .containsAll(shops);
@@ -116,6 +116,18 @@ class ViewShapePairsTest {
       assertEachAlertIsAChangeAndNoKeyStaysRaised(name, got);
       assertWindowsThatWereCutShortCanBeRead(name, got);
     }
+  }
+
+  /**
+   * Each payment is in some value, and not only in bounds. The exception is
+   * journal/bugs/stamp-across-a-switch-is-only-possible.md.
+   */
+  private boolean countsAsGraded(String name, ViewResult alert) {
+    if (alert.grade() != AlertGrade.POSSIBLE) {
+      return alert.grade() != AlertGrade.NONE;
+    }
+    ViewOutline view = ViewOutline.find(schema(), name, alert.endMicros()).orElseThrow();
+    return view.startMicros(alert) == view.fromMicros() && view.sinceMicros() % SECOND != 0;
   }
 
   private void defineAll(int leastAmount, IntUnaryOperator shapeOfPair) {

@@ -191,6 +191,50 @@ class ViewVersionsTest {
     assertThat(reader.summaries()).containsExactly("1 shop certain 900", "1 shop none null");
   }
 
+  /** See journal/bugs/closing-alert-names-a-version-with-other-values.md. */
+  @Test
+  void aClosingAlertNamesTheVersionOfTheLastWindowThoughTheNextSelectsOtherValues() {
+    startOfStep(20);
+    run(SQL.formatted(20, 0, "key", "total > 100"));
+    Reader reader = new Reader(AlertPosition.before(0));
+    pay("shop", 900);
+    world.runFor(20 * SECOND);
+    run(SQL.formatted(20, 0, "key", "spent > 100").replace("AS total", "AS spent"));
+    run("DROP VIEW v");
+    world.runFor(SECOND);
+    assertThat(reader.alerts).map(ViewResult::isClosing).containsExactly(false, true);
+
+    KnownBug.expectFailure(
+        "closing-alert-names-a-version-with-other-values",
+        () -> assertThat(reader.alerts).map(ViewResult::version).containsExactly(1, 1));
+  }
+
+  /** See journal/bugs/stamp-across-a-switch-is-only-possible.md. */
+  @Test
+  void aStampThatCrossesTheSwitchFromAViewOfEventsToTumblingWindowsCountsInOne() {
+    run("CREATE VIEW v AS SELECT amount AS total FROM events WHERE amount > 100");
+    Reader reader = new Reader(AlertPosition.before(0));
+    startOfStep(1);
+    cluster.agree(compile(SQL.formatted(1, 0, "key", "total > 100").replace("'60'", "'1'")));
+    long switchMicros = newest().fromMicros();
+    world.runFor(switchMicros - 100 * MILLI - world.nowMicros());
+    EventWriter batch = new EventWriter(64);
+    batch.add(
+        Event.authorization("a", "shop", 900)
+            .withStamp(new Stamp(switchMicros - 20 * MILLI, switchMicros + 10 * MILLI))
+            .withSent(world.nowMicros()));
+    cluster.on(1, node -> node.submit(batch.batch(), receipts -> {}));
+    world.runFor(4 * SECOND);
+    assertThat(reader.alerts).as("it is at least in the bounds").isNotEmpty();
+
+    KnownBug.expectFailure(
+        "stamp-across-a-switch-is-only-possible",
+        () ->
+            assertThat(reader.alerts)
+                .map(ViewResult::grade)
+                .containsAnyOf(AlertGrade.LIKELY, AlertGrade.CERTAIN));
+  }
+
   @Test
   void aReadWithoutAnEndGivesTheNewestFinalOrElseThePresent() {
     startOfStep(20);
