@@ -39,7 +39,10 @@ class AlertOffsetsTest {
     for (var stored : inBothForms(first, 120 * SECOND + "-")) {
       AlertPosition position = read(stored).orElseThrow();
       assertThat(position.endMicros()).isEqualTo(60 * SECOND + 1);
-      assertThat(position.nextEndMicros(layout.schema(), "v")).isEqualTo(72 * SECOND);
+      // First comes the old version's last window, which the switch has cut short.
+      assertThat(position.nextEndMicros(layout.schema(), "v")).isEqualTo(71 * SECOND);
+      assertThat(AlertPosition.before(71 * SECOND + 1).nextEndMicros(layout.schema(), "v"))
+          .isEqualTo(72 * SECOND);
     }
   }
 

@@ -354,8 +354,11 @@ final class RandomCase {
     };
   }
 
+  /** A test of {@code kind} itself against a text that no kind has would be refused. */
   private String column(boolean isText) {
-    return isText ? pick(STRINGS) : pick("amount", "items");
+    return isText
+        ? pick(STRINGS).replace("kind", "SUBSTRING(kind FROM 1)")
+        : pick("amount", "items");
   }
 
   private String literal(boolean isText) {
