@@ -121,8 +121,12 @@ class OlderProgramsTest {
 
   private String run(String... command) throws Exception {
     Path output = dir.resolve("output");
+    var program = new ProcessBuilder(command);
+    // As if the Python client of this build were installed.
+    program.environment().put("PYTHONPATH", Path.of("../python").toAbsolutePath().toString());
+    program.environment().put("PYTHONDONTWRITEBYTECODE", "1");
     int exit =
-        new ProcessBuilder(command)
+        program
             .directory(dir.toFile())
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
