@@ -20,6 +20,7 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [misleading-answers.md](misleading-answers.md) | When is a true answer still a wrong one: stale totals, windows before the start, a status that says all is well? |
 | [honest-reads.md](honest-reads.md) | How does a reader learn that a list goes on, that an answer is stale, or that a stream is whole? |
 | [saying-no.md](saying-no.md) | When may a node say that an event, a window or a difference does not exist? |
+| [reads-in-a-cut.md](reads-in-a-cut.md) | When is a read of the present refused? |
 
 ## Clocks
 
@@ -144,6 +145,7 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [client-limits.md](client-limits.md) | How does a node outlive a flood of connections, streams, queries or chosen ids? |
 | [floods-of-reads.md](floods-of-reads.md) | What keeps a flood of reads from delaying finals? |
 | [held-queries.md](held-queries.md) | What do open polls, look-ups and holds cost while they wait, and whom can they delay? |
+| [counting-in-a-stall.md](counting-in-a-stall.md) | What does an owner do with events whose windows can't become final yet? |
 
 ## Members and placement
 
@@ -184,6 +186,7 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [restoring-from-the-cold-store.md](restoring-from-the-cold-store.md) | How does a cluster come back from its cold store alone, and how does an export get there? |
 | [descriptions-in-manifests.md](descriptions-in-manifests.md) | What ties the cold store's history to the description of its cluster? |
 | [whose-store-it-is.md](whose-store-it-is.md) | How does a loss know that it has the right cold store, and that nobody else has? |
+| [keys-in-the-cold-store.md](keys-in-the-cold-store.md) | How does a restore get the operations' keys back? |
 
 ## Losses and restores
 
@@ -219,6 +222,9 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [raised-keys.md](raised-keys.md) | How are the keys listed that are alerting now, without slowing the alerts? |
 | [replay-speed.md](replay-speed.md) | How does `replay` stay within its memory, and how far is it from the roofline? |
 | [views-against-flink.md](views-against-flink.md) | Which Flink SQL is a fair peer for views, and what do the two cost? |
+| [a-long-history.md](a-long-history.md) | How is a history of up to 96 MiB of statements kept and passed on? |
+| [grading-the-open-step.md](grading-the-open-step.md) | Who grades a replaced view's open step, and who knows where versions meet? |
+| [what-halts-a-node.md](what-halts-a-node.md) | Which failures halt a node, and which stop only a view or a read? |
 
 ## Clients and Kafka
 
@@ -232,10 +238,11 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [reading-alerts.md](reading-alerts.md) | How do alerts reach Java, the page and Kafka? |
 | [webhooks.md](webhooks.md) | How do alerts reach a webhook in order, through crashes? |
 | [event-time-behind-kafka.md](event-time-behind-kafka.md) | By which time does the Kafka sink file a record, and which outages does it outlast? |
-| [kafka-intake.md](kafka-intake.md) | How does the intake read Kafka by its public interfaces, and give each record one fate? |
+| [kafka-intake.md](kafka-intake.md) | How does the intake read Kafka, and give each record one fate? |
 | [converter-failures.md](converter-failures.md) | When is a record that its converter fails on a dead letter, and when does it wait? |
 | [holds-on-every-node.md](holds-on-every-node.md) | On which nodes does the Kafka sink keep its holds? |
 | [kafka-under-faults.md](kafka-under-faults.md) | Does the Kafka sink count each record once, while workers and nodes fail? |
+| [intake-keeps-counting.md](intake-keeps-counting.md) | What may stop the intake from Kafka? |
 
 ## Audits and operations
 

@@ -233,7 +233,7 @@
 
 ## One file for each later bug
 
-From a close reading of b356b388, from testers, and from attacks on the fixes. Each file says who found it. [The known issues](../docs/reference/known-issues.md) name those that are open.
+From a close reading of b356b388, from testers, and from attacks on the fixes. Each file says who found it. [The known issues](../README.md#known-issues) name those that are open.
 
 - [404-before-changes-are-known](bugs/404-before-changes-are-known.md): Feeds that might lack a new lane could vouch for a 404
 - [404-while-a-lane-is-in-doubt](bugs/404-while-a-lane-is-in-doubt.md): A look-up denied a saved event while its lane was in doubt
@@ -269,8 +269,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-fails-for-an-accepted-loss-in-the-store](bugs/audit-fails-for-an-accepted-loss-in-the-store.md): `audit --cold` failed for good after the loss of an object was accepted
 - [audit-fails-for-good-after-keep-is-raised](bugs/audit-fails-for-good-after-keep-is-raised.md): The audit failed for good once `keep` had been raised
 - [audit-fails-for-good-after-power-cut-of-stand-in](bugs/audit-fails-for-good-after-power-cut-of-stand-in.md): The audit failed for good after a stand-in had lost power
-- [audit-fails-on-new-owner](bugs/audit-fails-on-new-owner.md): The audit called a newly added node damaged
 - [audit-fails-on-new-owner-under-hold](bugs/audit-fails-on-new-owner-under-hold.md): Under a hold, the audit still called a newly added node damaged
+- [audit-fails-on-new-owner](bugs/audit-fails-on-new-owner.md): The audit called a newly added node damaged
 - [audit-files-signal-for-each-window](bugs/audit-files-signal-for-each-window.md): With a long `within` or `max_uncertainty`, the audit filled memory and disk
 - [audit-finds-damage-where-cold-history-ends](bugs/audit-finds-damage-where-cold-history-ends.md): The audit of a running cluster reported damage where a node's cold history ends
 - [audit-forgets-damage-when-logs-vanish](bugs/audit-forgets-damage-when-logs-vanish.md): The audit forgot damaged finals if the logs beside them vanished
@@ -282,6 +282,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [audit-skips-finals-found-later](bugs/audit-skips-finals-found-later.md): The audit did not compare finals that it found at its second look
 - [audit-takes-a-removed-gap-for-damage](bugs/audit-takes-a-removed-gap-for-damage.md): An audit takes what keep has removed for damage, if older history has come back
 - [audit-walks-idle-time](bugs/audit-walks-idle-time.md): The audit did not end on a stored window that can't be decoded
+- [awaited-record-is-called-future](bugs/awaited-record-is-called-future.md): A record under 5 s ahead could get an `in-the-future` letter after the intake had waited for it
 - [backup-across-a-loss-spoils-all-history](bugs/backup-across-a-loss-spoils-all-history.md): A backup that spanned an accepted loss restored wrongly
 - [backup-across-failovers-gives-up-stored-history](bugs/backup-across-failovers-gives-up-stored-history.md): Failovers during a backup passed for a forgotten loss
 - [backup-of-earlier-cluster-is-accepted](bugs/backup-of-earlier-cluster-is-accepted.md): A backup of an earlier cluster with the same `id` was accepted
@@ -289,6 +290,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [backup-older-than-keep-hangs-restore](bugs/backup-older-than-keep-hangs-restore.md): With a cold store, the restore of a backup that was older than keep did not end
 - [backup-restore-takes-an-older-description](bugs/backup-restore-takes-an-older-description.md): A restore from backups gave up stored finals if the store had lost a description
 - [bad-clock-backdates-sql](bugs/bad-clock-backdates-sql.md): A new `HAVING` graded windows that had ended before it was sent
+- [bench-cannot-settle-its-doubts](bugs/bench-cannot-settle-its-doubts.md): The benchmark's check called events lost and doubled, since it could not settle its doubts
 - [binary-ask-withdrawn-too-soon](bugs/binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
 - [blank-learner-hides-a-loss](bugs/blank-learner-hides-a-loss.md): A blank learner made the named loss too short
 - [borders-of-a-closing-window-exhaust-heap](bugs/borders-of-a-closing-window-exhaust-heap.md): A window with millions of long keys in many partitions ended a small node as it closed
@@ -304,6 +306,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [catch-up-exhausts-heap](bugs/catch-up-exhausts-heap.md): The catch-up after a stall ran a node out of memory
 - [catch-up-refuses-events](bugs/catch-up-refuses-events.md): Catching up got new events refused
 - [catching-up-seed-5601348](bugs/catching-up-seed-5601348.md): A wiped node stays catching up
+- [chart-gives-added-nodes-no-pod](bugs/chart-gives-added-nodes-no-pod.md): The Helm chart gave an added node no pod
 - [check-alerts-excuses-a-replaced-views-alerts](bugs/check-alerts-excuses-a-replaced-views-alerts.md): `--check-alerts` passed a file that lacked a replaced view's last window
 - [check-alerts-passes-missing-alerts](bugs/check-alerts-passes-missing-alerts.md): `audit --check-alerts` passed a file that lacked alerts of a view that was later replaced
 - [check-demands-withheld-windows](bugs/check-demands-withheld-windows.md): The promise check demanded finals that an accepted loss must withhold
@@ -317,6 +320,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [checkpoint-omits-field-names](bugs/checkpoint-omits-field-names.md): A forger could swap `payer` and `payee`, and the checkpoint still held
 - [checkpoint-passes-rejected-statement](bugs/checkpoint-passes-rejected-statement.md): A rejected statement could be passed off as accepted, and the checkpoint held
 - [checkpoint-passes-without-a-closed-lane](bugs/checkpoint-passes-without-a-closed-lane.md): A checkpoint passed a history that lacked all of a removed member's events
+- [chrony-edit-passes-for-in-force](bugs/chrony-edit-passes-for-in-force.md): A `maxslewrate` that chronyd had never read was taken to be in force
 - [chrony-polling-ends](bugs/chrony-polling-ends.md): A passing lack of descriptors made a node refuse events for good
 - [client-accepts-another-cluster](bugs/client-accepts-another-cluster.md): The Java client took another cluster's node for its own
 - [client-ignores-a-restored-cluster-with-fewer-nodes](bugs/client-ignores-a-restored-cluster-with-fewer-nodes.md): After a restore to fewer nodes, a running client never learnt anything again
@@ -326,6 +330,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [clock-in-a-comparator-halts-nodes](bugs/clock-in-a-comparator-halts-nodes.md): A sort that read the clock halted nodes of a large cluster
 - [clock-step-back-idles-a-lane](bugs/clock-step-back-idles-a-lane.md): A clock that stepped back a little left a lane without events standing for 100 ms
 - [closed-shard-keeps-the-memory-for-reads](bugs/closed-shard-keeps-the-memory-for-reads.md): An owner that started a partition again never answered a long read again
+- [closing-alert-names-a-version-with-other-values](bugs/closing-alert-names-a-version-with-other-values.md): A closing alert may still name a version that never had a window (open)
+- [closing-alert-names-a-version-without-windows](bugs/closing-alert-names-a-version-without-windows.md): A closing alert named a version that never had a window
 - [closing-client-halts-a-restart](bugs/closing-client-halts-a-restart.md): A client that hung up during an accepted loss halted its node
 - [closing-window-exhausts-heap](bugs/closing-window-exhausts-heap.md): A window with many long keys ran a node out of memory as it closed
 - [cold-block-reaches-into-local-windows](bugs/cold-block-reaches-into-local-windows.md): A list of events failed where cold history met local history
@@ -333,6 +339,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [cold-look-ups-exhaust-heap](bugs/cold-look-ups-exhaust-heap.md): Look-ups in a large window of the cold store ran a node out of memory
 - [cold-reads-exhaust-heap](bugs/cold-reads-exhaust-heap.md): Reads of a large window from the cold store ran a node out of memory
 - [cold-reads-wait-for-each-other](bugs/cold-reads-wait-for-each-other.md): Reads of cold windows waited up to 24 s for each other
+- [cold-restore-needs-every-founder](bugs/cold-restore-needs-every-founder.md): A restore from the cold store never ended if one founder had no machine
 - [cold-store-only-copy](bugs/cold-store-only-copy.md): Pieces were not read back before their files went, and nothing mended the store
 - [commented-out-authority-trusted-on-jdk-25](bugs/commented-out-authority-trusted-on-jdk-25.md): On JDK 25, an authority that was commented out was still trusted
 - [configure-back-is-ignored](bugs/configure-back-is-ignored.md): `configure` with the old values did nothing, and the change that it should take back took effect
@@ -342,10 +349,11 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [costly-views-stop-nodes](bugs/costly-views-stop-nodes.md): Costly views exhausted the heap of every node, and could keep half of a disk for good
 - [credit-of-a-sink-without-partitions](bugs/credit-of-a-sink-without-partitions.md): A node without partitions gave more credit than its budget had
 - [csv-cut-in-last-cell](bugs/csv-cut-in-last-cell.md): `send` saves a CSV file that was cut inside its last cell
+- [cut-deletes-entries-without-a-copy](bugs/cut-deletes-entries-without-a-copy.md): A cut deleted committed entries without a copy in `given-up/`
+- [cut-off-intake-keeps-its-partitions](bugs/cut-off-intake-keeps-its-partitions.md): An intake that was cut off from the cluster kept its partitions
 - [cut-off-node-never-gossips-again](bugs/cut-off-node-never-gossips-again.md): A node that was cut off during a restore stayed away for good
 - [cut-off-owner-wins-after-a-loss](bugs/cut-off-owner-wins-after-a-loss.md): After an accepted loss, a cut-off owner's old answer beat fresh ones
 - [cut-off-survivor-gives-final-zeros](bugs/cut-off-survivor-gives-final-zeros.md): After an accepted loss, all that a cut-off survivor had missed was read as final zeros
-- [cut-deletes-entries-without-a-copy](bugs/cut-deletes-entries-without-a-copy.md): A cut deleted committed entries without a copy in `given-up/`
 - [damage-in-the-last-write](bugs/damage-in-the-last-write.md): Damage to the journal's last write passed for a tear
 - [damage-takes-a-lane-behind-its-record](bugs/damage-takes-a-lane-behind-its-record.md): No record ended a lane that damage had taken back behind an earlier record
 - [damaged-lane-object-stops-uploads](bugs/damaged-lane-object-stops-uploads.md): A read of a damaged lane object stopped that lane's uploads
@@ -353,6 +361,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [damaged-start-loses-votes](bugs/damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
 - [data-row-taken-for-header](bugs/data-row-taken-for-header.md): A valid payment was taken for a header
 - [dead-peer-connection-never-redialled](bugs/dead-peer-connection-never-redialled.md): A connection that delivered nothing was never replaced
+- [deleted-parent-stops-uploads](bugs/deleted-parent-stops-uploads.md): Deleting an ended parent's folder stops its heir's uploads
 - [deleted-topic-hangs-the-sink](bugs/deleted-topic-hangs-the-sink.md): A topic that was deleted during a rebalance hung the sink
 - [deleted-topic-leaves-a-hold](bugs/deleted-topic-leaves-a-hold.md): Deleting one of a Kafka sink's topics often left a hold that stopped all finals
 - [demo-ends-without-audit-on-signal](bugs/demo-ends-without-audit-on-signal.md): After Ctrl-C, the demo crashed before its audit
@@ -361,6 +370,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [digests-read-the-cold-store](bugs/digests-read-the-cold-store.md): Owners read all cold history again and again, to compare it with itself
 - [direct-buffer-for-each-write](bugs/direct-buffer-for-each-write.md): A slow disk cost a megabyte of direct memory for each waiting write, for good
 - [disk-filled-by-another-program-blocks-a-restart](bugs/disk-filled-by-another-program-blocks-a-restart.md): A disk that another program had filled kept a restarted node out
+- [distinct-count-of-a-busy-key-ends-owners](bugs/distinct-count-of-a-busy-key-ends-owners.md): `COUNT(DISTINCT)` of one busy key ran its owners out of heap
 - [duplicate-notices-lack-founding-number](bugs/duplicate-notices-lack-founding-number.md): A replacement that met its old process took a made-up founding number
 - [duration-not-read-back](bugs/duration-not-read-back.md): Some durations were accepted, and could not be read back
 - [early-pairs-restart-a-partition](bugs/early-pairs-restart-a-partition.md): A partition began the pairs of a window that it had given up, and started again
@@ -375,6 +385,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [empty-node-carries-a-rehearsals-changes](bugs/empty-node-carries-a-rehearsals-changes.md): An empty node carried a rehearsal's changes to the real cluster
 - [end-of-span-skips-new-views-first-alerts](bugs/end-of-span-skips-new-views-first-alerts.md): A stream with `to` skipped the first window of a view that replaced its own
 - [ended-query-keeps-closed-shard](bugs/ended-query-keeps-closed-shard.md): An answered query kept a closed shard on the heap, and a catch-up ran out of memory
+- [ended-views-stop-a-cluster-with-keep](bugs/ended-views-stop-a-cluster-with-keep.md): With `keep`, thousands of ended views blocked every node's loop
 - [engine-restart-keeps-memory](bugs/engine-restart-keeps-memory.md): The restart of an engine kept the old one on the heap, and the leases of its open calls
 - [event-list-not-marked-provisional](bugs/event-list-not-marked-provisional.md): A window's list of events did not say whether it was final, and a final one could list a repeat
 - [evicted-frames-stay-queued](bugs/evicted-frames-stay-queued.md): The frames of a connection that had to give way stayed in memory
@@ -388,9 +399,12 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [export-repeats-salvaged-copies](bugs/export-repeats-salvaged-copies.md): After an accepted loss, `audit --records` wrote one saved copy several times
 - [failed-access-stops-node](bugs/failed-access-stops-node.md): One passing error from `access(2)` stopped a node
 - [failure-cost-counts-scrubbing](bugs/failure-cost-counts-scrubbing.md): `FailureCostTest` measured the phase of the scrubbers
+- [far-audit-waits-for-each-answer](bugs/far-audit-waits-for-each-answer.md): Over far links an audit waits for one answer after another
 - [far-peer-is-never-dialled](bugs/far-peer-is-never-dialled.md): A peer that was much farther than declared could never be dialled
 - [fast-clock-note-refuses-true-adopt](bugs/fast-clock-note-refuses-true-adopt.md): A clock that was once ahead left a note that refused a true `adopt`
 - [feed-stuck-at-two-lost-entries](bugs/feed-stuck-at-two-lost-entries.md): After two losses in a row, some owners never gave finals again
+- [file-counts-twice-after-a-restore](bugs/file-counts-twice-after-a-restore.md): A file counted twice after a restore
+- [file-sent-with-time-counts-twice](bugs/file-sent-with-time-counts-twice.md): A file that was sent with `--time` counted again when it was sent without
 - [files-deleted-on-a-stale-listing](bugs/files-deleted-on-a-stale-listing.md): All nodes deleted the files of an object that the store had lost
 - [files-left-to-a-store-that-lacks-them](bugs/files-left-to-a-store-that-lacks-them.md): Nodes left their files to a cold store that could not keep them
 - [files-readable-by-others](bugs/files-readable-by-others.md): Two files in a data folder could be read by other users
@@ -401,14 +415,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [finals-in-parts-slow-a-subscriber](bugs/finals-in-parts-slow-a-subscriber.md): A distant subscriber fell behind when finals were in parts
 - [finals-of-one-window-exhaust-heap](bugs/finals-of-one-window-exhaust-heap.md): The finals of one window could run a partition's owners out of memory
 - [first-heap-is-touched-but-for-survivors](bugs/first-heap-is-touched-but-for-survivors.md): The first heap was touched, except where the collector copies to
+- [first-window-end-is-the-old-versions](bugs/first-window-end-is-the-old-versions.md): A new threshold was listed with the old one's first window
 - [flood-costs-lane](bugs/flood-costs-lane.md): One token's flood of costly queries gets another's events refused for a moment
-- [frequent-files-fill-the-table](bugs/frequent-files-fill-the-table.md): A job that sends a file every few seconds fills the table of keys
-- [fresh-reads-collapse](bugs/fresh-reads-collapse.md): Too many fresh reads make nearly all of them fail, and alerts late
-- [hold-refused-in-a-restart](bugs/hold-refused-in-a-restart.md): A node refuses to move a hold around a restart
-- [lane-without-a-leader-in-status](bugs/lane-without-a-leader-in-status.md): While node after node failed, no node's status said that it led one lane
-- [long-stall-sheds-events](bugs/long-stall-sheds-events.md): After a long stall under heavy load, finals are slow to return, and producers give up
-- [raised-page-of-no-keys-halts-owner](bugs/raised-page-of-no-keys-halts-owner.md): A query for a page of no raised keys halted its owner
-- [replaced-views-lag-after-power-cuts](bugs/replaced-views-lag-after-power-cuts.md): Alerts of views that are replaced all the time lag after power cuts
 - [flood-saves-less-than-capacity](bugs/flood-saves-less-than-capacity.md): A flood misses its bars
 - [flood-seed-8663100](bugs/flood-seed-8663100.md): After a flood, a node took 31.6 s to recover
 - [forced-closed-lane-ends-all-finals](bugs/forced-closed-lane-ends-all-finals.md): After `--accept-loss` had forced a closed lane, no new window became final
@@ -423,10 +431,15 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [format-changed-again-but-not-raised](bugs/format-changed-again-but-not-raised.md): The formats changed again, and again their versions did not
 - [format-changed-but-not-raised](bugs/format-changed-but-not-raised.md): The formats changed, but their versions did not
 - [former-leader-is-never-whole](bugs/former-leader-is-never-whole.md): A former stand-in was never whole again after the cluster had grown
-- [forwarded-asks](bugs/forwarded-asks.md): One token filled an owner's heap with asks that other nodes forwarded
 - [forwarded-asks-cost-owner-its-lane](bugs/forwarded-asks-cost-owner-its-lane.md): One token's forwarded asks kept an owner from taking events
 - [forwarded-asks-fill-link](bugs/forwarded-asks-fill-link.md): Forwarded asks could fill a link between nodes
+- [forwarded-asks](bugs/forwarded-asks.md): One token filled an owner's heap with asks that other nodes forwarded
 - [frames-of-a-follow-pass-each-other](bugs/frames-of-a-follow-pass-each-other.md): A cancel passed its follow, and a small push a large one
+- [frequent-files-fill-the-table](bugs/frequent-files-fill-the-table.md): A job that sends a file every few seconds fills the table of keys
+- [fresh-read-skips-to-tomorrow](bugs/fresh-read-skips-to-tomorrow.md): After a daily view was replaced, fresh reads gave tomorrow's window
+- [fresh-reads-collapse](bugs/fresh-reads-collapse.md): Too many fresh reads make nearly all of them fail, and alerts late
+- [fresh-reads-fail-after-new-rule](bugs/fresh-reads-fail-after-new-rule.md): With `grace`, fresh reads of a new view failed for that long
+- [fresh-reads-starve-intake](bugs/fresh-reads-starve-intake.md): Wide fresh reads keep small nodes from saving events, and delay finals
 - [frozen-broker-turns-records-into-dead-letters](bugs/frozen-broker-turns-records-into-dead-letters.md): When a broker froze, the Kafka sink's holds moved on before producers had resent
 - [frozen-coordinator-turns-records-into-dead-letters](bugs/frozen-coordinator-turns-records-into-dead-letters.md): A frozen broker that coordinated transactions turned punctual records into dead letters
 - [full-btrfs-stops-node](bugs/full-btrfs-stops-node.md): A full btrfs stopped a node whose ids had spilled
@@ -435,7 +448,12 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [full-disk-with-a-slow-link-fills-up](bugs/full-disk-with-a-slow-link-fills-up.md): A full disk behind a slow link took all entries again
 - [full-xfs-disk-blocks-a-restart](bugs/full-xfs-disk-blocks-a-restart.md): On XFS, a disk that another program had filled still kept a restarted node out
 - [gap-split-between-files](bugs/gap-split-between-files.md): A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files
+- [gateway-does-not-retry-fresh-reads](bugs/gateway-does-not-retry-fresh-reads.md): A gateway did not treat `POST /v1/views/read` as a read
+- [gateway-garbles-unescaped-keys](bugs/gateway-garbles-unescaped-keys.md): A gateway gave final zeros for a key that was not ASCII
+- [gateway-hides-the-callers-address](bugs/gateway-hides-the-callers-address.md): No log had the address of a call that came through a gateway
+- [gateway-keeps-an-earlier-clusters-window](bugs/gateway-keeps-an-earlier-clusters-window.md): A gateway kept the settings of a cluster that had been founded anew
 - [gateway-stamps-early-after-two-clock-faults](bugs/gateway-stamps-early-after-two-clock-faults.md): A gateway's stamps missed the true time after both of its clocks had lost time
+- [gateway-without-a-node-denies-new-tokens](bugs/gateway-without-a-node-denies-new-tokens.md): A gateway that had reached no node refused valid tokens for good
 - [get-calls-open-window-final](bugs/get-calls-open-window-final.md): `get` called an open window final if it had no event yet
 - [given-up-disk-stops-lane](bugs/given-up-disk-stops-lane.md): A disk that was given up and then put back stopped its lanes again
 - [given-up-export-drops-added-fields](bugs/given-up-export-drops-added-fields.md): `audit --given-up` left out the fields that a lost statement had added
@@ -444,7 +462,9 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [given-up-folders-save-events](bugs/given-up-folders-save-events.md): Nodes that had asked to be emptied went on to save events
 - [given-up-lists-what-it-cannot-read](bugs/given-up-lists-what-it-cannot-read.md): `audit --given-up` listed payments that count, if it could not read their entries
 - [given-up-lists-what-keep-removed](bugs/given-up-lists-what-keep-removed.md): `audit --given-up` listed payments that had counted, once `keep` had removed them
+- [given-up-node-serves-history](bugs/given-up-node-serves-history.md): A node that was given up still served its history, and wrote to the store
 - [given-up-omits-a-resent-payment](bugs/given-up-omits-a-resent-payment.md): A lost payment that had been resent was not exported, and its look-up gave 503 for good
+- [going-back-to-0.3.0-stalls](bugs/going-back-to-0.3.0-stalls.md): The manual's way back to 0.3.0 ended in a stall
 - [gone-advised-in-partition](bugs/gone-advised-in-partition.md): Nodes that are only cut off can be given up, and go on confirming events
 - [gone-names-year-38504](bugs/gone-names-year-38504.md): `--gone` named a time in the year 38504
 - [gone-never-starts-new-cluster](bugs/gone-never-starts-new-cluster.md): With a founder that never started, `--gone` waited for ever, and `--accept-loss` named nothing
@@ -464,8 +484,10 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [history-copied-by-a-long-detour](bugs/history-copied-by-a-long-detour.md): A node copied its history by a long detour, though a nearer node had it
 - [hold-confirmed-after-a-long-pause](bugs/hold-confirmed-after-a-long-pause.md): After a long pause, a node confirms a move of a hold that its lane has passed
 - [hold-delays-stand-ins-for-half-the-cluster](bugs/hold-delays-stand-ins-for-half-the-cluster.md): Under a hold, stand-ins came late if half of the regions died
+- [hold-is-confirmed-before-it-is-saved](bugs/hold-is-confirmed-before-it-is-saved.md): A hold was confirmed before it was saved
 - [hold-left-on-a-paused-node-stops-finals](bugs/hold-left-on-a-paused-node-stops-finals.md): A hold that the Kafka sink left on a paused node stopped all finals
 - [hold-look-ups-give-503](bugs/hold-look-ups-give-503.md): Under a long hold with little memory, every look-up of an absent event gave 503
+- [hold-refused-in-a-restart](bugs/hold-refused-in-a-restart.md): A node refuses to move a hold around a restart
 - [holders-all-send-the-backlog](bugs/holders-all-send-the-backlog.md): After a long cut, all of a lane's holders sent a relay the same backlog
 - [hot-key-stalls-a-view](bugs/hot-key-stalls-a-view.md): Under short memory, one hot key stalled a view for minutes
 - [hot-owners-fall-one-by-one](bugs/hot-owners-fall-one-by-one.md): The owners of a full partition fell one by one, and the last stood still
@@ -485,7 +507,11 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [import-believes-an-older-coverage](bugs/import-believes-an-older-coverage.md): An import believed the coverage of an earlier export
 - [import-calls-cut-windows-final](bugs/import-calls-cut-windows-final.md): An import called windows final whose events the export lacked
 - [import-ends-in-the-future](bugs/import-ends-in-the-future.md): With a long `window`, an import of fresh records put the frontier into the future
+- [incomplete-window-lacks-a-survivors-event](bugs/incomplete-window-lacks-a-survivors-event.md): After several losses, an incomplete window lacks an event that a survivor had
 - [init-makes-absolute-data-relative](bugs/init-makes-absolute-data-relative.md): `init` made an absolute data folder relative
+- [intake-replaces-nulls-against-its-setting](bugs/intake-replaces-nulls-against-its-setting.md): The intake put a schema's default in the place of a null, though its converter was told not to
+- [intake-skips-records-after-log-is-cut](bugs/intake-skips-records-after-log-is-cut.md): After a power cut had shortened a log, the intake skipped new records, or wrote letters again
+- [intakes-of-one-name-share-a-hold](bugs/intakes-of-one-name-share-a-hold.md): Two intakes of one name with other topics can let a new topic's first records grow late
 - [java-client-drops-signals-amount](bugs/java-client-drops-signals-amount.md): The Java client dropped a signal's amount without a word
 - [java-client-leaves-its-hold](bugs/java-client-leaves-its-hold.md): The Java client took another node's `frontier-passed` for the answer of the node with the hold
 - [java-client-saves-broken-names](bugs/java-client-saves-broken-names.md): The Java client made one event of two
@@ -493,9 +519,11 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [java-lookup-denies-old-event](bugs/java-lookup-denies-old-event.md): Java's `findEvent` without `sent` seemed to say that an event was never saved
 - [java-position-skips-new-views-first-alerts](bugs/java-position-skips-new-views-first-alerts.md): A Java reader's position skipped the first window of the new view
 - [java-start-by-time-skips-a-replaced-window](bugs/java-start-by-time-skips-a-replaced-window.md): Java's start at a time skipped a replaced view's last window
+- [java-update-stops-all-ingest](bugs/java-update-stops-all-ingest.md): An update of Java beneath running nodes made all of them refuse events
 - [joined-files-swap-columns](bugs/joined-files-swap-columns.md): A pipe of two CSV files saved rows with their columns swapped
 - [joiner-halts-when-all-members-stop](bugs/joiner-halts-when-all-members-stop.md): A joining node halted when all members were stopped
 - [joiner-loses-most-holders](bugs/joiner-loses-most-holders.md): A node stays joining if most holders of its new lane are removed
+- [joiner-stays-joining](bugs/joiner-stays-joining.md): A joining node whose lane had lost its holders was made active, and all finals stopped
 - [joiners-blind-failure-detector](bugs/joiners-blind-failure-detector.md): Nodes that were added but not started switched the failure detector off
 - [joiners-lane-has-two-lives](bugs/joiners-lane-has-two-lives.md): A joining node began its lane again beside a member that knew the first
 - [joiners-never-join-after-accepted-loss](bugs/joiners-never-join-after-accepted-loss.md): After `--accept-loss`, added nodes never became active
@@ -511,22 +539,24 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [keep-starves-a-slow-salvage](bugs/keep-starves-a-slow-salvage.md): With `keep`, a slow salvage was never recorded, and all nodes stayed frozen
 - [keys-garbled-without-a-locale](bugs/keys-garbled-without-a-locale.md): `get Café` failed without a locale
 - [keys-of-one-window-overflow](bugs/keys-of-one-window-overflow.md): With a large heap, 2 GB of keys in one window would end all its owners
+- [keys-that-0.3.0-left-raised-stay-raised](bugs/keys-that-0.3.0-left-raised-stay-raised.md): Keys that 0.3.0 left raised stay raised (open)
 - [lane-begun-again-at-a-late-founding](bugs/lane-begun-again-at-a-late-founding.md): A lane began a second time when its cluster got its identity late
+- [lane-without-a-leader-in-status](bugs/lane-without-a-leader-in-status.md): While node after node failed, no node's status said that it led one lane
 - [lanes-move-more-than-planned](bugs/lanes-move-more-than-planned.md): On some seeds, lanes move more than two stories allow
 - [lanes-used-up-each-others-reserves](bugs/lanes-used-up-each-others-reserves.md): Lanes used up the room that another lane's majority needed
 - [large-finals-end-subscriptions](bugs/large-finals-end-subscriptions.md): A window with very many keys ended every stream that came to it
 - [large-finals-never-copied](bugs/large-finals-never-copied.md): A window with over 64 MB of finals could not be copied
 - [large-new-cluster-crashes-at-start](bugs/large-new-cluster-crashes-at-start.md): Nodes of a large new cluster crashed as it first started
 - [large-requests-exhaust-heap](bugs/large-requests-exhaust-heap.md): Legal requests of wide events ran nodes out of heap
+- [larger-side-of-a-cut-gives-zeros](bugs/larger-side-of-a-cut-gives-zeros.md): The larger side of a cut gave zeros while the smaller saved payments
 - [largest-limit-refuses-all](bugs/largest-limit-refuses-all.md): The largest limit on connections refused every connection
 - [last-copy-waits-for-a-dead-source](bugs/last-copy-waits-for-a-dead-source.md): The last copy of recent entries waited for a source that had failed
 - [last-finals-change-after-loss](bugs/last-finals-change-after-loss.md): After an accepted loss, some finals may be given again without the lost events
 - [late-deletion-loses-history](bugs/late-deletion-loses-history.md): A deletion that waited for the disk lost history that its node needed again
 - [late-disk-deletes-its-tail](bugs/late-disk-deletes-its-tail.md): A disk that came back after its loss was accepted deleted the last copies of saved events
-- [incomplete-window-lacks-a-survivors-event](bugs/incomplete-window-lacks-a-survivors-event.md): After several losses, an incomplete window lacks an event that a survivor had
-- [mark-misses-a-revert-past-a-restore](bugs/mark-misses-a-revert-past-a-restore.md): `mark_dir` misses a revert to before a restore
 - [late-final-seed-5601407](bugs/late-final-seed-5601407.md): A final takes 2.03 s beside a hung disk
 - [late-gossip-cuts-a-rollback-too-late](bugs/late-gossip-cuts-a-rollback-too-late.md): Gossip that was held up past a revert cut the lane too late
+- [late-partitions-and-frames-outside-the-budget](bugs/late-partitions-and-frames-outside-the-budget.md): Gateways' unfinished frames, and later partitions, were outside every limit
 - [late-subscribers-never-catch-up](bugs/late-subscribers-never-catch-up.md): A thousand subscribers that had fallen behind did not catch up
 - [later-havings-stop-a-long-view](bugs/later-havings-stop-a-long-view.md): Many changes of HAVING within one window's size can stop a view
 - [later-header-saved-as-a-signal](bugs/later-header-saved-as-a-signal.md): A later header can be a valid signal
@@ -534,6 +564,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [launcher-takes-warning-for-flags](bugs/launcher-takes-warning-for-flags.md): The launcher took a JVM's warning for a node's flags
 - [leap-of-both-clocks-moves-frontiers](bugs/leap-of-both-clocks-moves-frontiers.md): A leap of both clocks of one node moved its lanes' frontiers
 - [learner-hides-a-stranded-lane](bugs/learner-hides-a-stranded-lane.md): A record did not end a lane that waited for a damaged entry
+- [letters-need-the-consumers-rights](bugs/letters-need-the-consumers-rights.md): The intake ended if only its producer had rights on the letters
 - [linked-folder-removed](bugs/linked-folder-removed.md): A linked `lanes/` was deleted at the first checkpoint
 - [list-overlooks-hung-disk](bugs/list-overlooks-hung-disk.md): `members list` counted a node whose disk hangs
 - [list-overlooks-leaving-lane](bugs/list-overlooks-leaving-lane.md): `members list` overlooked a stall in a leaving node's lane
@@ -548,33 +579,43 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [lone-node-forgets-accepted-loss](bugs/lone-node-forgets-accepted-loss.md): A cluster of one node forgot its accepted losses if their file was damaged
 - [long-audit-fails-under-keep](bugs/long-audit-fails-under-keep.md): A long audit failed on a running cluster with `keep`
 - [long-away-after-keeps-node-out](bugs/long-away-after-keeps-node-out.md): With a long `away_after`, a restarted node never took events again
+- [long-history-makes-manifests-large](bugs/long-history-makes-manifests-large.md): A long history of statements makes every manifest large
+- [long-history-of-views-is-unreadable](bugs/long-history-of-views-is-unreadable.md): After 64 MiB of statements, a restart lost every view and field
+- [long-history-shuts-out-a-node](bugs/long-history-shuts-out-a-node.md): With a long history, a node that had missed one statement never came back
 - [long-horizon-halts-partition](bugs/long-horizon-halts-partition.md): A partition halted when two horizons needed over 2,097,152 pages
 - [long-key-look-up-halts-owners](bugs/long-key-look-up-halts-owners.md): A look-up with too long a key halted every owner that was asked
 - [long-keys-refused-without-totals](bugs/long-keys-refused-without-totals.md): Long keys could not be followed in a window that had lost its totals
 - [long-reach-exhausts-heap](bugs/long-reach-exhausts-heap.md): A `within` or `max_uncertainty` of thousands of windows kept them on the heap
+- [long-rule-overflows-the-stack](bugs/long-rule-overflows-the-stack.md): A legal rule of many conditions overflowed a worker's stack
+- [long-stall-never-catches-up](bugs/long-stall-never-catches-up.md): After a stall of a minute, finals fell further behind for as long as the load lasted
+- [long-stall-sheds-events](bugs/long-stall-sheds-events.md): After a long stall under heavy load, finals are slow to return, and producers give up
 - [long-walk-back-never-ends](bugs/long-walk-back-never-ends.md): The look-up of an id that was repeated for hours gave 503 every time
 - [long-within-looks-like-overload](bugs/long-within-looks-like-overload.md): A long `within` looked like overload
 - [longer-keep-leaves-a-hole-in-the-store](bugs/longer-keep-leaves-a-hole-in-the-store.md): A new store took what an earlier `keep` had removed for missing
 - [longer-keep-never-whole](bugs/longer-keep-never-whole.md): No node became whole if one brought history from before what keep had removed
+- [longer-route-gets-events-refused](bugs/longer-route-gets-events-refused.md): After routes get longer, a short surge gets events refused for over a minute
 - [look-up-503-beside-lost-windows](bugs/look-up-503-beside-lost-windows.md): Look-ups of intact events beside lost windows gave 503 for good
 - [look-up-denies-in-lost-windows](bugs/look-up-denies-in-lost-windows.md): A look-up gave a final 404 for a time whose events were lost
 - [look-up-ignores-pace](bugs/look-up-ignores-pace.md): At a slow pace, a healthy cluster could not deny an event
 - [look-up-lost-while-copying](bugs/look-up-lost-while-copying.md): A look-up called an event lost while its owner was still copying its window
 - [look-up-of-event-left-in-lanes](bugs/look-up-of-event-left-in-lanes.md): The look-up of a saved event that an owner has left in the lanes gives 503
 - [look-up-reads-beyond-the-archive-after-a-loss](bugs/look-up-reads-beyond-the-archive-after-a-loss.md): A look-up among lost times took the end of the archive for damage
+- [look-ups-starve-a-late-subscriber](bugs/look-ups-starve-a-late-subscriber.md): Look-ups starve a subscriber of the same token that is behind
 - [lookup-404-after-late-repeat](bugs/lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
 - [lookup-gives-another-event](bugs/lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
 - [loss-marks-windows-that-a-survivor-served](bugs/loss-marks-windows-that-a-survivor-served.md): An accepted loss marked a few windows that a survivor still served as final
+- [loss-passes-for-removal-after-upgrade](bugs/loss-passes-for-removal-after-upgrade.md): A loss passed for a removal after an upgrade
 - [loss-withholds-windows-before-it](bugs/loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names
 - [lost-description-goes-unnoticed](bugs/lost-description-goes-unnoticed.md): A store that had lost its description counted as healthy
 - [lost-disk-brings-back-members](bugs/lost-disk-brings-back-members.md): A disk that was given up brought back a change to the members
 - [lost-event-read-as-zero-in-open-window](bugs/lost-event-read-as-zero-in-open-window.md): After an accepted loss, a key whose event was lost was a final zero if its window was still open
 - [lost-field-gets-another-name](bugs/lost-field-gets-another-name.md): After an accepted loss, a card's number was saved and shown as a country
+- [lost-first-copy-fails-a-look-up](bugs/lost-first-copy-fails-a-look-up.md): A look-up without `sent` failed if the event's first copy was lost
 - [lost-lane-read-as-final-zeros](bugs/lost-lane-read-as-final-zeros.md): After an accepted loss, lost history was read as final zeros
 - [lost-old-history-passes-as-removed-gap](bugs/lost-old-history-passes-as-removed-gap.md): History that is lost just before a removed gap passes for removed
 - [lost-signal-pairs-on-one-owner](bugs/lost-signal-pairs-on-one-owner.md): After `--accept-loss`, a lost signal paired with later events on some owners only
-- [lost-store-cannot-be-given-up](bugs/lost-store-cannot-be-given-up.md): A lost cold store could not be given up
 - [lost-store-cannot-be-given-up-in-a-loss](bugs/lost-store-cannot-be-given-up-in-a-loss.md): A loss counted stored history that the store had lost
+- [lost-store-cannot-be-given-up](bugs/lost-store-cannot-be-given-up.md): A lost cold store could not be given up
 - [lost-store-puts-no-event-at-risk](bugs/lost-store-puts-no-event-at-risk.md): Status said that no event was at risk when the store had lost the only copy
 - [many-key-asks](bugs/many-key-asks.md): One ask that named very many keys held a node's loop for 50 to 120 ms
 - [many-open-windows-exhaust-heap](bugs/many-open-windows-exhaust-heap.md): Very many open windows ran an owner out of memory
@@ -582,15 +623,21 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [many-partitions-freeze-all](bugs/many-partitions-freeze-all.md): With many partitions, adding a node froze every node
 - [many-partitions-never-ready](bugs/many-partitions-never-ready.md): With 4,096 partitions a cluster never got ready
 - [many-partitions-never-whole](bugs/many-partitions-never-whole.md): With thousands of partitions, an emptied node did not become whole
+- [mark-misses-a-revert-past-a-restore](bugs/mark-misses-a-revert-past-a-restore.md): `mark_dir` misses a revert to before a restore
 - [members-fails-on-host-with-underscore](bugs/members-fails-on-host-with-underscore.md): One host with `_` in its name made `members remove --gone` fail
 - [members-rewrites-data-paths](bugs/members-rewrites-data-paths.md): A change of members moved every node's data folder in the cluster file
 - [memory-mb-above-heap](bugs/memory-mb-above-heap.md): A `memory_mb` above the heap turned spilling off
 - [mended-manifest-has-no-version](bugs/mended-manifest-has-no-version.md): 0.2.0 would have deleted the rest of a piece that this release had mended
 - [money-in-a-field-loses-its-scale](bugs/money-in-a-field-loses-its-scale.md): Money in an integer field was read a hundred times too small
+- [moved-folders-are-never-synced](bugs/moved-folders-are-never-synced.md): A power cut after a move emptied the history on every holder
+- [narrow-links-delay-finals-in-a-flood](bugs/narrow-links-delay-finals-in-a-flood.md): A flood behind narrow links delays finals by over a second
+- [nested-case-hangs-statements](bugs/nested-case-hangs-statements.md): Nested `CASE x WHEN` hung a node's compiler
 - [nested-element-fails-batch](bugs/nested-element-fails-batch.md): One deeply nested element failed its whole batch
+- [nested-exists-halts-every-node](bugs/nested-exists-halts-every-node.md): A view that could not be read back kept every node from starting
 - [nested-file-hides-history](bugs/nested-file-hides-history.md): A file that lay inside another's range hid the positions before it
 - [new-streams-keep-a-queue-full](bugs/new-streams-keep-a-queue-full.md): After an overload, new streams kept a relay's network queue full
 - [newest-view-result-is-stale-final](bugs/newest-view-result-is-stale-final.md): A cut-off node gave an old window as a view's newest final
+- [node-binds-to-debians-loopback-name](bugs/node-binds-to-debians-loopback-name.md): A node listened only at the 127.0.1.1 that Debian gives its own name
 - [node-on-old-store-deletes-its-files](bugs/node-on-old-store-deletes-its-files.md): A node on a moved store's old URL deleted its files
 - [nodes-accept-different-statements](bugs/nodes-accept-different-statements.md): The simulator demanded a new member that a restore had rightly lost
 - [nodes-stay-out-after-faults](bugs/nodes-stay-out-after-faults.md): Nodes whose messages had queued stayed out long after the last fault
@@ -600,33 +647,38 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [old-damaged-journals-exhaust-heap-at-start](bugs/old-damaged-journals-exhaust-heap-at-start.md): Old damaged journals exhausted the heap at a start
 - [old-havings-are-computed-for-ever](bugs/old-havings-are-computed-for-ever.md): Every aggregate that a view's `HAVING` had ever had was computed for each new event
 - [old-java-reader-skips-a-views-first-window](bugs/old-java-reader-skips-a-views-first-window.md): With long windows, a Java reader of 0.2.0 skipped a new view's first alerts
+- [old-look-ups-fail-together](bugs/old-look-ups-fail-together.md): Look-ups of old events fail when several are open at once
 - [old-news-looks-new](bugs/old-news-looks-new.md): Old news of a dead node looked new
 - [old-offset-hides-a-dropped-view](bugs/old-offset-hides-a-dropped-view.md): Places that 0.2.0 had kept hid a dropped or replaced view
 - [old-terms-are-forgotten](bugs/old-terms-are-forgotten.md): A holder that had missed over 256 leaders dropped entries that it may have acknowledged
 - [one-batch-ends-node-with-small-heap](bugs/one-batch-ends-node-with-small-heap.md): One allowed batch ended a node with a small heap
-- [narrow-links-delay-finals-in-a-flood](bugs/narrow-links-delay-finals-in-a-flood.md): A flood behind narrow links delays finals by over a second
 - [one-busy-key-throttles-all](bugs/one-busy-key-throttles-all.md): One busy key gets all other keys' events refused
 - [one-clock-outvotes-all](bugs/one-clock-outvotes-all.md): One running node's wrong clock outvoted the right clocks of all that started
 - [one-full-disk-and-a-restart-stop-finals](bugs/one-full-disk-and-a-restart-stop-finals.md): One full disk and a restart stopped all finals
 - [one-id-many-copies-exhausts-heap](bugs/one-id-many-copies-exhausts-heap.md): Many small copies of one id ran an owner out of memory
+- [one-instant-ends-all-owners](bugs/one-instant-ends-all-owners.md): Events with one `earliest` ran their owners out of heap together
 - [one-large-request-costs-the-lane](bugs/one-large-request-costs-the-lane.md): One large request got `unknown` from an idle cluster
+- [one-letter-stops-the-intake](bugs/one-letter-stops-the-intake.md): One letter that could not be written stalled all finals, and made good records late
 - [one-loss-takes-two-runs](bugs/one-loss-takes-two-runs.md): One loss could take two runs of the command
 - [one-node-refuses-its-backup](bugs/one-node-refuses-its-backup.md): A cluster of one refused a backup that was taken while it ran
 - [one-owner-refuses-a-bearable-rise](bugs/one-owner-refuses-a-bearable-rise.md): One owner's pause made all nodes refuse a bearable rise
 - [one-page-of-pairs-blocks-reads](bugs/one-page-of-pairs-blocks-reads.md): One page of pairs kept every other reader of the partition waiting for minutes
+- [one-revert-and-one-damaged-entry-give-final-zero](bugs/one-revert-and-one-damaged-entry-give-final-zero.md): One revert and one damaged entry gave a final 0
 - [one-short-keep-empties-the-store](bugs/one-short-keep-empties-the-store.md): One node's short `keep` emptied the cold store
 - [only-witness-of-rollback-is-away](bugs/only-witness-of-rollback-is-away.md): A lane that went back gives finals while the only node that knows is away
 - [orderly-change-of-a-transform-fails-the-sink](bugs/orderly-change-of-a-transform-fails-the-sink.md): A harmless change of a transform failed a healthy sink
 - [orderly-stop-leaves-saved-records-uncommitted](bugs/orderly-stop-leaves-saved-records-uncommitted.md): Records counted twice after a transform was changed as the manual says
 - [other-format-is-mended](bugs/other-format-is-mended.md): A folder of another format was searched for bad sectors, and changed
+- [outage-after-a-bad-record-makes-letters](bugs/outage-after-a-bad-record-makes-letters.md): In the first second of a registry's outage, a sound record could become a letter
 - [output-errors-go-unnoticed](bugs/output-errors-go-unnoticed.md): The commands never noticed that their output was lost
 - [outvoted-owner-is-waited-for](bugs/outvoted-owner-is-waited-for.md): A lane waited for a node that could not be elected
 - [overload-after-a-stall-is-not-steered](bugs/overload-after-a-stall-is-not-steered.md): An overload soon after a stall delayed all finals by 14 s
 - [owner-begins-before-the-salvage](bugs/owner-begins-before-the-salvage.md): An emptied owner computed an incomplete window without events that an archive had
 - [owners-crowd-into-a-large-region](bugs/owners-crowd-into-a-large-region.md): Owners in all regions survived less than `survive` asked for
 - [pacer-starves-views](bugs/pacer-starves-views.md): Views that were behind were starved by pauses that they did not cause
-- [page-shows-old-figures-as-live](bugs/page-shows-old-figures-as-live.md): The web page showed old figures as live ones
+- [page-hides-a-replaced-views-alerts](bugs/page-hides-a-replaced-views-alerts.md): The page left out the alerts of a replaced version
 - [page-says-false-things](bugs/page-says-false-things.md): The web page said three false things
+- [page-shows-old-figures-as-live](bugs/page-shows-old-figures-as-live.md): The web page showed old figures as live ones
 - [pairs-of-empty-authorization-lists-all](bugs/pairs-of-empty-authorization-lists-all.md): `pairs --authorization ""` listed every authorization's pairs
 - [parking-takes-finals-back](bugs/parking-takes-finals-back.md): An owner that parked windows called provisional what it had called final
 - [partitions-never-split](bugs/partitions-never-split.md): A cluster that has grown computes on few of its nodes
@@ -645,6 +697,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [piped-open-quote-swallows-rows](bugs/piped-open-quote-swallows-rows.md): One open quote in a pipe made `send` drop the good rows after it
 - [piped-second-header-with-two-read-columns](bugs/piped-second-header-with-two-read-columns.md): With two columns to read, a pipe saved a second file's fees as amounts
 - [piped-sound-cell-lines-become-payments](bugs/piped-sound-cell-lines-become-payments.md): Lines of a rightly quoted cell in a pipe were saved as payments
+- [plain-read-gives-a-future-window](bugs/plain-read-gives-a-future-window.md): A read without `window_end` gave a window that had not begun
 - [planned-restart-outlier](bugs/planned-restart-outlier.md): A planned stop just before a final made that final late
 - [position-hangs-after-close](bugs/position-hangs-after-close.md): `ResultStream.position()` never completed once the client was closed
 - [power-cut-drops-pooled-change](bugs/power-cut-drops-pooled-change.md): A power cut after an accepted loss dropped a change of members, on some nodes or on all
@@ -653,13 +706,20 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [preview-of-long-window-exhausts-heap](bugs/preview-of-long-window-exhausts-heap.md): With a long window, a short standstill ran the owners out of memory
 - [preview-waits-for-damaged-page](bugs/preview-waits-for-damaged-page.md): A preview waited for ever for a damaged page of a window that it had given up
 - [provisional-is-never-taken-back](bugs/provisional-is-never-taken-back.md): A provisional stream left a payment counted in two windows for good
+- [provisional-lacks-waiting-lanes](bugs/provisional-lacks-waiting-lanes.md): After a restart of all nodes but one, provisional results lack saved events
 - [provisional-list-lacks-keys](bugs/provisional-list-lacks-keys.md): Provisional lists silently lacked keys when a window's totals did not fit
 - [provisional-result-hides-a-loss](bugs/provisional-result-hides-a-loss.md): After an accepted loss, a provisional result claimed to have the lost time's events
 - [provisional-view-lacks-event-before-complete-before](bugs/provisional-view-lacks-event-before-complete-before.md): A provisional result of a view lacked events from before its `complete_before`
 - [provisional-view-outside-its-bounds](bugs/provisional-view-outside-its-bounds.md): A view's provisional value lay outside its bounds, and could be graded `certain`
+- [python-alerts-with-end-drop-the-first](bugs/python-alerts-with-end-drop-the-first.md): Python's `alerts(end=...)` blocked, and dropped its first alert
+- [python-boolean-key-reads-zeros](bugs/python-boolean-key-reads-zeros.md): The Python client read a boolean key as `True`, and got zeros
+- [python-enum-key-reads-zeros](bugs/python-enum-key-reads-zeros.md): The Python client read an enum's key by its name, and got zeros
 - [python-example-dies-on-problem](bugs/python-example-dies-on-problem.md): The Python example died when its node was stopped gracefully
 - [python-example-replaces-sent](bugs/python-example-replaces-sent.md): The Python example replaced an event's `sent`, and kept the new one to itself
+- [python-upload-has-3s-in-all](bugs/python-upload-has-3s-in-all.md): The Python client gave a whole upload only 3 s
+- [python-wait-never-fails-over](bugs/python-wait-never-fails-over.md): The Python client gave up on a long wait without trying a second address
 - [raised-keep-leaves-finals-removed](bugs/raised-keep-leaves-finals-removed.md): With a cold store, a raised `keep` does not bring back finals whose events are still there
+- [raised-page-of-no-keys-halts-owner](bugs/raised-page-of-no-keys-halts-owner.md): A query for a page of no raised keys halted its owner
 - [read-of-a-future-view-window-halts-node](bugs/read-of-a-future-view-window-halts-node.md): A read of a view's window that had only just begun halted a node
 - [read-retry-collapse](bugs/read-retry-collapse.md): An overload of reads outlasted its cause
 - [reading-finals-seed-92008](bugs/reading-finals-seed-92008.md): An owner took over 30 s to give all its finals
@@ -671,7 +731,9 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [record-key-forced-by-default-or-type](bugs/record-key-forced-by-default-or-type.md): A schema's default, float or boolean gave a Kafka record another key
 - [refusal-omits-withheld-times](bugs/refusal-omits-withheld-times.md): `--gone` did not name the earlier times that an accepted loss withholds
 - [refusals-end-a-gateways-link](bugs/refusals-end-a-gateways-link.md): A backlog of expired events ended a gateway's link
+- [refused-records-fill-the-intake](bugs/refused-records-fill-the-intake.md): An intake stops reading once too many refused records wait
 - [refused-token-skips-a-replaced-views-alerts](bugs/refused-token-skips-a-replaced-views-alerts.md): A source whose token was refused for a while skipped a replaced view's alerts
+- [registry-without-url-makes-letters](bugs/registry-without-url-makes-letters.md): Sound records became letters in a registry's outage, if no setting of their converter was a URL
 - [rehearsal-freezes-the-live-cluster](bugs/rehearsal-freezes-the-live-cluster.md): A rehearsal reached live members that only its history knew of
 - [rehearsal-overwrites-live-marks](bugs/rehearsal-overwrites-live-marks.md): A rehearsal of `restore --cold` replaced the real cluster's marks
 - [rehearsal-removes-a-live-member](bugs/rehearsal-removes-a-live-member.md): A rehearsal stopped a member of the live cluster for good
@@ -690,12 +752,13 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [removed-window-reads-as-zeros](bugs/removed-window-reads-as-zeros.md): A removed window read as zeros while one owner was cut off
 - [removing-nodes-drops-the-holds-of-a-running-sink](bugs/removing-nodes-drops-the-holds-of-a-running-sink.md): Removing the nodes that had the Kafka sink's holds made dead letters
 - [renew-signs-for-first-authority](bugs/renew-signs-for-first-authority.md): With several authorities in `ca.pem`, `init --renew` wrote a certificate that no node accepted
-- [repeated-word-without-a-run](bugs/repeated-word-without-a-run.md): An accepted loss that is repeated without `run` may be recorded again
 - [repeated-accept-loss-forces-again](bugs/repeated-accept-loss-forces-again.md): A repeated `--accept-loss` gave up events that were saved after the loss
 - [repeated-event-stalls-finals](bugs/repeated-event-stalls-finals.md): A million repeats of one event stopped a partition's finals for minutes
 - [repeated-header-saved-as-an-event](bugs/repeated-header-saved-as-an-event.md): A repeated CSV header was saved as an event, if only one column was read
+- [repeated-word-without-a-run](bugs/repeated-word-without-a-run.md): An accepted loss that is repeated without `run` may be recorded again
 - [replaced-view-never-grades-its-last-windows](bugs/replaced-view-never-grades-its-last-windows.md): Replacing a view dropped the alerts of payments from before the statement
 - [replaced-views-alert-never-clears](bugs/replaced-views-alert-never-clears.md): A replaced or dropped view left its keys raised
+- [replaced-views-lag-after-power-cuts](bugs/replaced-views-lag-after-power-cuts.md): Alerts of views that are replaced all the time lag after power cuts
 - [replaced-views-never-stop](bugs/replaced-views-never-stop.md): Frequent statements kept every replaced view computing
 - [replacement-window-repeats-on-resume](bugs/replacement-window-repeats-on-resume.md): A reader that resumed within a replaced view's last window got it again
 - [replay-after-lost-older-history-withholds-two-horizons](bugs/replay-after-lost-older-history-withholds-two-horizons.md): After lost older history, a replay gives up two horizons of new finals (a cost that was kept)
@@ -706,6 +769,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [resend-after-whole-lane-loss-withholds-two-horizons](bugs/resend-after-whole-lane-loss-withholds-two-horizons.md): After a lane had lost all its entries, one resend withheld two horizons of new finals
 - [resend-with-new-sent](bugs/resend-with-new-sent.md): An event that is sent again with a new `sent`, over two horizons later, counts twice
 - [resend-without-sent-counts-twice](bugs/resend-without-sent-counts-twice.md): An event with no time of its own counted twice
+- [rest-of-a-pipe-reuses-ids](bugs/rest-of-a-pipe-reuses-ids.md): The rest of a pipe got the ids of its first rows
 - [restart-ends-healthy-owners-out-of-heap](bugs/restart-ends-healthy-owners-out-of-heap.md): One node's restart ran both healthy owners out of heap
 - [restart-forgets-found-damage](bugs/restart-forgets-found-damage.md): A restart made a node `whole` whose history was known to be damaged
 - [restart-forgets-the-stores-loss](bugs/restart-forgets-the-stores-loss.md): Given-up folders forgot at a restart that the cold store had shown their loss
@@ -724,9 +788,11 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [restore-gives-up-current-folders](bugs/restore-gives-up-current-folders.md): `restore --dir` made a loss where every lane had a current majority
 - [restore-spoils-healthy-stopped-cluster](bugs/restore-spoils-healthy-stopped-cluster.md): `restore --accept-loss --dir` recorded a loss on a stopped, healthy cluster
 - [restore-takes-an-older-description](bugs/restore-takes-an-older-description.md): If the cold store had lost its newest description, its readers took an older one
+- [restore-takes-the-founders-keep](bugs/restore-takes-the-founders-keep.md): A restored cluster took the removals of its running founder
 - [restore-waits-for-a-full-store](bugs/restore-waits-for-a-full-store.md): A restore waited while the cold store was full or read-only
 - [restore-waits-for-a-later-node](bugs/restore-waits-for-a-later-node.md): `restore` waited without end if the members had changed since the backup
 - [restore-waits-for-removed-history](bugs/restore-waits-for-removed-history.md): `restore --cold` did not end if `keep` had removed anything from the store
+- [restore-with-new-file-voids-checkpoints](bugs/restore-with-new-file-voids-checkpoints.md): After a restore with a new cluster file, earlier checkpoints failed as damage
 - [restored-holder-hears-nobody](bugs/restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
 - [restored-joiner-stays-joining](bugs/restored-joiner-stays-joining.md): A joining node stayed joining after a restore
 - [resumed-sink-sleeps-for-a-minute](bugs/resumed-sink-sleeps-for-a-minute.md): After a pause on a quiet topic, the Kafka sink stopped moving its holds
@@ -738,6 +804,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [retention-deletes-an-old-records-letter](bugs/retention-deletes-an-old-records-letter.md): Kafka's retention deleted the dead letter of an old record at once
 - [retried-batch-damages-the-journal](bugs/retried-batch-damages-the-journal.md): A batch that waited for `mark_dir` was written again, and a crash then left damage
 - [revert-past-a-loss-ignores-the-store](bugs/revert-past-a-loss-ignores-the-store.md): A revert to before an accepted loss gave a final 0, though the cold store had the event
+- [reverted-claims-other-machines](bugs/reverted-claims-other-machines.md): `recover reverted` claimed the folders of other machines
 - [reverted-snapshots-give-wrong-finals](bugs/reverted-snapshots-give-wrong-finals.md): Disks that are reverted to block snapshots can give a wrong final
 - [revoked-token-survives-a-failed-read](bugs/revoked-token-survives-a-failed-read.md): A revoked token stayed valid if the cluster file could not be read just then
 - [rollback-is-dated-by-its-last-term](bugs/rollback-is-dated-by-its-last-term.md): A lane that had gone back named too little of its past as lost, or far too much
@@ -748,13 +815,16 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [rolling-restart-drops-the-holds-of-a-paused-sink](bugs/rolling-restart-drops-the-holds-of-a-paused-sink.md): A rolling restart dropped all holds of a paused Kafka sink
 - [rot-and-backup-lose-event](bugs/rot-and-backup-lose-event.md): Rot on one holder and a restored backup on the other lost a saved event
 - [rot-in-last-write-loses-event](bugs/rot-in-last-write-loses-event.md): Damage to the last write before a power cut lost a saved event
+- [rule-on-unknown-kind-never-alerts](bugs/rule-on-unknown-kind-never-alerts.md): A rule on a misspelt kind was accepted, and never alerted
 - [salvage-skips-owner-without-frontier](bugs/salvage-skips-owner-without-frontier.md): The salvage left out an owner that had started during the stall
 - [scripted-found](bugs/scripted-found.md): A script that runs `found` on empty disks gets final zeros for times that had events
 - [second-ballot-brings-back-a-lost-statement](bugs/second-ballot-brings-back-a-lost-statement.md): A second ballot could bring back a statement that its record called lost
 - [second-force-keeps-too-much](bugs/second-force-keeps-too-much.md): A second forced change could keep numbers that the lane used again
 - [second-gone-gives-up-intact-nodes](bugs/second-gone-gives-up-intact-nodes.md): After one accepted loss, the same word gave up those nodes though they had their data
 - [second-loss-of-whole-lane-looks-rolled-back](bugs/second-loss-of-whole-lane-looks-rolled-back.md): A lane that was forced before and then loses all its holders is taken for rolled back
+- [second-loss-outgrows-its-file](bugs/second-loss-outgrows-its-file.md): With 33 MiB of statements, a second accepted loss could never be recorded
 - [second-upgrade-stalls-after-going-back](bugs/second-upgrade-stalls-after-going-back.md): After going back to 926ea8bf, the second upgrade stalled until `adopt`
+- [seen-clock-step-is-forgotten](bugs/seen-clock-step-is-forgotten.md): A node forgot a step of its clock within a second, and its stamps missed the true time
 - [send-counts-distant-repeat-twice](bugs/send-counts-distant-repeat-twice.md): `send` counted a repeated row twice if the file took over two horizons
 - [send-forgets-an-id-whose-repeat-was-saved](bugs/send-forgets-an-id-whose-repeat-was-saved.md): `send` from a pipe called a row saved that could never count
 - [send-holds-back-last-csv-row](bugs/send-holds-back-last-csv-row.md): `send` kept a piped CSV row back until the next began
@@ -766,7 +836,10 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [set-aside-entries-return-after-loss](bugs/set-aside-entries-return-after-loss.md): Entries whose loss was accepted came back from an old `*.damaged` file
 - [shared-changes-missed-at-wrap](bugs/shared-changes-missed-at-wrap.md): Shared provisional results missed changes when a token's count wrapped round
 - [short-horizon-shuts-clients-out](bugs/short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
+- [short-windows-catch-up-slowly](bugs/short-windows-catch-up-slowly.md): Windows of 10 ms caught up at about the speed of time
 - [shorter-step-leaves-open-step-ungraded](bugs/shorter-step-leaves-open-step-ungraded.md): A replacement by a shorter step left the old view's open step ungraded
+- [shorter-step-leaves-payments-ungraded](bugs/shorter-step-leaves-payments-ungraded.md): Payments in a replaced view's open step alerted in no version
+- [silent-chronyd-delays-revocation](bugs/silent-chronyd-delays-revocation.md): While chronyd did not answer, a removed token went on working for eight seconds
 - [simulated-burst-exceeds-any-request](bugs/simulated-burst-exceeds-any-request.md): A simulated producer sent a request of 475 MB
 - [simulated-loss-had-no-bound](bugs/simulated-loss-had-no-bound.md): The simulation let a forced lane give up any windows
 - [simulated-operator-skips-the-restore](bugs/simulated-operator-skips-the-restore.md): The simulated operator did not restore a cluster that had lost every disk
@@ -849,6 +922,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [skip-file-is-not-written-again](bugs/skip-file-is-not-written-again.md): A skip's terms were never saved if the disk refused them once
 - [slow-audit-fails-on-running-cluster](bugs/slow-audit-fails-on-running-cluster.md): A slow audit failed on a sound, running cluster
 - [slow-clocks-end-a-loss-too-early](bugs/slow-clocks-end-a-loss-too-early.md): With slow clocks on the new machines, a final of 1200 became a final 0
+- [slow-clocks-hide-a-loss](bugs/slow-clocks-hide-a-loss.md): Slow clocks hid a loss
 - [slow-hub-delays-finals](bugs/slow-hub-delays-finals.md): A hub whose disks are all slow delays finals by over 100 ms
 - [slow-leader-hands-over-too-soon](bugs/slow-leader-hands-over-too-soon.md): A slow leader handed its lane over too soon
 - [slow-link-keeps-stand-ins](bugs/slow-link-keeps-stand-ins.md): A node behind a slow link kept its stand-in relays for seconds too long
@@ -865,6 +939,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [snapshot-repeats-an-adoption](bugs/snapshot-repeats-an-adoption.md): A snapshot of a folder that had just been adopted passed for current, despite `mark_dir`
 - [snapshot-writes-to-shared-pages](bugs/snapshot-writes-to-shared-pages.md): A snapshot's job wrote to the pages that it read
 - [sniffer-releases-buffer-twice](bugs/sniffer-releases-buffer-twice.md): A client's first bytes were released twice if its connection was closed on its way to an HTTP loop
+- [source-aborts-closing-alerts](bugs/source-aborts-closing-alerts.md): With `transaction.boundary=interval`, a dropped view's last alerts never reached Kafka
 - [source-hides-gap-after-early-crash](bugs/source-hides-gap-after-early-crash.md): A new Kafka source that crashed before its first flush left a silent gap
 - [source-never-starts-with-keep](bugs/source-never-starts-with-keep.md): With `keep` set and one owner dead, a new Kafka source wrote nothing
 - [source-repeats-a-cut-window](bugs/source-repeats-a-cut-window.md): An exactly-once source wrote the alerts of a cut window twice
@@ -872,6 +947,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [source-stalls-without-progress-topic](bugs/source-stalls-without-progress-topic.md): The Kafka source stalled without its progress topic, and did not say why
 - [source-stops-after-quiet-time](bugs/source-stops-after-quiet-time.md): After a quiet time longer than `keep`, a restarted Kafka source stopped
 - [sparse-pairs-never-listed](bugs/sparse-pairs-never-listed.md): A page of sparse pairs could take longer than any read is given
+- [spill-fills-the-disk-for-good](bugs/spill-fills-the-disk-for-good.md): After a stall, spill files kept the room that the archives needed
 - [spilled-id-tables-use-up-mappings](bugs/spilled-id-tables-use-up-mappings.md): A node with 134 partitions used up its memory mappings
 - [spilled-ids-multiply-checks](bugs/spilled-ids-multiply-checks.md): Each spill of ids made an id that keeps coming cost more
 - [spilled-ids-unchecked](bugs/spilled-ids-unchecked.md): One damaged scratch file made a node count resends twice
@@ -884,6 +960,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [stale-zero-beside-a-final](bugs/stale-zero-beside-a-final.md): A read gave a provisional 0 though an owner that it could reach had the final
 - [stall-exact-shard-counts-resend](bugs/stall-exact-shard-counts-resend.md): In a stall, a resend counted in the last windows that the exact shards were fed
 - [stall-preview-runs-out-of-heap](bugs/stall-preview-runs-out-of-heap.md): A stall under load can run an owner with a small heap out of memory
+- [stamp-across-a-switch-is-only-possible](bugs/stamp-across-a-switch-is-only-possible.md): A stamp that crosses the switch from a view of events may be only `possible` (open)
 - [stand-in-closed-by-its-own-margin](bugs/stand-in-closed-by-its-own-margin.md): A stand-in relay closed because of its own margin
 - [stand-in-copies-old-history-at-once](bugs/stand-in-copies-old-history-at-once.md): A new stand-in copied a lane's old history at once
 - [stand-in-deletes-stored-history](bugs/stand-in-deletes-stored-history.md): While manifests were missing, a stand-in deleted sound pieces
@@ -894,9 +971,9 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [statement-in-force-too-soon](bugs/statement-in-force-too-soon.md): A statement was answered while a node beyond a cut would still call its field `malformed`
 - [status-blames-absent-region](bugs/status-blames-absent-region.md): In a rolling restart, status said that a region was away
 - [status-calls-lost-entries-harmless](bugs/status-calls-lost-entries-harmless.md): Status said that no saved event was at risk when both copies of one were gone
+- [status-hides-an-owner-behind](bugs/status-hides-an-owner-behind.md): `status` named no problem while an owner was a minute behind
 - [status-names-only-one-awaited-lane](bugs/status-names-only-one-awaited-lane.md): `status` named only one of the lanes whose entries finals waited for
 - [status-overlooks-the-only-history](bugs/status-overlooks-the-only-history.md): Status said "Nothing is lost" of the only disk with a lane's history
-- [store-folder-made-again-in-a-write](bugs/store-folder-made-again-in-a-write.md): A cold store's folder that went away during a write was made again
 - [status-promises-survival-in-a-stall](bugs/status-promises-survival-in-a-stall.md): Status said `survives: two-nodes` while a lane had no majority
 - [status-shows-equal-clocks-apart](bugs/status-shows-equal-clocks-apart.md): `status` showed equal clocks 44 ms apart
 - [status-shows-far-clock-ahead](bugs/status-shows-far-clock-ahead.md): `status` showed a right clock in a far region 288 ms ahead
@@ -905,8 +982,10 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [stopped-nodes-stay-full](bugs/stopped-nodes-stay-full.md): Full nodes that had been stopped made all others refuse events for good
 - [stopping-all-nodes-in-turn-drops-the-sinks-holds](bugs/stopping-all-nodes-in-turn-drops-the-sinks-holds.md): Stopping all nodes one after another dropped the Kafka sink's holds
 - [store-audit-fails-after-lost-objects](bugs/store-audit-fails-after-lost-objects.md): `stored_before` passed history that the cold store had lost
+- [store-folder-made-again-in-a-write](bugs/store-folder-made-again-in-a-write.md): A cold store's folder that went away during a write was made again
 - [stored-pairs-listed-without-lost-signal](bugs/stored-pairs-listed-without-lost-signal.md): After an accepted loss, a stored window's pairs were listed without their lost signal
 - [stranger-writes-log-lines](bugs/stranger-writes-log-lines.md): A stranger could write a line in the log with each connection
+- [strangers-slow-a-gateways-callers](bugs/strangers-slow-a-gateways-callers.md): A gateway passed calls on before it had judged them
 - [stream-behind-with-long-within](bugs/stream-behind-with-long-within.md): With a long `within`, healthy nodes ended their streams with `behind`
 - [stream-ends-as-too-large](bugs/stream-ends-as-too-large.md): A stream with a slow reader ended with `too-large`
 - [stream-stuck-at-lost-windows](bugs/stream-stuck-at-lost-windows.md): After an accepted loss, streams waited for the lost windows for ever
@@ -921,11 +1000,12 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [tail-of-empty-key-follows-all](bugs/tail-of-empty-key-follows-all.md): `tail ""` followed all keys
 - [tail-of-quiet-key-ends-with-keep](bugs/tail-of-quiet-key-ends-with-keep.md): A quiet stream could not move to another node once its last final was older than `keep`
 - [tasks-fail-if-cluster-is-down-at-start](bugs/tasks-fail-if-cluster-is-down-at-start.md): Both connectors failed for good if no node answered as they started
-- [ten-byte-length](bugs/ten-byte-length.md): One event halted all three owners of its key, at every start
 - [ten-byte-length-halts-all-owners](bugs/ten-byte-length-halts-all-owners.md): One event halted all three owners of its key
+- [ten-byte-length](bugs/ten-byte-length.md): One event halted all three owners of its key, at every start
 - [terms-lost-on-every-disk](bugs/terms-lost-on-every-disk.md): A skip dropped acknowledged entries if the leader had lost the end of their term
 - [third-dead-owner-is-never-away](bugs/third-dead-owner-is-never-away.md): Once half of the regions were dead, no further node counted as away, and some keys were not served
 - [three-star-comment-swallows-sql](bugs/three-star-comment-swallows-sql.md): The comment `/***/` swallowed SQL, so a view silently lost its `WHERE`
+- [timed-files-wait-until-too-late](bugs/timed-files-wait-until-too-late.md): `send` kept many timed files waiting until their events were too late
 - [times-in-seconds-mark-1970](bugs/times-in-seconds-mark-1970.md): `import --lacking`, `audit` and `export` took times in seconds for 1970
 - [tls-handshake-buffer](bugs/tls-handshake-buffer.md): A stranger filled the heap behind a TLS hello
 - [tls-key-updates](bugs/tls-key-updates.md): One connection filled the heap with answers to TLS key updates
@@ -960,13 +1040,15 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [upgrade-turns-finals-incomplete](bugs/upgrade-turns-finals-incomplete.md): The upgrade turned finals incomplete if 926ea8bf had lost a lane
 - [upgraded-sink-letters-a-counted-record](bugs/upgraded-sink-letters-a-counted-record.md): An upgraded sink wrote a dead letter for a record that counted
 - [view-in-force-skips-later-events](bugs/view-in-force-skips-later-events.md): A view was called "in force" before it began
-- [views-never-catch-up](bugs/views-never-catch-up.md): Reads of old windows kept views from catching up
 - [views-never-catch-up-with-little-memory](bugs/views-never-catch-up-with-little-memory.md): With little memory, views fell ever further behind after one stall
+- [views-never-catch-up](bugs/views-never-catch-up.md): Reads of old windows kept views from catching up
 - [waiting-node-seals-a-backup](bugs/waiting-node-seals-a-backup.md): A waiting node sealed a backup that was copied into its folder, and then gave final zeros
 - [waiting-partitions-outgrow-budget](bugs/waiting-partitions-outgrow-budget.md): Partitions whose events waited each grew to the whole budget
 - [walk-back-misses-copy-at-window-edge](bugs/walk-back-misses-copy-at-window-edge.md): The walk over lost windows passed the copy that counts
 - [walk-back-stops-at-lost-windows](bugs/walk-back-stops-at-lost-windows.md): A look-up gave 503 for an intact event that was sent again after a loss
 - [way-back-to-0.2.0-stalls](bugs/way-back-to-0.2.0-stalls.md): The manual's way back to 0.2.0 ended in a stall
+- [webhook-repeats-after-204-with-length](bugs/webhook-repeats-after-204-with-length.md): A webhook that answered 204 with a length got the first alert for ever
+- [webhook-url-loses-a-dollar](bugs/webhook-url-loses-a-dollar.md): A webhook's URL from the environment lost a dollar sign
 - [websocket-keys-take-a-body](bugs/websocket-keys-take-a-body.md): Two old WebSocket headers gave a GET a body
 - [whole-cluster-restored-gives-final-zeros](bugs/whole-cluster-restored-gives-final-zeros.md): A cluster that was restored from a backup gave final zeros for the time since
 - [whole-despite-damage](bugs/whole-despite-damage.md): A restart on a full disk forgot damage that a read had found
@@ -980,6 +1062,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [wide-stamp-exhausts-heap](bugs/wide-stamp-exhausts-heap.md): With a wide `max_uncertainty` and a short window, one event exhausted the heap
 - [window-called-lost-is-passed-later](bugs/window-called-lost-is-passed-later.md): A window that was called lost for good was later passed by a stream of finals
 - [window-of-the-cut-is-final-zero](bugs/window-of-the-cut-is-final-zero.md): After an accepted loss, the window of the cut was a final zero, and a wide surviving event was withheld
+- [woken-node-gives-old-totals](bugs/woken-node-gives-old-totals.md): A node that woke from a suspension gave old windows as the open ones
 - [wrong-clocks-deny-saved-event](bugs/wrong-clocks-deny-saved-event.md): Wrong clocks could make a look-up deny a saved event
 - [wrong-final-from-paused-stand-in](bugs/wrong-final-from-paused-stand-in.md): A stand-in that had been paused gave a second, wrong final
 - [wrong-final-while-owner-warms-up](bugs/wrong-final-while-owner-warms-up.md): A final changed while an owner fetched its last two horizons again

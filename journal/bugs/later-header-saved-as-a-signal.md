@@ -13,3 +13,5 @@
 **Cost.** An event with such a value, like a shop called `Shop`, is refused until that column is renamed.
 
 **Test.** `CommandsTest.norShouldALaterHeaderThatIsAValidSignal`.
+
+**What remains.** A later header in which no cell has a column's name has the bytes of a good row. `CommandsTest.aLaterHeaderWithNoKnownNameIsNoSignal` is expected to fail.

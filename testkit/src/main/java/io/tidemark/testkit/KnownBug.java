@@ -1,9 +1,6 @@
 package io.tidemark.testkit;
 
-/**
- * Marks an assertion as expected to fail, for a bug in docs/reference/known-issues.md, or a case
- * that the guarantees call impossible.
- */
+/** Marks an assertion as expected to fail, for a bug among the README's known issues. */
 public final class KnownBug {
   private KnownBug() {}
 

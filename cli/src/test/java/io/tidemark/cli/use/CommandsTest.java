@@ -329,6 +329,18 @@ class CommandsTest {
   }
 
   @Test
+  void aLaterHeaderWithNoKnownNameIsNoSignal(@TempDir Path folder) throws IOException {
+    String rows = "id,key\nh1,headers\nReference,Store\nh2,headers\n";
+    String file = Files.writeString(folder.resolve("joined.csv"), rows).toString();
+
+    Run send = run("send", file, "--value=kind=signal");
+
+    KnownBug.expectFailure(
+        "later-header-saved-as-a-signal",
+        () -> assertThat(send.out()).doesNotContain("Saved 3 of 3"));
+  }
+
+  @Test
   @Tag("slow")
   void twoPipesWithOnePrefixBothCountOrOneIsRefused(@TempDir Path folder) throws Exception {
     List<Run> runs = new ArrayList<>();
