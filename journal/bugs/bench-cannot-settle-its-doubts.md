@@ -14,3 +14,8 @@ Both ways only add to the receipts, so neither can explain away a saved event th
 **Not shown.** The two runs at full load were not repeated.
 
 **Test.** `DoubtsTest`.
+
+## A second reading
+
+Three runs had six parts, six nodes, shedding and a kill, on three cores. In the first, look-ups settled 8,474 doubts. In the second, 402 were left, and the merge settled them by `--url` and by `--data`. Neither had a wrong result.
+The third had one event that no part had sent, and left 3,299 in doubt. Without the lanes the merge failed as `unresolved`, with 636 "lost" and 673 "doubled". With them it found just that one.

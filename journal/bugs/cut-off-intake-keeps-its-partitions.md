@@ -12,3 +12,8 @@ A task whose thread is stuck can't leave by itself. Kafka now throws it out afte
 **Cost.** An outage of the cluster of over 10 s causes rebalances, and one task then has all partitions until the others are back. Tasks that get stuck together may all leave, and come back within seconds. A task that holds but can't send takes partitions again every 25 s or so, and delays finals each time.
 
 **Tests.** `MembershipTest`, and `IntakeFaultsTest.anIntakeThatIsCutOffFromTheClusterGivesItsPartitionsUpAndComesBack`.
+
+## A second reading
+
+Of two intakes on three brokers, one took over from a killed 0.4.0. The other was cut off, the first was paused as well, and later the node was killed. Each of 6,322 sound records counted once.
+With `horizon=90s`, the only node was paused for 67 s. Both intakes left and came back six times, and no record was late. Finals trailed by up to 84 s, so little of the horizon was to spare. Each was one run.

@@ -11,3 +11,7 @@
 **What remains.** Its events grow too old while it waits. So if no node can tell within 3 s, it goes out all the same, and `send` says what it could not check. A run that is killed within its first part is not noted.
 
 **Test.** `CommandsTest.aFileWhoseTimesCameFromAnOptionIsKnownWithoutThatOption`.
+
+## A second reading
+
+A timed file was known under `grace` and under a hold, and one that was refused whole blocked nothing. But many files in one command [waited until they were too late](timed-files-wait-until-too-late.md).

@@ -13,3 +13,7 @@ Records of a later leader are known not to have been sent, so a bad one among th
 **Cost.** One request more for each partition at a start. Offsets of 0.4.0 and 0.3.0 are read as before. They have no epoch, and nothing else says where such a log was cut, so a partition is covered from its first record on.
 
 **Tests.** `IntakeFaultsTest.recordsInThePlacesOfThoseThatAPowerCutTookCountAndNoLetterComesTwice` on real brokers, three in `BookmarksTest`, and `LateRecordsTest.recordsThatKafkaHasLostLeaveTheirOffsetsToTheNewOnes`.
+
+## A second reading
+
+Three brokers lost their logs' ends twice: under two running intakes, and under two paused ones. One producer had transactions, and aborted half. Then a broker was frozen for 20 s. Each of the 3,972 records that Kafka had at the end counted once or, if it was bad, had one letter. That was one run.

@@ -14,3 +14,7 @@ A new topic gets three replicas, if there are as many brokers.
 
 **Tests.** `WaitingLettersTest`, and with three real brokers `IntakeFaultsTest.finalsGoOnWhileTheOnlyBrokerOfTheLettersIsStoppedAndANewTopicGetsThree`.
 `KafkaCommandTest` required the command to end at a letter that is too large. It now requires that the offset stays before the record, that later records count, and that the letter comes once.
+
+## A second reading
+
+On three brokers, a letter was too large for about 90 s, while its partition moved between two intakes that were cut off and paused. Records went on counting. Once the topic took the letter, each of 672 bad records had just one. That was one run.

@@ -11,3 +11,9 @@
 **Cost.** The failure shows up to one interval later. The log has it at once.
 
 **Test.** `IntervalBoundaryTest`.
+
+## A second reading
+
+The reproduction still failed in three of four runs, and was itself wrong. It wanted exactly four alerts, but an event whose stamp reaches over a window's edge is `possible` first, which makes five or six.
+Its replacement compares the topic with the node's own stream of alerts. That held for six connectors on three brokers: five had the interval, one of those with a transform that drops progress records, and three had such extra alerts.
+`IntervalBoundaryTest` was content with any one closing alert. It now wants both keys' raising and closing alerts, each once.

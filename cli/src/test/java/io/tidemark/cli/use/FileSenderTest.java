@@ -49,6 +49,7 @@ class FileSenderTest {
       try {
         beforeRead();
       } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
         throw new IOException(e);
       }
       return EMPTY;
@@ -59,6 +60,7 @@ class FileSenderTest {
       try {
         beforeAdd();
       } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
         throw new IOException(e);
       }
       noted.add(file);
