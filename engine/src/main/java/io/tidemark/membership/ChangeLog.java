@@ -89,7 +89,6 @@ public final class ChangeLog {
   private final LostStatements lost;
   private final Supplier<Permits> permits;
   private final ChangeSaver saver;
-  private final boolean hasLostRecord;
 
   private final TreeSet<Proposal> undecided = new TreeSet<>(Proposal.ORDER);
   private final Map<Proposal, Consumer<ChangeOutcome>> awaited = new TreeMap<>(Proposal.ORDER);
@@ -117,12 +116,16 @@ public final class ChangeLog {
     this.lost = lost;
     this.permits = permits;
     Optional<SavedChanges> found = SavedChanges.read(host.disk());
-    hasLostRecord = found.isEmpty() && host.disk().exists(SavedChanges.FILE.path());
+    boolean hasTrace = SavedChanges.hasTraceOn(host.disk());
     SavedChanges saved =
         found.orElseGet(
             () ->
                 new SavedChanges(
-                    new Layout(host.layout().founding()), Micros.BEGINNING, List.of(), List.of()));
+                    new Layout(host.layout().founding()),
+                    Micros.BEGINNING,
+                    List.of(),
+                    List.of(),
+                    hasTrace));
     saver = new ChangeSaver(host, saved);
     saved.keyUses().forEach(keys::add);
     learn(saved.layout().history(), saved.knownBeforeMicros());
@@ -152,9 +155,16 @@ public final class ChangeLog {
     return saver.savedVersion();
   }
 
-  /** Whether the disk's record was damaged at the start, so that changes may be forgotten. */
+  /** Whether the disk's record was lost, at this start or before, so changes may be forgotten. */
   public boolean hasLostRecord() {
-    return hasLostRecord;
+    return saver.isBeingRebuilt();
+  }
+
+  /** Takes a time that is no earlier than this node's start. No lost record had a later change. */
+  public void noteStartedBy(long micros) {
+    if (knownBeforeMicros >= micros) {
+      saver.noteRebuilt();
+    }
   }
 
   /** No lane that the host's layout does not count can hold anything earlier than this. */

@@ -20,6 +20,7 @@ final class ChangeSaver {
   private int parts;
   private int changesInParts;
   private int unsavedParts;
+  private boolean isBeingRebuilt;
   private Head latest;
   private Head durable;
 
@@ -33,6 +34,7 @@ final class ChangeSaver {
       new StateSaver<>(host, SavedChanges.part(parts++)).guard(part);
       changesInParts += part.size();
     }
+    isBeingRebuilt = found.isBeingRebuilt();
     latest = headOf(found.layout(), found.knownBeforeMicros(), found.keyUses());
     durable = latest;
   }
@@ -45,6 +47,16 @@ final class ChangeSaver {
   /** The disk has every accepted change that is earlier than this. */
   long savedBeforeMicros() {
     return durable.knownBeforeMicros();
+  }
+
+  /** See {@link SavedChanges#isBeingRebuilt}. */
+  boolean isBeingRebuilt() {
+    return isBeingRebuilt;
+  }
+
+  /** The disk learns of it with the next save. */
+  void noteRebuilt() {
+    isBeingRebuilt = false;
   }
 
   /** The layout must go on from the last one. */
@@ -90,6 +102,7 @@ final class ChangeSaver {
         knownBeforeMicros,
         keyUses,
         parts,
-        history.prefix(changesInParts));
+        history.prefix(changesInParts),
+        isBeingRebuilt);
   }
 }

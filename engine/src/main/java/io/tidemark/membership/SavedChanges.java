@@ -27,9 +27,14 @@ import org.slf4j.LoggerFactory;
  * @param knownBeforeMicros {@code layout} has every accepted change that is earlier than this
  * @param keyUses the same for the {@link OperationKeys} that have not expired
  * @param parts the changes in each part
+ * @param isBeingRebuilt whether an earlier record was lost, which may have had later changes
  */
 public record SavedChanges(
-    Layout layout, long knownBeforeMicros, List<Proposal> keyUses, List<List<Proposal>> parts) {
+    Layout layout,
+    long knownBeforeMicros,
+    List<Proposal> keyUses,
+    List<List<Proposal>> parts,
+    boolean isBeingRebuilt) {
   private static final Logger LOG = LoggerFactory.getLogger(SavedChanges.class);
 
   static final StateFile<Head> FILE =
@@ -44,7 +49,8 @@ public record SavedChanges(
       long knownBeforeMicros,
       List<Proposal> keyUses,
       int parts,
-      ChangeHistory.Prefix inParts) {
+      ChangeHistory.Prefix inParts,
+      boolean isBeingRebuilt) {
     /** Of a record without parts or keys. */
     static Head of(Layout layout, long knownBeforeMicros) {
       return new Head(
@@ -53,7 +59,8 @@ public record SavedChanges(
           knownBeforeMicros,
           List.of(),
           0,
-          ChangeHistory.Prefix.NONE);
+          ChangeHistory.Prefix.NONE,
+          false);
     }
 
     /** That of its layout. */
@@ -68,7 +75,8 @@ public record SavedChanges(
           Micros.read(in),
           format > 9 ? in.list(Proposal::read) : List.of(),
           format > 10 ? in.natural() : 0,
-          format > 10 ? ChangeHistory.Prefix.read(in) : ChangeHistory.Prefix.NONE);
+          format > 10 ? ChangeHistory.Prefix.read(in) : ChangeHistory.Prefix.NONE,
+          format > 10 && in.bool());
     }
 
     private void writeTo(WireWriter out) {
@@ -76,7 +84,7 @@ public record SavedChanges(
           .list(newest, (to, one) -> one.writeTo(to))
           .int64(knownBeforeMicros)
           .list(keyUses, (to, one) -> one.writeTo(to));
-      inParts.writeTo(out.varint(parts));
+      inParts.writeTo(out.varint(parts)).bool(isBeingRebuilt);
     }
   }
 
@@ -86,6 +94,11 @@ public record SavedChanges(
         Format.LAYOUT_FILE,
         (WireReader in) -> in.list(Proposal::read),
         (changes, out) -> out.list(changes, (to, one) -> one.writeTo(to)));
+  }
+
+  /** Blocks. Whether any of its files is there, sound or not. */
+  static boolean hasTraceOn(Disk disk) throws IOException {
+    return !disk.list("members").isEmpty();
   }
 
   /** Blocks. Empty if any of its files is missing or damaged. */
@@ -108,7 +121,9 @@ public record SavedChanges(
         throw new MalformedException("Its parts have other changes than it names.");
       }
       Layout layout = new Layout(head.founding).upTo(history.followedBy(head.newest));
-      return Optional.of(new SavedChanges(layout, head.knownBeforeMicros, head.keyUses, parts));
+      return Optional.of(
+          new SavedChanges(
+              layout, head.knownBeforeMicros, head.keyUses, parts, head.isBeingRebuilt));
     } catch (MalformedException | IllegalArgumentException e) {
       LOG.warn("The file {} is of no use, and counts as missing. {}", FILE.path(), e.getMessage());
       return Optional.empty();

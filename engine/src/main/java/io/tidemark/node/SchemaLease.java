@@ -51,6 +51,9 @@ final class SchemaLease {
     this.changes = changes;
     this.survey = survey;
     startedAtMicros = host.loop().nowMicros();
+    if (changes.hasLostRecord()) {
+      host.loop().every(Timing.REFRESH_MICROS, this::noteStart);
+    }
   }
 
   /** See {@link NodeService#confirmNewest}. */
@@ -72,10 +75,15 @@ final class SchemaLease {
 
   /** Whether this node may have saved a change before its start, and not have it again yet. */
   private boolean mayHaveForgotten() {
+    noteStart();
+    return changes.hasLostRecord();
+  }
+
+  private void noteStart() {
     Stamp now = clock.trusted();
-    long upMicros = host.loop().nowMicros() - startedAtMicros;
-    return changes.hasLostRecord()
-        && (now == null || changes.knownBeforeMicros() < now.latest() - upMicros);
+    if (now != null) {
+      changes.noteStartedBy(now.latest() - (host.loop().nowMicros() - startedAtMicros));
+    }
   }
 
   /** A hold or a stall ends every node's lease, and typing errors should still be called that. */

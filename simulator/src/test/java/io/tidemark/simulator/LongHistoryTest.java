@@ -9,6 +9,7 @@ import io.tidemark.cluster.Settings;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.testkit.world.SimulatedDisk;
+import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.views.sql.SqlChange;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -87,20 +89,63 @@ class LongHistoryTest {
     world.machine(0).disk().corrupt("members/layout", 100);
     world.machine(0).start();
 
+    assertVouchesOnlyFor(1, () -> {});
+  }
+
+  @Test
+  void norDoesOneWhoseRecordIsMissing() {
+    loseRecordOfOneNode(1);
+
+    assertVouchesOnlyFor(1, () -> {});
+  }
+
+  @Test
+  void norOneThatRestartsWhenItHasSavedSomeOfItAgain() {
+    loseRecordOfOneNode(STATEMENTS);
+    SimulatedMachine machine = cluster.world.machine(0);
+    AtomicBoolean hasRestarted = new AtomicBoolean();
+
+    assertVouchesOnlyFor(
+        STATEMENTS,
+        () -> {
+          if (!machine.disk().syncedVersions("members/layout"::equals).isEmpty()
+              && !hasRestarted.getAndSet(true)) {
+            assertThat(schemaAt(0).version()).isLessThan(STATEMENTS);
+            machine.crash();
+            machine.start();
+          }
+        });
+
+    assertThat(hasRestarted).isTrue();
+  }
+
+  private void loseRecordOfOneNode(int statements) {
+    cluster = new BareCluster(SETTINGS, 0);
+    cluster.world.runFor(10 * SECOND);
+    replaceBlocklist(statements);
+    SimulatedMachine machine = cluster.world.machine(0);
+    machine.crash();
+    machine.disk().delete("members/layout");
+    machine.start();
+  }
+
+  private void assertVouchesOnlyFor(int version, Runnable eachStep) {
     List<Integer> vouchedFor = new ArrayList<>();
     for (int step = 0; step < 10_000; step++) {
-      world.runFor(SECOND / 1_000);
+      cluster.world.runFor(SECOND / 1_000);
+      eachStep.run();
       if (cluster.running().contains(0)) {
         Schema schema = schemaAt(0);
         cluster.on(
             0,
             node ->
-                node.confirmNewest(schema, sure -> vouchedFor.add(sure ? schema.version() : 1)));
+                node.confirmNewest(
+                    schema, sure -> vouchedFor.add(sure ? schema.version() : version)));
       }
     }
 
-    assertThat(vouchedFor).containsOnly(1);
-    assertThat(schemaAt(0).version()).isOne();
+    assertThat(vouchedFor).containsOnly(version);
+    assertThat(schemaAt(0).version()).isEqualTo(version);
   }
 
   @Test
