@@ -12,13 +12,18 @@ import java.util.List;
 
 /**
  * Writes a node's {@link SavedChanges}. Each change goes into a part once, so a save costs no more
- * than one part, however long the history is. Use it on the node's loop.
+ * than two parts, however long the history is. Use it on the node's loop.
+ *
+ * <p>The head goes on holding the changes of the newest part, and does not name it. A backup lists
+ * a folder before it reads the head, so it may lack that part.
  */
 final class ChangeSaver {
   private final Host host;
   private final StateSaver<Head> headSaver;
   private int parts;
   private int changesInParts;
+  private int namedParts;
+  private int changesInNamedParts;
   private int unsavedParts;
   private boolean isBeingRebuilt;
   private Head latest;
@@ -34,6 +39,8 @@ final class ChangeSaver {
       new StateSaver<>(host, SavedChanges.part(parts++)).guard(part);
       changesInParts += part.size();
     }
+    namedParts = parts;
+    changesInNamedParts = changesInParts;
     isBeingRebuilt = found.isBeingRebuilt();
     latest = headOf(found.layout(), found.knownBeforeMicros(), found.keyUses());
     durable = latest;
@@ -75,6 +82,8 @@ final class ChangeSaver {
   }
 
   private void savePart(List<Proposal> changes) {
+    namedParts = parts;
+    changesInNamedParts = changesInParts;
     unsavedParts++;
     new StateSaver<>(
             host,
@@ -98,11 +107,11 @@ final class ChangeSaver {
     ChangeHistory history = layout.history();
     return new Head(
         layout.founding(),
-        history.subList(changesInParts, history.size()),
+        history.subList(changesInNamedParts, history.size()),
         knownBeforeMicros,
         keyUses,
-        parts,
-        history.prefix(changesInParts),
+        namedParts,
+        history.prefix(changesInNamedParts),
         isBeingRebuilt);
   }
 }

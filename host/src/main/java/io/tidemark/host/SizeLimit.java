@@ -106,7 +106,7 @@ public enum SizeLimit {
   /** So little intake, in the whole cluster, is never the cause of congestion. */
   MIN_INTAKE_BYTES_PER_SECOND(1 << 20),
   /** A node's record of the accepted changes is cut into files of this size. */
-  CHANGES_PART_BYTES(1 << 20);
+  CHANGES_PART_BYTES(512 << 10);
 
   private final int usual;
   private final int least;

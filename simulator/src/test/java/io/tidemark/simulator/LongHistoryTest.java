@@ -7,15 +7,19 @@ import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.membership.SavedChanges;
 import io.tidemark.recovery.loss.DiskLoss;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.views.sql.SqlChange;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -146,6 +150,30 @@ class LongHistoryTest {
 
     assertThat(vouchedFor).containsOnly(version);
     assertThat(schemaAt(0).version()).isEqualTo(version);
+  }
+
+  @Test
+  void aBackupHasItEvenIfAStatementRunsWhileTheFolderIsCopied() throws IOException {
+    for (int statement = 0; statement < STATEMENTS / 2; statement++) {
+      assertThat(backUpDuring(1)).map(saved -> saved.layout().schema()).contains(schemaAt(0));
+    }
+  }
+
+  @Test
+  void andEvenIfManyDo() throws IOException {
+    replaceBlocklist(1);
+    Optional<SavedChanges> restored = backUpDuring(STATEMENTS / 2);
+
+    KnownBug.expectFailure("live-backup-lacks-a-part", () -> assertThat(restored).isPresent());
+  }
+
+  /** As {@code tar} does, it lists the folder first, and reads the files later. */
+  private Optional<SavedChanges> backUpDuring(int statements) throws IOException {
+    cluster.world.runFor(10 * SECOND);
+    SimulatedDisk disk = cluster.world.machine(0).disk();
+    Set<String> listed = Set.copyOf(disk.paths());
+    replaceBlocklist(statements);
+    return SavedChanges.read(disk.snapshot(listed::contains));
   }
 
   @Test
