@@ -15,6 +15,20 @@ A review measured receipts of over 1 s from 22 MiB on, and a lane that kept bein
 A reference is a first item with a time that no proposal can have. So a list without one has its old bytes, and no reader needs a version.
 A digest counts each change's views too. Otherwise a client whose token had gained the right to read would keep its old changes, which came without their views.
 
+## Measured
+
+Ten small statements ran one after the other, while one client sent single events over HTTP. Each row is one run of 400 to 570 receipts, on three cores of a busy machine. A statement waits for the next whole second, which hides its own cost.
+
+| Build | Nodes | History | Statement: median, slowest | Receipt: median, 99%, slowest |
+|---|---|---|---|---|
+| 0.4.0 | 1 | 1 MiB | 0.99 s, 1.10 s | 13, 25, 31 ms |
+| 0.4.0 | 1 | 60 MiB | 1.00 s, 1.01 s | 10, 137, 196 ms |
+| Now | 1 | 1.5 MiB | 0.99 s, 1.09 s | 11, 25, 29 ms |
+| Now | 1 | 59 MiB | 0.99 s, 1.09 s | 9, 19, 25 ms |
+| With parts of 1 MiB | 3, and a gateway | 62 MiB | 1.00 s, 1.09 s | 6, 25, 47 ms |
+
+Three nodes of 0.4.0 were not timed at 60 MiB. While they were filled to 34 MiB, with other work on their cores, statements often got 503 because the lane took nothing.
+
 ## What is left
 
 - A manifest in the cold store still ends with a deflated copy of the whole description: [long-history-makes-manifests-large](bugs/long-history-makes-manifests-large.md).

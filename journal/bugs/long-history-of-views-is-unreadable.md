@@ -14,3 +14,11 @@ The node then took its empty schema for the newest, since no holder had a newer 
 - A gateway's link was closed once 64 MB waited on it, which its first news could exceed alone. That limit now leaves the news out.
 
 **Tests.** `StateFileTest.whateverWasWrittenIsRead`, `LongHistoryTest` and `ChangeListsTest`.
+
+## A second reading
+
+An independent tester left one node of 0.4.0 in this state, with 67 MiB and `keep`. The new build had its fields, views and finals within 11 s, kept them over a kill, and passed the audit.
+Three nodes were filled to the limit of 96 MiB while two were killed in turn, and each came back whole. A gateway and Java clients, new and of 0.4.0, worked beside that. The old client's sends took up to 2.3 s while statements ran, since it gets all of them each time.
+A node with a damaged part said `unavailable` until it had its fields again.
+
+Three things did not hold: [a slow link](long-history-shuts-out-a-node.md), [a missing record](missing-record-vouches-for-no-fields.md) and [a running node's backup](live-backup-lacks-a-part.md).

@@ -22,3 +22,8 @@ Sizes are checked after each event, and jobs and gathered replies are charged.
 **Cost.** Such an instant is written to the disk once more, and stays for 10 s after its last part was read. The view can't be read fresh while it has only some parts. The peers' version rose.
 
 **Test.** `LargeInstantTest`.
+
+## A second reading
+
+An independent tester gave three nodes with 320 MB each 120,000 payments of one key and one stamp, with 118,000 distinct values of 200 bytes, and 11,800 signals. Each node was killed in turn after the hold.
+A `COUNT(DISTINCT)`, one with `EXISTS`, a fresh read and the 4,000 alerts of a view of events were all exact, and reads gave 503 until then. No node ran out of heap. The view of events took about five minutes, on three cores that had other work too.

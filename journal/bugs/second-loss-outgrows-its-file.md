@@ -12,3 +12,7 @@ Lists without a reference have their old bytes, so one reader opens both. See [t
 **Cost.** The formats of `losses/records`, of descriptions and of peers' messages have risen.
 
 **Test.** `LongHistoryTest.theRecordsOfSeveralLossesHaveItOnce`.
+
+## A second reading
+
+An independent tester left three nodes of 0.4.0 in this loop, with 34 MiB, and started the new build on them. All were whole after about 20 s, with no further command. Both losses' windows were `incomplete`, `losses/records` had 34 MiB, a further statement was accepted, and the audit passed.
