@@ -136,6 +136,28 @@ class DiagnosisTest {
     awaitHealth();
   }
 
+  /** A power cut leaves a copy like that, if nothing has synced it. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void everyFileOfEveryFolderHasNoBytes(int size) throws IOException {
+    boot(size);
+    world.runFor(15 * SECOND);
+    int[] all = IntStream.range(0, size).toArray();
+    crash(all);
+    for (int node : all) {
+      for (String path : disk(node).paths()) {
+        disk(node).open(path).truncate(0);
+        disk(node).open(path).sync();
+      }
+    }
+
+    start(all);
+    expect("lost-disks", true, Risk.AT_RISK, IntStream.of(all).boxed().toArray(Integer[]::new));
+    run("recover");
+    awaitHealth();
+    assertThat(cluster.node(0).lossCount()).isOne();
+  }
+
   @Test
   void oneDeadNodeStopsNothing() {
     boot(6);

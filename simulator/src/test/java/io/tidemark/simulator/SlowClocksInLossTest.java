@@ -72,7 +72,6 @@ class SlowClocksInLossTest extends LossStories {
 
     restartWithClocksOffBy(0);
     runTheCommand(lost, 2);
-    System.out.println("DBG " + consider(0, lost, Declaration.DRY_RUN).blocker());
     awaitWhole();
 
     assertIncomplete(window, 0);

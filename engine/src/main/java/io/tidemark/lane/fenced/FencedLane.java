@@ -169,7 +169,8 @@ final class FencedLane implements Lane {
 
   @Override
   public boolean stranded() {
-    return (recovery.phase() == Phase.STRANDED || holders.isRolledBack()) && holders.isVoter();
+    return ((recovery.phase() == Phase.STRANDED || holders.isRolledBack()) && holders.isVoter())
+        || discovery.isForgottenByAll();
   }
 
   @Override

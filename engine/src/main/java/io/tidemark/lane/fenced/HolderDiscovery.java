@@ -147,6 +147,17 @@ final class HolderDiscovery {
                 .formatted(String.join(", ", names)));
   }
 
+  /**
+   * Whether every node has told the home that it knows nothing of the lane, though damage shows
+   * that the lane may have run. It then has no voters, and is never founded again.
+   */
+  boolean isForgottenByAll() {
+    return asksFounders()
+        && !foundsAgain()
+        && mayBeInUnreadableData(shared.blankCopy())
+        && unheardFounders().findAny().isEmpty();
+  }
+
   private boolean hasLostMostToRemovals() {
     return holders.configuration().exists()
         && !holders
