@@ -25,4 +25,4 @@ An uploader reads the newest back at every 16th manifest, and replaces it if it 
 A running parent goes on writing its table. A child takes only the uses from before its fence, since later ones would name files whose events it does not have.
 Uses just before the fence may name events that were lost. `send` looks every event up again after a loss, so those do no harm.
 
-Waiting for good on a damaged table was rejected. A node that waits for keys does not move the mark up to which `keep` may delete its lanes.
+Waiting on a damaged table was first rejected, which [let a file count twice](bugs/damaged-keys-count-a-file-twice.md). The cost is that a node that waits for keys does not move the mark up to which `keep` may delete its lanes.

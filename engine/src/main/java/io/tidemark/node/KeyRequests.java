@@ -27,7 +27,7 @@ record KeyRequests(
   private static final KeyOutcome UNSURE =
       new KeyOutcome.Refused(
           Refusal.UNAVAILABLE,
-          "This node has not heard from every lane lately, so it can't tell whether that was done before. Ask another node, or again soon.");
+          "This node has not heard from every lane lately, so it can't tell whether that was done before. Ask another node, or again soon. If this lasts after a restore, see its log.");
 
   private static final KeyOutcome UNSAVED =
       new KeyOutcome.Refused(

@@ -308,6 +308,37 @@ class NewIdentityTest extends LossStories {
     assertThat(filesKnown(0)).containsExactly(1L, 2L, 3L, 4L, 5L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedTableOfKeysDeniesNoFileUntilItIsPutBackOrDeleted(boolean isPutBack) {
+    found(Map.of());
+    for (int file = 1; file <= 2; file++) {
+      noteFile(file);
+      pay(20);
+      uploadAll();
+    }
+    int parent = identity();
+    stop();
+    String newest =
+        store.objects().keySet().stream()
+            .filter(name -> name.contains("/keys/"))
+            .sorted()
+            .findFirst()
+            .orElseThrow();
+    store.objects().get(newest)[9] ^= 1;
+
+    restore(parent, Map.of());
+    world.runFor(20 * SECOND);
+
+    assertThat(readFile(0)).isInstanceOf(KeyOutcome.Refused.class);
+    if (isPutBack) {
+      store.objects().get(newest)[9] ^= 1;
+    } else {
+      store.delete(newest);
+    }
+    assertThat(filesKnown(0)).isEqualTo(isPutBack ? List.of(1L, 2L) : List.of(1L));
+  }
+
   private ObjectStore failingForKeys(AtomicBoolean fails) {
     InvocationHandler calls =
         (proxy, method, arguments) -> {

@@ -1,14 +1,13 @@
 package io.tidemark.history.cold;
 
 import io.tidemark.history.Hash;
+import io.tidemark.host.ColdStoreException;
 import io.tidemark.wire.Format;
 import io.tidemark.wire.WireReader;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The copies of the table of operations' keys in one identity's folder. Each is whole, and is named
@@ -16,10 +15,9 @@ import org.slf4j.LoggerFactory;
  * worker, and throw as those of the {@link ColdStore} do.
  */
 public final class KeyTableObjects {
-  private static final Logger LOG = LoggerFactory.getLogger(KeyTableObjects.class);
   private static final String FOLDER = "keys/";
 
-  /** The older ones stand in for a damaged one. */
+  /** An older one stands in once an operator has deleted a damaged one. */
   private static final int KEPT = 3;
 
   /** A table may have megabytes, so it is read back only at every so many uploads. */
@@ -36,9 +34,7 @@ public final class KeyTableObjects {
   public void ensure(long newestUseMicros, Supplier<byte[]> table) {
     String stem = FOLDER + ColdStore.countdown(newestUseMicros) + ".";
     Optional<String> found =
-        store.list(FOLDER, 1).stream()
-            .filter(name -> name.startsWith(stem) || name.compareTo(stem) < 0)
-            .findFirst();
+        newestName().filter(name -> name.startsWith(stem) || name.compareTo(stem) < 0);
     if (found.isPresent()) {
       if (++uploads % UPLOADS_PER_CHECK != 0 || !store.isDamagedForGood(found.get())) {
         return;
@@ -50,24 +46,25 @@ public final class KeyTableObjects {
     names().stream().skip(KEPT).forEach(store::delete);
   }
 
-  /** The newest sound one. Each try lists them anew, since a running cluster replaces them. */
+  /**
+   * The newest one. Each try lists them anew, since a running cluster replaces them.
+   *
+   * @throws ColdStoreException while it is damaged, since an older one would deny its last uses
+   */
   public <T> Optional<T> newest(Function<WireReader, T> decoder) {
-    for (int damaged = 0; ; damaged++) {
-      int passed = damaged;
-      Optional<Optional<T>> found =
-          ColdStore.unlessDamaged(
-              () ->
-                  names().stream()
-                      .skip(passed)
-                      .findFirst()
-                      .map(name -> store.document(name, Format.KEY_TABLE, decoder)));
-      if (found.isPresent()) {
-        return found.get();
-      }
-      LOG.warn(
-          "A table in the cold store's folder {} is damaged. Files and scripts that only it names are not recognized if they are sent again.",
-          store.fullName(FOLDER));
+    Optional<Optional<T>> found =
+        ColdStore.unlessDamaged(
+            () -> newestName().map(name -> store.document(name, Format.KEY_TABLE, decoder)));
+    if (found.isPresent()) {
+      return found.get();
     }
+    throw new ColdStoreException(
+        "The cold store's object %s is damaged. Put it back. Or delete it, and look up each file and script from before the restore before you send it again."
+            .formatted(store.fullName(newestName().orElse(FOLDER))));
+  }
+
+  private Optional<String> newestName() {
+    return store.list(FOLDER, 1).stream().findFirst();
   }
 
   private List<String> names() {

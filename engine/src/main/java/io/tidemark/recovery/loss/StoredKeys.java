@@ -16,6 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the {@link OperationKeys} in the cold store, and brings them back. The record of a loss
@@ -23,6 +26,8 @@ import java.util.function.LongSupplier;
  * node has the keys of that time. Use it on the node's loop.
  */
 public final class StoredKeys {
+  private static final Logger LOG = LoggerFactory.getLogger(StoredKeys.class);
+
   private final Host host;
   private final ChangeLog changes;
   private final LossRecords records;
@@ -31,6 +36,8 @@ public final class StoredKeys {
 
   /** The table as of its newest use, so that an upload need not copy it again. */
   private List<Proposal> table = List.of();
+
+  private long warnAtMicros = Micros.BEGINNING;
 
   private StoredKeys(Host host, ChangeLog changes, LossRecords records, ColdStore store) {
     this.host = host;
@@ -87,9 +94,18 @@ public final class StoredKeys {
         changes::takeStoredKeys,
         failure -> {
           if (changes.awaitsKeys()) {
+            warn(failure.getMessage());
             host.loop().schedule(Timing.REFRESH_MICROS, () -> fetch(worker, identity));
           }
         });
+  }
+
+  private void warn(@Nullable String why) {
+    if (host.loop().nowMicros() >= warnAtMicros) {
+      warnAtMicros = host.loop().nowMicros() + Timing.GIVE_UP_MICROS;
+      LOG.warn(
+          "This node refuses files and scripts until it has read which ones were sent. {}", why);
+    }
   }
 
   /** A parent may have run on, and what it has done since is not this cluster's. It blocks. */
