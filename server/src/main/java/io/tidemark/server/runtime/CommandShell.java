@@ -16,27 +16,33 @@ import org.jspecify.annotations.Nullable;
  * beneath it. Its calls block, and are for one thread at a time.
  */
 final class CommandShell {
-  private static final int ANSWER_SECONDS = 10;
   private static final int MAX_OUTPUT_BYTES = 1 << 20;
 
   /** {@code output} has the errors too. */
   record Outcome(int exitCode, String output) {}
 
+  private final long patienceMillis;
   private @Nullable Process shell;
 
-  /** A program that takes over {@link #ANSWER_SECONDS} is killed. */
+  CommandShell() {
+    this(10_000);
+  }
+
+  CommandShell(long patienceMillis) {
+    this.patienceMillis = patienceMillis;
+  }
+
+  /**
+   * A program that outlasts the patience is killed, and so is a shell that does not report that.
+   */
   Outcome run(List<String> command) throws IOException {
     Process running = shell != null && shell.isAlive() ? shell : start();
     shell = running;
     String words = command.stream().map(CommandShell::quoted).collect(Collectors.joining(" "));
     var ended = new CompletableFuture<Void>();
-    ended
-        .orTimeout(ANSWER_SECONDS, TimeUnit.SECONDS)
-        .exceptionally(
-            late -> {
-              running.descendants().forEach(ProcessHandle::destroyForcibly);
-              return null;
-            });
+    unlessEnded(
+        ended, patienceMillis, () -> running.descendants().forEach(ProcessHandle::destroyForcibly));
+    unlessEnded(ended, 2 * patienceMillis, running.toHandle()::destroyForcibly);
     try {
       String line = words + " </dev/null 2>&1; printf '\\000%d\\000' $?\n";
       running.getOutputStream().write(line.getBytes(StandardCharsets.UTF_8));
@@ -51,6 +57,17 @@ final class CommandShell {
     } finally {
       ended.complete(null);
     }
+  }
+
+  private static void unlessEnded(CompletableFuture<Void> ended, long millis, Runnable action) {
+    ended
+        .copy()
+        .orTimeout(millis, TimeUnit.MILLISECONDS)
+        .exceptionally(
+            late -> {
+              action.run();
+              return null;
+            });
   }
 
   /** It ends when its input does. */

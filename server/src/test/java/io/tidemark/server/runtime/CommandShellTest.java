@@ -1,12 +1,15 @@
 package io.tidemark.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class CommandShellTest {
   private static final List<String> PARENT = List.of("sh", "-c", "echo $PPID");
@@ -29,6 +32,18 @@ class CommandShellTest {
     assertThat(shell.run(PARENT).output())
         .isEqualTo(parent)
         .isNotEqualTo(String.valueOf(ProcessHandle.current().pid()));
+  }
+
+  @Test
+  @Tag("slow")
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aShellThatIsPausedIsReplaced() throws IOException {
+    var impatient = new CommandShell(2_000);
+
+    assertThatThrownBy(() -> impatient.run(List.of("sh", "-c", "kill -STOP $PPID")))
+        .hasMessageContaining("has failed");
+
+    assertThat(impatient.run(List.of("echo", "next")).output()).isEqualTo("next");
   }
 
   /** Tokens are read again on the background thread, and chronyc may wait for seconds. */
