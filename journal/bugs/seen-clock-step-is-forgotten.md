@@ -19,10 +19,14 @@
 
 It fits a line through old and new samples, and gives the old ones up at the sixth. After a jump of 20 s it had no estimate for 3 s, and then the right one.
 
-**Fix.** `UnmeasuredSteps` adds a step to the bound for eight measurements, or until chronyd has lost its estimate and has a new one. Three kinds of step don't count, or a correction would stop intake for minutes:
+**Fix.** `UnmeasuredSteps` adds a step to the bound for eight measurements, or until chronyd has dropped its samples. Three kinds of step don't count, or a correction would stop intake for minutes:
 one that chronyd made, which shows as a fall of its offset; an announced leap second; and one that was taken back before any measurement.
 A gateway likewise drops its node's readings as soon as it sees its two clocks part, and not only at the next reading.
 
 **Cost.** After a foreign step of between 250 ms and 10 s, a node refuses events for eight of chronyd's polls, even if the step was right. `chronyc burst` shortens that.
 
 **Tests.** `UnmeasuredStepsTest`, `ChronyClockTest.aStepWidensTheIntervalThoughARealChronydHasNotNoticedIt` and `BorrowedClockTest`. chronyd's own steps and the leap second are tested only with made-up answers, since no test may set the machine's clock.
+
+## A second reading
+
+With several sources [it did not hold](step-is-forgotten-with-several-sources.md). A node's bound was narrow again within 6 s of a restart of chronyd. chronyd's own steps were only read, not run.

@@ -31,7 +31,7 @@ record ChronyTracking(
   /** That of chronyd's {@code local} mode, in which it reports no error but has no source. */
   private static final String OWN_CLOCK = "7F7F0101";
 
-  /** chronyd has answered, and has no estimate. Its next will rest on later measurements. */
+  /** chronyd has answered, and has no estimate. Its sources may merely disagree. */
   static final class NoSource extends IOException {
     private static final long serialVersionUID = 1;
 

@@ -2,6 +2,9 @@ package io.tidemark.server.runtime;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The steps of the system clock that chronyd's bound may lack. chronyd notices a jump of over 10 s,
@@ -10,22 +13,43 @@ import java.util.Deque;
  * See journal/bugs/seen-clock-step-is-forgotten.md.
  */
 final class UnmeasuredSteps {
-  /** After so many measurements, chronyd's estimate rests only on those since the step. */
+  /** After so many measurements, a source's estimate rests only on those since the step. */
   static final int MEASUREMENTS = 8;
 
-  /**
-   * @param measured how many measurements had been seen by then
-   */
-  private record Step(long micros, long measured) {}
+  private static final class Step {
+    final long micros;
+    final Map<String, Integer> samplesBySource = new HashMap<>();
+    int updates;
+    boolean mayBeMeasured;
+
+    Step(long micros) {
+      this.micros = micros;
+    }
+  }
 
   private final Deque<Step> steps = new ArrayDeque<>();
-  private long measured;
+  private ChronySources sources = ChronySources.UNKNOWN;
 
-  /** Takes two answers in a row, and how far the clock was stepped forward between them. */
-  void note(ChronyTracking before, long stepMicros, ChronyTracking after) {
+  /**
+   * Takes two answers in a row, and how far the clock was stepped forward between them.
+   *
+   * @param sourcesAfter must be known if the clock was stepped, or while a step counts
+   */
+  void note(
+      ChronyTracking before,
+      long stepMicros,
+      long elapsedMicros,
+      ChronyTracking after,
+      ChronySources sourcesAfter) {
     boolean hasMeasured = !after.measuredAt().equals(before.measuredAt());
-    measured += hasMeasured ? 1 : 0;
-    steps.removeIf(step -> measured - step.measured >= MEASUREMENTS);
+    List<String> sampled = sourcesAfter.measuredSince(sources);
+    sources = sourcesAfter.all().isEmpty() ? sources : sourcesAfter;
+    for (Step step : steps) {
+      step.updates += hasMeasured ? 1 : 0;
+      sampled.forEach(name -> step.samplesBySource.merge(name, 1, Integer::sum));
+      step.mayBeMeasured |= hasMeasured || !sampled.isEmpty();
+    }
+    steps.removeIf(step -> hasMeasured && isMeasured(step));
 
     // A step that chronyd makes leaves it that much less to correct.
     long ownMicros =
@@ -34,12 +58,25 @@ final class UnmeasuredSteps {
         smaller(smaller(stepMicros, stepMicros - ownMicros), stepMicros - before.leapMicros());
     if (otherMicros != 0) {
       // A step that is taken back before any measurement has misled nobody.
-      boolean joinsLast = !steps.isEmpty() && steps.getLast().measured == measured;
-      steps.add(new Step(otherMicros + (joinsLast ? steps.removeLast().micros : 0), measured));
+      boolean mayBeMeasured =
+          hasMeasured || sourcesAfter.mayHaveMeasuredWithin(elapsedMicros + Math.abs(stepMicros));
+      boolean joinsLast = !steps.isEmpty() && !steps.getLast().mayBeMeasured && !mayBeMeasured;
+      var step = new Step(otherMicros + (joinsLast ? steps.removeLast().micros : 0));
+      step.mayBeMeasured = mayBeMeasured;
+      steps.add(step);
     }
   }
 
-  /** For when chronyd has had no estimate. */
+  /** The sources take turns to update the estimate, so eight updates may be two for each. */
+  private boolean isMeasured(Step step) {
+    return step.updates >= MEASUREMENTS
+        && sources.all().stream()
+            .filter(ChronySources.Source::isInUse)
+            .allMatch(
+                source -> step.samplesBySource.getOrDefault(source.name(), 0) >= MEASUREMENTS);
+  }
+
+  /** For when chronyd has dropped all its samples. */
   void forget() {
     steps.clear();
   }

@@ -136,6 +136,14 @@ class ChronyClockTest {
   }
 
   @Test
+  void sourcesThatMerelyDisagreeHaveNotStartedOver() {
+    String source = "192.0.2.1,%d,0,0,0.000,2000.000,0.000000000,4000.000000000\n";
+
+    assertThat(ChronySources.haveStartedOver(source.formatted(0) + source.formatted(2))).isTrue();
+    assertThat(ChronySources.haveStartedOver(source.formatted(0) + source.formatted(6))).isFalse();
+  }
+
+  @Test
   void anEditOfAnyFileThatTheConfigurationNamesIsNoticed() throws IOException {
     Path parts = Files.createDirectory(folder.resolve("chrony.d"));
     Path more = Files.createDirectory(folder.resolve("more"));
