@@ -9,3 +9,7 @@
 **Fix.** `ChronyFiles` follows every `include` and `confdir`, and checks the folders too, which shows added and removed files. It goes by the time of the last change, which a copy can't preserve. What it can't list is an objection.
 
 **Test.** `ChronyClockTest.anEditOfAnyFileThatTheConfigurationNamesIsNoticed`.
+
+## A second reading
+
+A real node had no objection to Debian's `chrony.conf`, with a loopback source and `maxslewrate 400` in `conf.d`, before or after a restart of chronyd.

@@ -10,3 +10,7 @@
 So that poll now goes on without members that stay silent for its 5 s. The record of the loss still needs each member, or the operator's word that it is gone. `recover lost` refuses nodes that belong to no cluster, and names `cold-store`.
 
 **Test.** `ColdRestoreTest.aFounderWithoutAMachineIsGivenUpOnceTheOthersHaveTheStoredIdentity`.
+
+## A second reading
+
+`ColdRestoreTest` and `LostDisksTest` passed on real processes, all 19 cases.

@@ -15,3 +15,7 @@ An upload now takes the mark as it begins. It had been noted once a second, so a
 **Cost.** While the table has entries, each manifest costs one more listing, and an upload of the table if it has changed.
 
 **Tests.** In `NewIdentityTest`: `eachRestoreKnowsTheFilesOfItsAncestorsButNoneThatTheySentLater`, `aRestoredNodeCanNotTellWhetherAFileWasSentUntilTheStoreHasAnswered` and `theStoreKeepsFewTablesOfKeysAndMendsTheNewest`.
+
+## A second reading
+
+With one bit of the table flipped, [the file counted twice again](damaged-keys-count-a-file-twice.md). Restores from backups of different ages were not tried.

@@ -11,3 +11,7 @@
 **Fix.** One shell is started with the node, and runs `chronyc` and `chronyd -p` for it (`CommandShell`), each with a limit of 10 s. If that shell is killed after an update, the node needs a restart.
 
 **Test.** `CommandShellTest`.
+
+## A second reading
+
+On a real node, a shell that was killed was replaced, a chronyd that was paused for 12 s did no harm, and no shell outlived a node that got SIGKILL. [A paused shell](paused-shell-ends-the-clocks-bound.md) ended all polls.

@@ -14,3 +14,7 @@ Requiring every holder was rejected, since one disk that is replaced during an u
 **Cost.** If all had removed it, and most then lose their disks before they have met, an operator must accept the loss of history that was not wanted. An inventory has one more boundary.
 
 **Tests.** `RaisedKeepTest.theOnlyDiskThatIsLeftCannotShowWhetherTheOthersHadRemovedItToo` required the 410, and now forbids it. `whatMostHoldersHaveRemovedCountsAsRemovedThoughTheThirdIsEmptiedAtOnce` has the other side. In `HistoryTest`, the story of a removal that counts now has two holders that removed, and `whatOnlyOneHolderRemovedAndNobodyHasIsLacked` has the old one.
+
+## A second reading
+
+Only the changed tests were read. `RaisedKeepTest` now forbids both a 410 and a result until the loss is accepted, and `HistoryTest` keeps its assertions for a removal by two holders, beside a new test for one. Neither is weaker.
