@@ -13,3 +13,7 @@ If the disk needs over 5 s, the call gets `unavailable`, and a new hold is taken
 **Cost.** A new hold takes one write of a small file, and up to 20 ms more if another has just begun. A node that can't write that file takes no new hold.
 
 **Tests.** In `HoldsThroughRestartsTest`: `aConfirmedHoldOutlivesAPowerCutInTheSameMoment` and `aDiskThatCanNotSaveHoldsRefusesNewOnesAndStillLetsOthersMoveOn`.
+
+## A second reading
+
+On a real node whose syncs took 0.7 s, a move back took 2 s and a new hold 4 s. With 3.5 s, or no room for the file, they got 503, no new hold was left behind, and finals went on. A move forward waited only after a move back that was not saved.

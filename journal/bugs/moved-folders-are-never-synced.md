@@ -12,3 +12,7 @@ It leaves out the lock's file, since closing any descriptor of that gives the lo
 **Cost.** That one start, or the command, makes a sync for each file. It was not timed on a large history.
 
 **Test.** `FolderGuardTest.whatAProgramHasCopiedIsDurableBeforeAnythingRestsOnIt`, for which the simulated disk can now make a copy that is not synced.
+
+## A second reading
+
+A copy with 20,000 further unsynced files (600 MB), a dangling link and a pipe started and became whole. That took 59 s on a busy machine, where founding the cluster had taken 15 s.

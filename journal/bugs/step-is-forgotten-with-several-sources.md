@@ -3,7 +3,7 @@
 **Found by.** An independent tester of [the first fix](seen-clock-step-is-forgotten.md), with a real chronyd and a real node.
 
 **How it showed.** chronyd had four sources, as Debian's pool gives, and the clock was set back by 100 ms. Six seconds later the node's stamps reached only 88 ms from its clock.
-It took ten runs to see that once, since with short polls a node seldom asks at the moment that matters.
+That showed in one of twelve runs with a node, and did not repeat. chronyd alone was "Not synchronised", and then too sure, in two of three runs with four sources.
 
 **Cause.** The first fix was measured with one source, and made two guesses that four break. Here is chronyd 4.3 alone after a step of 200 ms:
 
