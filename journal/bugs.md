@@ -803,6 +803,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [resumed-stream-skips-new-view](bugs/resumed-stream-skips-new-view.md): A stream of alerts that resumed after `CREATE OR REPLACE` skipped up to a day
 - [retention-deletes-an-old-records-letter](bugs/retention-deletes-an-old-records-letter.md): Kafka's retention deleted the dead letter of an old record at once
 - [retried-batch-damages-the-journal](bugs/retried-batch-damages-the-journal.md): A batch that waited for `mark_dir` was written again, and a crash then left damage
+- [returning-nodes-catch-up-late](bugs/returning-nodes-catch-up-late.md): Nodes that returned after a long stall gave no finals for over a minute
 - [revert-past-a-loss-ignores-the-store](bugs/revert-past-a-loss-ignores-the-store.md): A revert to before an accepted loss gave a final 0, though the cold store had the event
 - [reverted-claims-other-machines](bugs/reverted-claims-other-machines.md): `recover reverted` claimed the folders of other machines
 - [reverted-snapshots-give-wrong-finals](bugs/reverted-snapshots-give-wrong-finals.md): Disks that are reverted to block snapshots can give a wrong final

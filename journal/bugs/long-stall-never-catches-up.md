@@ -16,7 +16,7 @@ An owner is excused only for what it has gained. A node that has spilled stands 
 
 Subscribers are now current 30 s after the restart. All 113 million events had receipts, 58,500 copies were refused in those 30 s and none later, none was shed, and the sums were right.
 
-**What is left.** The aim is 20 s. On those shared cores the stall itself ends 10 s after the restart, and the two nodes that return then take a third of the processor. They gave finals again only after 75 to 85 s.
+**What is left.** The aim is 20 s. On those shared cores the stall itself ends 10 s after the restart, and the two nodes that return then take a third of the processor. They [gave finals again only after 75 to 85 s](returning-nodes-catch-up-late.md).
 
 **Cost.** A stall takes more processor time and a fifth more room in `spill/`, which is wasted if late events then come for those windows, as behind a hold. An owner whose backlog does not shrink now slows producers within seconds.
 

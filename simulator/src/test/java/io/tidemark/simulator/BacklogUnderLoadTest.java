@@ -62,6 +62,19 @@ class BacklogUnderLoadTest {
     assertThat(burst.offer(rate, 5).lagsMillis()).allMatch(lag -> lag < 1_000);
   }
 
+  @Test
+  void returningNodesAreCurrentAsSoonWithLessToSpare() {
+    long rate = 550_000;
+    stall(rate, 60);
+
+    away.forEach(node -> burst.world.machine(node).start());
+    burst.offer(rate, 20);
+
+    List<Integer> behind =
+        away.stream().filter(node -> !burst.nodes.status(node).ownerCaughtUp()).toList();
+    KnownBug.expectFailure("returning-nodes-catch-up-late", () -> assertThat(behind).isEmpty());
+  }
+
   private void stall(long rate, int seconds) {
     assertThat(burst.offer(rate, 5).refused()).isZero();
     away.forEach(node -> burst.world.machine(node).kill());
