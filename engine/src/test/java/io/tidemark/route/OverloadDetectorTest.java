@@ -53,6 +53,14 @@ class OverloadDetectorTest {
   }
 
   @Test
+  void aBacklogThatHardlyShrinksSlowsProducersInTheEnd() {
+    assertThat(isEverOverloaded(0, 1, 60 * SECOND)).isFalse();
+    fed += 60 * SECOND;
+    assertThat(isEverOverloaded(1, 1.05, 25 * SECOND)).isFalse();
+    assertThat(isEverOverloaded(1, 1.05, 15 * SECOND)).isTrue();
+  }
+
+  @Test
   void aBacklogThatGrowsSlowsProducersGentlyAndOnlyUntilItShrinks() {
     assertThat(isEverOverloaded(0, 1, 60 * SECOND)).isFalse();
     fed += 60 * SECOND;
