@@ -3,7 +3,7 @@ package io.tidemark.server.binary;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Schema;
 import io.tidemark.result.ViewOutline;
-import io.tidemark.result.ViewWindows;
+import io.tidemark.time.Micros;
 import java.util.List;
 
 /**
@@ -15,25 +15,39 @@ final class LastWindows {
 
   /** Whether any version of that view's name has such a window. */
   static boolean areUnknownToOlderClients(Schema schema, long viewId) {
-    List<ViewWindows> all =
+    List<Schema.SavedView> all =
         schema
             .ended(viewId)
             .map(Schema.EndedView::view)
             .or(() -> schema.views().stream().filter(view -> view.id() == viewId).findFirst())
-            .map(view -> ViewWindows.allOf(schema, view.name()))
+            .map(view -> schema.readable(view.name()).toList())
             .orElse(List.of());
     for (int i = 0; i + 1 < all.size(); i++) {
-      ViewOutline old = all.get(i).view();
-      ViewOutline next = all.get(i + 1).view();
-      long endMicros = all.get(i).lastEndMicros();
-      boolean isCutShort = old.endFrom(endMicros) != endMicros;
-      boolean endsAfterNextsFirstEdge =
-          next.sinceMicros() != old.sinceMicros() && endMicros > next.endFrom(next.sinceMicros());
-      if ((isCutShort || endsAfterNextsFirstEdge)
-          && schema.ended(old.id()).orElseThrow().rules() == MemberChange.Define.Rules.VERSIONS) {
+      Schema.EndedView old = schema.ended(all.get(i).id()).orElseThrow();
+      if (old.rules() == MemberChange.Define.Rules.VERSIONS
+          && mayEndLaterThanExpected(schema, old, all.get(i + 1))) {
         return true;
       }
     }
     return false;
+  }
+
+  private static boolean mayEndLaterThanExpected(
+      Schema schema, Schema.EndedView ended, Schema.SavedView successor) {
+    ViewOutline old = ViewOutline.of(schema, ended.view());
+    ViewOutline next = ViewOutline.of(schema, successor);
+    long endMicros = ended.lastEndMicros();
+    if (old.endFrom(endMicros) != endMicros) {
+      return true;
+    } else if (next.sinceMicros() == old.sinceMicros()) {
+      return false;
+    }
+    // A statement is put off if it comes just as a view takes over an open step. So are those
+    // behind it.
+    long oldBeginMicros = ended.view().beginMicros();
+    boolean mayBePutOff =
+        old.sinceMicros() < oldBeginMicros
+            && successor.beginMicros() <= oldBeginMicros + Micros.SECOND;
+    return mayBePutOff || endMicros > next.endFrom(next.sinceMicros());
   }
 }
