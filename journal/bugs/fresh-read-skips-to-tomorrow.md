@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Test.** `ViewShapePairsTest`, which reads every new version fresh.
+
+## A second reading
+
+In two runs of random replacements under faults, with `grace`, all 738 fresh results were of the present. So they were in a folder of 0.4.0 whose hourly views were waiting for their switch.

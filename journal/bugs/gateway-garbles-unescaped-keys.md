@@ -9,3 +9,8 @@
 **Fix.** The relay writes the request's line with the bytes that it came with. Escaping them would have tripled their length, and so moved the limit on the line.
 
 **Test.** `GatewaysTest.aNodeAndAGatewayReadTheSameBytesOfAnAddress`.
+
+## A second reading
+
+An independent tester sent 390 requests to a node and to a gateway, over TLS: odd and broken bytes in keys, `HEAD`, streams, HTTP/1.0, chunked bodies, and wrong or missing tokens. Their statuses and bodies agreed.
+A gateway of 0.4.0 in front of these nodes passed reads, statements and events with new fields on.

@@ -11,3 +11,7 @@
 **Cost.** A page that is opened within ten minutes of a replacement makes owners compute the old version's last windows again.
 
 **Test.** `PageViewsTest.listsTheAlertsOfEarlierVersionsAndKeepsTheChosenKey`.
+
+## A second reading
+
+After five versions, with two cut windows and a change of key, Chromium listed the same eight alerts as the stream.

@@ -11,3 +11,8 @@
 **Cost.** Just after a replacement, a read that does not wait may name the old version.
 
 **Tests.** `ViewVersionsTest.aReadWithoutAnEndGivesTheNewestFinalOrElseThePresent`; `ViewVersionCallsTest`.
+
+## A second reading
+
+No read gave a future window in two runs of random replacements under faults. After a second gave way to an hour, HTTP, `views get` and the Java clients of both releases gave the old version's last final. HTTP gave the same after a kill.
+That result has the old version's values, so a program must go by its `version`.

@@ -9,3 +9,7 @@
 **Fix.** The client writes a boolean as `true` or `false`. Every call that names a key raises `TypeError` for a value that no key has.
 
 **Test.** `python/tests/test_keys.py`.
+
+## A second reading
+
+[A member of an enum](python-enum-key-reads-zeros.md) still read zeros, and whole numbers of other libraries were refused.

@@ -16,3 +16,9 @@ Two further gaps came out of reading the same code, and are closed too:
 **Cost.** One `window_end` is no edge of its step. Statements carry a new mark, so stored history keeps its alerts, and `VIEW_PLAN` is 3. A Java client of 0.4.0 would skip such a window when it resumes, so it is told to upgrade for that view.
 
 **Tests.** `ViewShapePairsTest`; `ViewEdgesTest.aPaymentInALongOpenStepIsGradedThoughAShorterStepReplacesIt`; `ViewVersionsTest`; `ViewAuditTest`; `OldViewReadersTest`; clause 141 of `check/`. The simulation now fails at any replacement that leaves a time to no window.
+
+## A second reading
+
+An independent tester ran three real nodes with random views, and judged them by brute force: 15 cut windows, 7 of them with `EXISTS`, through kills of all nodes, pauses, cuts, `keep` and a `window` of 2 s. Alerts, reads of cut windows, lists, fresh reads and the audit agreed.
+So they did with three statements for one name within a second, and in a folder of 0.4.0 whose replacements were under way, before and after a kill.
+[A client of 0.4.0 could still skip a window](old-client-skips-a-put-off-window.md), and [one kind of stamp is only `possible`](stamp-across-a-switch-is-only-possible.md).

@@ -12,3 +12,7 @@
 **Cost.** A gateway knows only the calls of its own release. A call that concerns one node gets 401 or 403 before its 421.
 
 **Test.** `GatewaysTest.aGatewayJudgesTokensItselfAndTakesAFreshReadToAnotherNode`, in which the gateway's node is paused.
+
+## A second reading
+
+A gateway and a node refused the same calls for the same tokens. But [a gateway that had reached no node](gateway-without-a-node-denies-new-tokens.md) refused valid ones too.
