@@ -37,17 +37,15 @@ final class LastWindows {
     ViewOutline old = ViewOutline.of(schema, ended.view());
     ViewOutline next = ViewOutline.of(schema, successor);
     long endMicros = ended.lastEndMicros();
-    if (old.endFrom(endMicros) != endMicros) {
-      return true;
-    } else if (next.sinceMicros() == old.sinceMicros()) {
-      return false;
-    }
     // A statement is put off if it comes just as a view takes over an open step. So are those
     // behind it.
     long oldBeginMicros = ended.view().beginMicros();
     boolean mayBePutOff =
         old.sinceMicros() < oldBeginMicros
+            && next.sinceMicros() != old.sinceMicros()
             && successor.beginMicros() <= oldBeginMicros + Micros.SECOND;
-    return mayBePutOff || endMicros > next.endFrom(next.sinceMicros());
+    return mayBePutOff
+        || old.endFrom(endMicros) != endMicros
+        || endMicros > next.endFrom(successor.beginMicros());
   }
 }
