@@ -603,6 +603,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [look-ups-starve-a-late-subscriber](bugs/look-ups-starve-a-late-subscriber.md): Look-ups starve a subscriber of the same token that is behind
 - [lookup-404-after-late-repeat](bugs/lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
 - [lookup-gives-another-event](bugs/lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
+- [loss-after-a-stall-replays-it-many-times](bugs/loss-after-a-stall-replays-it-many-times.md): After an accepted loss, owners are fed the stall's events several times before any final
 - [loss-marks-windows-that-a-survivor-served](bugs/loss-marks-windows-that-a-survivor-served.md): An accepted loss marked a few windows that a survivor still served as final
 - [loss-passes-for-removal-after-upgrade](bugs/loss-passes-for-removal-after-upgrade.md): A loss passed for a removal after an upgrade
 - [loss-withholds-windows-before-it](bugs/loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names

@@ -72,3 +72,23 @@ In two longer runs each at 400,000, 0.4.0 refused 2.2 and 2.0 million copies, an
 - **Two horizons of ids may not fit.** The whole table is then spilled, as before, which happened here on the nodes with the busiest key.
 - **Behind a hold, drafts are wasted** if the holder then sends events for every window. Those windows are counted from their pages.
 - **One node may send all snapshots.** Each partition takes the nearest warm source, whatever that already sends. And a stand-in that has not caught up stops when an owner returns, so one source may be all that is left. This is from reading only.
+
+## A second reading
+
+An independent tester ran real processes with little memory, and judged all finals by brute force and with `audit`. A histogram of a heap showed drafts in every run. No total, pair or digest was wrong.
+
+| The stall | What else happened | Events counted |
+|---|---|---|
+| Two holds, of 35 and 37 s | Late events and resends with other stamps and amounts, mostly at windows' edges. A power cut and a pause in mid-stall | 3.2 million |
+| Two holds, with windows of 100 ms and `match_device` | The same, with an emptied node, on disks with over 4 GB free | 2.4 million |
+| A hold, with windows of 10 ms | Stamps of up to 50 windows | 0.4 million |
+| Two holders of a lane cut off, twice, for over six horizons | Their saved copies came at the stall's end | 3.3 million |
+| Two holders dead for 45 s | Heaps of 128 MB | 2.6 million |
+| A hold | Two disks filled to 70 and 90 MB free | 2.1 million |
+| A hold | Segments deleted on one node and damaged on another. Both started their partitions again | 1.8 million |
+| Two holds, with `memory_mb` at 2 | Views, look-ups, lists of pairs and provisional streams, and an emptied node | 78,000 |
+
+- **An accepted loss after a stall** was not judged for its answers, because [finals did not resume](bugs/loss-after-a-stall-replays-it-many-times.md). 0.4.0 does the same.
+- **The excuse is narrower than the manual said.** At 1.05 times the clock's speed a backlog shrinks, and producers are still slowed after 25 to 40 s. The manual now gives the figure.
+- **The two changed cases of `OverloadDetectorTest`** no longer ask for an excuse at 0.9 times that speed, which 0.4.0 promised. They are as strict about the new rule: one still requires that the excuse ends, and the other that a short stall does not end it.
+- **From reading only:** a `grace` of over 2 s looks like a stall. With under an eighth of the room free, windows may then be drafted in calm, and counted from their pages after the next late event.

@@ -22,3 +22,5 @@ Subscribers are now current 30 s after the restart. All 113 million events had r
 
 **Tests.** `StallTest.theEndOfTheStallLeavesNothingToCount` and `aNodeThatHasSpilledHasNoRoomToStandInHoweverMuchThatFreed`, `DraftsTest`, `RecentIdsTest`, `OverloadDetectorTest`,
 `LiveStreamTurnsTest.finalsThatExistAreReadAheadOfABacklogThatCameBeforeTheQuestion`, and the plants `late-event-misses-a-draft` and `late-verdict-misses-a-draft`.
+
+**A second reading.** Late events, resends, faults in mid-stall and small heaps [gave no wrong answer](../counting-in-a-stall.md#a-second-reading).

@@ -17,3 +17,5 @@ But counting a window lists the pages of the 75 or so before it, whose records w
 **Cost.** In a catch-up, about one more second of events is in memory.
 
 **Test.** `ManyOpenWindowsTest.aCatchUpReadsNoNeighboursBackFromTheArchive`.
+
+**A second reading.** Three nodes took 8,000 events a second behind a hold of 20 s, with two partitions and `memory_mb` at 8. Subscribers were current 5 s after it, and all finals were right. What is left has no test: a simulation of the six nodes took too long to be one.

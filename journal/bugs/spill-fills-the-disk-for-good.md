@@ -20,3 +20,5 @@ So history took 894 MB. With the third it takes 803, and the reproduction found 
 A disk that can't hold the history itself stays full, and finals then stop once those that wait have filled their share of memory.
 
 **Tests.** `ScratchFileTest`, `StallTest.theBacklogIsStoredThoughItHasLeftTheDiskOnlyItsReserve` and `StallTest.onASmallDiskTheBacklogTakesNoMoreRoomThanTimelyWindows`.
+
+**A second reading.** Backlogs that were stored with under and over 4 GB free were read and audited without a difference. So was one on disks that were filled in mid-stall, and one whose segments were deleted or damaged. [The runs](../counting-in-a-stall.md#a-second-reading).
