@@ -11,7 +11,7 @@ The owners' frontiers then stayed at the stall's start, and the command said "Pa
 |---|---|
 | `memory_mb=16` | No frontier had moved after over four minutes. Two more runs were ended after about 45 and 65 s, the second with the load stopped |
 | The same, with 0.4.0 | None had moved when the run was ended, after about 45 s |
-| Heaps of 700 MB | They moved after about 20 s. By then two owners had each dropped 4.5 million more repeats, where under 2 million events had been sent |
+| Heaps of 700 MB | They moved after about 20 s. By then two owners had each dropped 4.5 million more repeats, where about 2.4 million events had been offered |
 
 **Cause.** Not established. The counters show that feeds read the lanes again several times, and that the frontier does not move meanwhile, so each pass would begin at the stall's start.
 Once ids and pages are spilled, each repeat reads the disk, and an owner took only about 30,000 a second.
