@@ -36,17 +36,19 @@ final class Machine {
     return chrony;
   }
 
-  /** {@code mayBeOpen} is whether others than this machine may reach it. */
+  /** {@code insecure} lets other machines reach it without credentials, where the file says so. */
   static InetSocketAddress bindAddress(
-      HostPort advertised, @Nullable String listen, boolean mayBeOpen, ClusterFile file) {
+      HostPort advertised, @Nullable String listen, boolean insecure, ClusterFile file) {
     List<HostPort> members = file.present().stream().map(node -> file.node(node).peer()).toList();
-    return bindAddress(advertised, listen, mayBeOpen, members, HostPort::resolve);
+    return bindAddress(
+        advertised, listen, file.security() != null, insecure, members, HostPort::resolve);
   }
 
   static InetSocketAddress bindAddress(
       HostPort advertised,
       @Nullable String listen,
-      boolean mayBeOpen,
+      boolean hasCredentials,
+      boolean insecure,
       List<HostPort> members,
       Function<HostPort, InetSocketAddress> resolver) {
     InetSocketAddress address =
@@ -57,7 +59,7 @@ final class Machine {
               + address.getHostString()
               + ". Check its name in the cluster file.");
     }
-    if (!address.getAddress().isLoopbackAddress() && !mayBeOpen) {
+    if (!address.getAddress().isLoopbackAddress() && !hasCredentials && !insecure) {
       throw new SetupException(
           "Refusing to listen on "
               + address.getHostString()
@@ -66,7 +68,7 @@ final class Machine {
     // Debian gives a machine's own name 127.0.1.1, which is not what other machines mean by it.
     boolean isLoopbackOnlyHere =
         listen == null
-            && mayBeOpen
+            && hasCredentials
             && address.getAddress().isLoopbackAddress()
             && !ALWAYS_LOOPBACK.matcher(advertised.host()).matches()
             && members.stream().map(resolver).anyMatch(Machine::isElsewhere);

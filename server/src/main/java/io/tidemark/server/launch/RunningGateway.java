@@ -61,9 +61,7 @@ final class RunningGateway {
     threads = shared.threads();
     limits = shared.limits();
     ClusterFile file = shared.file();
-    port =
-        Machine.bindAddress(
-            entry.client(), entry.listen(), file.security() != null || shared.insecure(), file);
+    port = Machine.bindAddress(entry.client(), entry.listen(), shared.insecure(), file);
     credentials =
         new NodeCredentials(
             shared.config(),

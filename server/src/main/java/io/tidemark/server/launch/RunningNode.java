@@ -114,9 +114,8 @@ final class RunningNode implements NodeContext {
             haltProcess.halt(reason, cause);
           }
         };
-    boolean mayBeOpen = file.security() != null || shared.insecure();
-    peerPort = Machine.bindAddress(entry.peer(), entry.listen(), mayBeOpen, file);
-    clientPort = Machine.bindAddress(entry.client(), entry.listen(), mayBeOpen, file);
+    peerPort = Machine.bindAddress(entry.peer(), entry.listen(), shared.insecure(), file);
+    clientPort = Machine.bindAddress(entry.client(), entry.listen(), shared.insecure(), file);
     credentials = new NodeCredentials(shared.config(), file.security(), name, this::disconnect);
     Tls tls = credentials.tls();
     var counters = new Counters();

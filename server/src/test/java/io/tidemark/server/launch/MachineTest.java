@@ -29,14 +29,15 @@ class MachineTest {
     "192.0.2.1,,true,far.example,192.0.2.1"
   })
   void onlyANameThatOtherMachinesMustReachIsNotBoundToLoopback(
-      String host, @Nullable String listen, boolean mayBeOpen, String other, String bound) {
+      String host, @Nullable String listen, boolean hasCredentials, String other, String bound) {
     var own = new HostPort(host, 7401);
 
     InetSocketAddress address =
         Machine.bindAddress(
             own,
             listen,
-            mayBeOpen,
+            hasCredentials,
+            /* insecure= */ !hasCredentials,
             List.of(own, new HostPort(other, 7401)),
             one -> new InetSocketAddress(HOSTS_FILE.getOrDefault(one.host(), one.host()), 7401));
 
