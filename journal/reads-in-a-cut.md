@@ -32,3 +32,4 @@ A read with a recent frontier costs one more reading of the clock.
 ## What is left
 
 For the first 2 s of a cut nobody can tell it from a delay, and only `complete_before` shows it.
+The end of a cut [needed a rule of its own](bugs/healed-cut-gives-short-totals.md).

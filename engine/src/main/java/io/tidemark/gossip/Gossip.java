@@ -47,6 +47,7 @@ public final class Gossip {
   private int uncheckedRounds;
   private long nextOfferMicros = Micros.BEGINNING;
   private final ClusterStart start;
+  private Runnable onRound = () -> {};
 
   /** Tells answers to this run from answers to an earlier one, whose monotonic time was another. */
   private final long run;
@@ -74,6 +75,11 @@ public final class Gossip {
 
   public FailureDetector failureDetector() {
     return failureDetector;
+  }
+
+  /** Runs the listener several times a second, once the verdicts on peers are up to date. */
+  public void onRound(Runnable listener) {
+    onRound = listener;
   }
 
   public EventActivity activity() {
@@ -152,6 +158,7 @@ public final class Gossip {
       peers = new GossipPeers(host, clock.voters());
     }
     start.review();
+    onRound.run();
     uncheckedRounds = clock.isChecked() ? 0 : uncheckedRounds + 1;
     if (uncheckedRounds % ROUNDS_TO_REDRAW == ROUNDS_TO_REDRAW - 1) {
       // A few wrong clocks, one in each voting group, may be all that keeps these peers from

@@ -3,6 +3,7 @@ package io.tidemark.read;
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
@@ -16,13 +17,56 @@ import java.util.stream.IntStream;
  * An old frontier alone is no reason: under a hold or {@code grace}, or while a lane's home is in
  * reach, all saved events still arrive and count. See journal/reads-in-a-cut.md.
  */
-public record LaneSilence(
-    Host host, CheckedClock clock, FailureDetector peers, ClusterProgress progress) {
-  /** A recent frontier has come from every lane, so it settles the usual case at no cost. */
-  public boolean mayHideEvents(long frontier) {
-    if (clock.mayHaveSlept()) {
-      return true;
+public final class LaneSilence {
+  private final Host host;
+  private final CheckedClock clock;
+  private final FailureDetector peers;
+  private final ClusterProgress progress;
+
+  /** The last monotonic time at which some lane may have been saving out of reach. */
+  private long outOfReachAtMicros = Micros.BEGINNING;
+
+  public LaneSilence(
+      Host host, CheckedClock clock, FailureDetector peers, ClusterProgress progress) {
+    this.host = host;
+    this.clock = clock;
+    this.peers = peers;
+    this.progress = progress;
+  }
+
+  Host host() {
+    return host;
+  }
+
+  ClusterProgress progress() {
+    return progress;
+  }
+
+  /** Call it several times a second, since no read may come until a cut has ended. */
+  public void review() {
+    if (isSomeLaneOutOfReach(progress.frontier())) {
+      outOfReachAtMicros = host.loop().nowMicros();
     }
+  }
+
+  /** Whether results with that frontier may lack events that were saved out of reach. */
+  public boolean mayHideEvents(long frontier) {
+    return clock.mayHaveSlept() || isSomeLaneOutOfReach(frontier) || awaitsEventsOfCut(frontier);
+  }
+
+  /**
+   * Nodes are heard again before the events that they have saved arrive. The frontier shows when
+   * those have. A hold keeps it from doing so, and so the wait has an end.
+   */
+  private boolean awaitsEventsOfCut(long frontier) {
+    Settings settings = host.layout().settings();
+    long agoMicros = host.loop().nowMicros() - outOfReachAtMicros;
+    return agoMicros < settings.paced(Timing.GIVE_UP_MICROS)
+        && frontier + settings.graceMicros() < clock.estimateMicros() - agoMicros - limitMicros();
+  }
+
+  /** A recent frontier has come from every lane, so it settles the usual case at no cost. */
+  private boolean isSomeLaneOutOfReach(long frontier) {
     long now = clock.estimateMicros();
     if (frontier >= now - limitMicros()) {
       return false;

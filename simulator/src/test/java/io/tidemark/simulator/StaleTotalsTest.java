@@ -17,6 +17,7 @@ import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.simulator.client.SimulatedScorer;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,6 +25,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a scorer is refused recent totals, and when it is not. */
 @Tag("slow")
@@ -136,6 +139,38 @@ class StaleTotalsTest {
     cut.cancel();
     cluster.awaitWhole();
     assertThat(read(scorer, totals()).failure()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "0, false", "5, true"})
+  void itGoesOnRefusingUntilWhatWasSavedInTheCutHasArrived(int graceSeconds, boolean homeReturns) {
+    var cluster = new BareCluster(Settings.of(Map.of("grace", graceSeconds + "s")), 0, 1, 2, 3, 4);
+    world = cluster.world;
+    int[] holders = world.layout().holders(0);
+    TotalsReader scorer = scorerAt(cluster, holders[2]);
+    Cancellable cut = world.network().isolate(holders[0], holders[1]);
+    world.runFor(15 * SECOND);
+    if (!homeReturns) {
+      world.network().isolate(0);
+    }
+    cut.cancel();
+    long endMicros = world.nowMicros();
+    List<TotalsRead> reads = new ArrayList<>();
+
+    while (world.nowMicros() < endMicros + 8 * SECOND) {
+      reads.add(totals());
+      scorer.start(reads.get(reads.size() - 1), () -> {});
+      world.runFor(SECOND / 50);
+    }
+    world.runFor(5 * SECOND);
+
+    assertThat(reads.get(reads.size() - 1).failure()).isNull();
+    assertThat(reads)
+        .filteredOn(read -> read.failure() == null)
+        .allSatisfy(
+            read ->
+                assertThat(read.results().get(0).completeBeforeMicros())
+                    .isGreaterThan(endMicros - (graceSeconds + 3) * SECOND));
   }
 
   @Test
