@@ -9,3 +9,7 @@
 **Fix.** The chart reads both lists.
 
 **Test.** `HelmChartTest.aMemberThatHasJoinedGetsAPod`. The test of an upgrade now adds a `[[joined]]` too.
+
+## A second reading
+
+All five cases of `HelmChartTest` passed with Helm 4.2, etcd and the servers of Kubernetes 1.34. None was skipped.

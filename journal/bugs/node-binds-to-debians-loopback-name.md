@@ -13,3 +13,7 @@ Binding to all addresses for every such name was rejected. Several nodes on one 
 **What is left.** A cluster on one machine gives no such sign, and nor does one whose other names don't resolve yet. It needs `listen`, as [the deployment reference](../../docs/reference/deployment.md) says.
 
 **Test.** `MachineTest`, with a table for a resolver. The tester's case has all names on loopback, so it sees only the log's new line. No run on separate machines was made.
+
+## A second reading
+
+A real node was started in a network namespace. With credentials it listened on all addresses, and without them on 127.0.1.1. With `--insecure` it listened on all, [which is now fixed](insecure-node-opens-all-addresses.md).

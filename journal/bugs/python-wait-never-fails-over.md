@@ -11,3 +11,7 @@
 **Cost.** A call may now take its `wait` at each address before it fails. A hanging node still costs a whole `wait`; asking in slices would shorten that, and was not built.
 
 **Test.** `test_a_long_wait_at_a_hanging_address_leaves_patience_for_the_next` in `python/tests/test_client.py`.
+
+## A second reading
+
+With two hanging addresses before a real node, and a `wait` as long as `patience`, a read was answered by the third. So was a batch of 9,000 events.

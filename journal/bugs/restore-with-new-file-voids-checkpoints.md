@@ -10,3 +10,7 @@
 Refusing the new file at the restore would not have helped clusters that were already restored with one.
 
 **Test.** `CheckpointTest.afterARestoreItsHashesDecideWhateverTheClustersId`.
+
+## A second reading
+
+On a real restore with a new cluster file, its own checkpoint passed. These failed as damage: another cluster's, with and without `--from`; its own with the id edited; and its own against a history that was imported with one amount changed.

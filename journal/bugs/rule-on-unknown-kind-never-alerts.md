@@ -13,3 +13,7 @@ Reads had the same mistake: `True` for a boolean column, an unknown kind, or a m
 **Cost.** A script with such a test must be corrected before it runs again. A test of a computed string, such as `SUBSTRING(kind, 1, 4)`, is not judged.
 
 **Tests.** `EventQueryTest.whatIsNotAllowedIsRefusedWithWhatIs`, and `FreshCallsTest.aKeyThatNoEventCanGiveIsRefusedAndAnIdleOneIsNot`.
+
+## A second reading
+
+A cluster of 0.4.0 with renamed kinds was upgraded. Twelve views with keys from `kind`, booleans, `CASE`, `COALESCE`, `SUBSTRING` and `device` still gave their counts, as did an old window of a replaced view. A saved view that tests an unknown kind ran on, and other statements were accepted beside it. Tests by order, such as `>=`, are not checked.

@@ -10,3 +10,7 @@
 So that refusal is recognized by its text. If a JDK rewords it, the test fails, and alerts are repeated but not lost.
 
 **Test.** `WebhookTest.aSuccessCountsThoughTheBodyThatItAnnouncesNeverComes`.
+
+## A second reading
+
+The real command moved on after a 204 with a body, and after a 200 with broken chunks. It repeated the alert after a 500 whose body never came, a lone 103, a 302, and a reply that was only the text of the error that it looks for.

@@ -9,3 +9,7 @@
 **Fix.** Both are read with `System.getenv`. `TIDEMARK_URL` stays as it is, since no node's address has a `$`.
 
 **Test.** `SecretsInVariablesTest`.
+
+## A second reading
+
+A real webhook got the path with both its dollar signs. `--help` shows neither the address nor the token.
