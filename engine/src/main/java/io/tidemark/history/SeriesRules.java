@@ -50,6 +50,13 @@ public interface SeriesRules {
     return Micros.NEVER;
   }
 
+  /**
+   * For lanes: no entry with an earlier frontier has events. It is {@code BEGINNING} if unknown.
+   */
+  default long emptyBeforeMicros(int number) {
+    return Micros.BEGINNING;
+  }
+
   /** For lanes: whether this disk takes only the entries that the other holders need it for. */
   default boolean isOutOfRoom(int number) {
     return false;

@@ -384,6 +384,7 @@ public final class ColdSync {
             series,
             policy.localFromMicros(),
             policy.keptFromMicros(),
+            rules.emptyBeforeMicros(catalog.id().number()),
             policy.wanted(),
             unoffered);
     boolean goesFirst = isHurried && (rank() == 0 || witnesses.hasRecomputed());

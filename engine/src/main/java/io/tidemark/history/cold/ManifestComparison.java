@@ -21,6 +21,7 @@ import java.util.Optional;
  *
  * @param localFromMicros the disk keeps all from this time on
  * @param keptFromMicros this node's {@code keep} has passed all before this time
+ * @param emptyBeforeMicros the lane has no events before this frontier
  * @param wanted what the disk lacks, and is to copy if it can
  * @param unoffered the part of that which no other node offers
  */
@@ -29,6 +30,7 @@ record ManifestComparison(
     ColdSeries series,
     long localFromMicros,
     long keptFromMicros,
+    long emptyBeforeMicros,
     Ranges wanted,
     Ranges unoffered) {
   /** Other series wait while these are listed. */
@@ -89,7 +91,8 @@ record ManifestComparison(
   /**
    * A hash commits to all before it, so the last position that both have shows whether the store
    * has this lane. It has another if all of the lane's disks went back unnoticed. Once a loss has
-   * been accepted since, the store's is superseded from where the two part.
+   * been accepted since, the store's is superseded from where the two part. So is one that ends
+   * before its node was activated, since a reseating may have left those entries out.
    */
   private Head ofThisChain(Head head) throws IOException {
     Manifest manifest = head.usable();
@@ -102,7 +105,8 @@ record ManifestComparison(
     }
     Range last = shared.newest().orElseThrow();
     ManifestReader cold = new ManifestReader(series.store(), manifest);
-    if (!cold.boundaryAt(last.until()).isBefore(series.epoch().sinceMicros())) {
+    if (!cold.boundaryAt(last.until()).isBefore(series.epoch().sinceMicros())
+        && !manifest.coverage().end().isBefore(emptyBeforeMicros)) {
       throw otherEntries(last.until());
     }
     long low = last.from();

@@ -90,6 +90,13 @@ final class ChunkRules implements SeriesRules {
         .orElse(Micros.NEVER);
   }
 
+  /** A node that has not heard of the activation may be out of date. */
+  @Override
+  public long emptyBeforeMicros(int lane) {
+    long countedFromMicros = host.layout().countedFrom(lane);
+    return countedFromMicros == Micros.NEVER ? Micros.BEGINNING : countedFromMicros;
+  }
+
   @Override
   public boolean isOutOfRoom(int lane) {
     return isOutOfRoom.getAsBoolean();

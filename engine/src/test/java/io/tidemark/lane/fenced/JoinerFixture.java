@@ -1,13 +1,17 @@
 package io.tidemark.lane.fenced;
 
+import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.MemberState;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.MessageTopic;
 import io.tidemark.node.Node;
 import io.tidemark.testkit.world.World;
+import io.tidemark.wire.WireReader;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -17,8 +21,16 @@ import java.util.stream.IntStream;
 abstract class JoinerFixture {
   static final int JOINER = 5;
 
-  final World world = new World(1, Cluster.standard(JOINER, Settings.DEFAULTS));
+  final World world;
   final Node[] nodes = new Node[JOINER + 1];
+
+  JoinerFixture() {
+    this(Settings.DEFAULTS);
+  }
+
+  JoinerFixture(Settings settings) {
+    world = new World(1, Cluster.standard(JOINER, settings));
+  }
 
   /** They die one after the other, so that the other lanes go on. */
   void lose(List<Integer> holders) {
@@ -73,5 +85,49 @@ abstract class JoinerFixture {
       world.runFor(SECOND);
     }
     assertThat(done.getAsBoolean()).isTrue();
+  }
+
+  /** Returns the other holders of its lane. */
+  List<Integer> pauseItAtItsFirstCommit() {
+    List<Integer> holders = addNode(2);
+    world.machine(JOINER).start();
+    awaitClosely(() -> nodes[JOINER] != null && copyOn(JOINER).committed() > 0);
+    world.machine(JOINER).pause();
+    // Or it would find their entries waiting when it wakes.
+    world.network().drop((from, to, message) -> holders.contains(from) && to == JOINER);
+    return holders;
+  }
+
+  void awaitClosely(BooleanSupplier done) {
+    long deadlineMicros = world.nowMicros() + 60 * SECOND;
+    while (!done.getAsBoolean()) {
+      assertThat(world.nowMicros()).isLessThan(deadlineMicros);
+      world.runFor(5 * MILLI);
+    }
+  }
+
+  /** Keeps them from moving the lane to other nodes. */
+  List<Integer> cutOff(List<Integer> holders) {
+    world.network().drop((from, to, message) -> holders.contains(from) && isOfItsLane(message));
+    return holders;
+  }
+
+  private static boolean isOfItsLane(byte[] message) {
+    if (message[0] != MessageTopic.LANE.code()) {
+      return false;
+    }
+    WireReader in = new WireReader(message);
+    in.varint();
+    return LaneMessageHeader.read(in).lane() == JOINER;
+  }
+
+  StoredLane copyOn(int node) {
+    return nodes[node].status().copies().copyOf(JOINER);
+  }
+
+  void awaitJoinWithoutLoss() {
+    await(() -> world.layout().state(JOINER) == MemberState.ACTIVE);
+    awaitWholeNodesAndFinals();
+    assertThat(nodes[JOINER].lossRecords().list()).isEmpty();
   }
 }

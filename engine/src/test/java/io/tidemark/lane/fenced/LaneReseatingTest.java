@@ -1,6 +1,5 @@
 package io.tidemark.lane.fenced;
 
-import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,9 +9,7 @@ import io.tidemark.cluster.MemberState;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.testkit.KnownBug;
-import io.tidemark.wire.WireReader;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -142,54 +139,10 @@ class LaneReseatingTest extends JoinerFixture {
         () -> assertThat(world.layout().state(JOINER)).isEqualTo(MemberState.ACTIVE));
   }
 
-  /** Returns the other holders of its lane. */
-  private List<Integer> pauseItAtItsFirstCommit() {
-    List<Integer> holders = addNode(2);
-    world.machine(JOINER).start();
-    awaitClosely(() -> nodes[JOINER] != null && copyOn(JOINER).committed() > 0);
-    world.machine(JOINER).pause();
-    // Or it would find their entries waiting when it wakes.
-    world.network().drop((from, to, message) -> holders.contains(from) && to == JOINER);
-    return holders;
-  }
-
   /** The node that the other holders have invited to take the paused one's seat. */
   private int awaitLearner(List<Integer> holders) {
     IntPredicate learns = node -> !holders.contains(node) && copyOn(node).committed() > 0;
     awaitClosely(() -> IntStream.range(0, JOINER).anyMatch(learns));
     return IntStream.range(0, JOINER).filter(learns).findFirst().orElseThrow();
-  }
-
-  private void awaitClosely(BooleanSupplier done) {
-    long deadlineMicros = world.nowMicros() + 60 * SECOND;
-    while (!done.getAsBoolean()) {
-      assertThat(world.nowMicros()).isLessThan(deadlineMicros);
-      world.runFor(5 * MILLI);
-    }
-  }
-
-  /** Keeps them from moving the lane to other nodes. */
-  private List<Integer> cutOff(List<Integer> holders) {
-    world.network().drop((from, to, message) -> holders.contains(from) && isOfItsLane(message));
-    return holders;
-  }
-
-  private static boolean isOfItsLane(byte[] message) {
-    if (message[0] != MessageTopic.LANE.code()) {
-      return false;
-    }
-    WireReader in = new WireReader(message);
-    in.varint();
-    return LaneMessageHeader.read(in).lane() == JOINER;
-  }
-
-  private StoredLane copyOn(int node) {
-    return nodes[node].status().copies().copyOf(JOINER);
-  }
-
-  private void awaitJoinWithoutLoss() {
-    await(() -> world.layout().state(JOINER) == MemberState.ACTIVE);
-    awaitWholeNodesAndFinals();
-    assertThat(nodes[JOINER].lossRecords().list()).isEmpty();
   }
 }
