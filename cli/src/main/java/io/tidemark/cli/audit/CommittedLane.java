@@ -2,6 +2,9 @@ package io.tidemark.cli.audit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.cluster.Layout;
+import io.tidemark.cluster.MemberChange;
+import io.tidemark.cluster.Proposal;
 import io.tidemark.history.Boundary;
 import io.tidemark.history.Ranges;
 import io.tidemark.lane.CommitPoint;
@@ -19,10 +22,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -268,9 +273,12 @@ public final class CommittedLane extends LaneEntries {
 
   private void open(DataFolders now, Collection<Integer> nodes) throws IOException {
     copies = new ArrayList<>();
+    Set<Integer> outdated = removedBeforeActivation(folders.layout());
     for (int node : nodes) {
       JournalReader journal = now.journal(node, findings).orElse(null);
-      if (journal != null && Arrays.stream(journal.lanes()).anyMatch(held -> held == lane)) {
+      if (journal != null
+          && !outdated.contains(node)
+          && Arrays.stream(journal.lanes()).anyMatch(held -> held == lane)) {
         copies.add(new FolderCopy(folders.name(node), journal.lane(lane, now.catalogs(node))));
       }
     }
@@ -280,6 +288,20 @@ public final class CommittedLane extends LaneEntries {
                 Comparator.<FolderCopy>comparingLong(copy -> copy.saved.lastTerm())
                     .thenComparingLong(FolderCopy::last))
             .orElse(null);
+  }
+
+  /** Their copies have no events, and a reseating may have gone on without their last entries. */
+  private Set<Integer> removedBeforeActivation(Layout layout) {
+    Set<Integer> removed = new HashSet<>();
+    for (Proposal accepted : layout.history()) {
+      if (accepted.change() instanceof MemberChange.Retire retire) {
+        retire.lanes().forEach(closed -> removed.add(closed.lane()));
+      } else if (accepted.change() instanceof MemberChange.Activate activate
+          && activate.nodes().contains(lane)) {
+        return removed;
+      }
+    }
+    return Set.of();
   }
 
   /**

@@ -214,6 +214,11 @@ final class BusyCluster {
     world.machine(node).host().loop().execute(() -> serving.serveHistory(request, asker));
   }
 
+  /** Whether that node runs, and has committed an entry of its own lane. */
+  boolean hasCommitted(int node) {
+    return nodes.containsKey(node) && nodes.get(node).lanes().stored(node).committed() > 0;
+  }
+
   boolean allAreWhole() {
     return IntStream.of(world.layout().members())
         .mapToObj(node -> nodes.get(node).status())
