@@ -16,7 +16,7 @@ The home surveys every member, and gives the lane a joint configuration: on one 
 | Have the new holders skip to a high entry number | The entries before it would be a gap for every later holder, the cold store and the audit |
 | **Reseat** | Chosen. No new message, no freeze, no cut, and the same steps mend a lane that 0.4.0 has activated |
 
-It costs a wait for every member that is not declared gone, as founding again does. Status names the silent ones.
+It costs a wait for every member, [also for one that is declared gone](bugs/reseating-skips-a-gone-member.md). Status names the silent ones.
 
 Three objections had been raised against leaving removed voters out, and each needed a rule:
 

@@ -115,15 +115,14 @@ public final class LaneReseating {
     }
   }
 
-  /** A joining node holds no other lane. */
+  /**
+   * A joining node holds no other lane. One that is declared gone may still come back with its
+   * copy, which nothing would cut.
+   */
   private List<Integer> awaited(Set<Integer> heard) {
     return IntStream.of(host.layout().members())
         .filter(node -> !heard.contains(node))
-        .filter(
-            node ->
-                node == host.self()
-                    || (host.layout().state(node) != MemberState.JOINING
-                        && !home.shared.stillGone().test(node)))
+        .filter(node -> node == host.self() || host.layout().state(node) != MemberState.JOINING)
         .boxed()
         .toList();
   }

@@ -10,6 +10,7 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.lane.CommitPoint;
 import io.tidemark.testkit.KnownBug;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -59,6 +60,30 @@ class LaneReseatingTest extends JoinerFixture {
     assertThat(copyOn(JOINER).last().number()).isLessThan(committed);
 
     world.machine(JOINER).resume();
+
+    awaitJoinWithoutLoss();
+    assertThat(requireNonNull(nodes[JOINER].lanes().get(JOINER)).termAt(committed)).isEqualTo(term);
+  }
+
+  @Test
+  void aLearnerThatWasDeclaredGoneComesBackWithNoEntryThatTheLaneLacks() {
+    List<Integer> holders = pauseItAtItsFirstCommit();
+    int learner = awaitLearner(holders);
+    cutOff(holders);
+    long committed = copyOn(learner).committed();
+    long term = copyOn(learner).last().term();
+    lose(holders);
+    world.machine(learner).kill();
+    world.runFor(10 * SECOND);
+    IntStream.of(world.layout().members())
+        .filter(node -> node != learner && node != JOINER)
+        .forEach(node -> nodes[node].declareGone(Set.of(learner)));
+    world.machine(JOINER).resume();
+    world.runFor(2 * SECOND);
+    nodes[JOINER].declareGone(Set.of(learner));
+    world.runFor(30 * SECOND);
+
+    world.machine(learner).start();
 
     awaitJoinWithoutLoss();
     assertThat(requireNonNull(nodes[JOINER].lanes().get(JOINER)).termAt(committed)).isEqualTo(term);
