@@ -259,6 +259,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [ask-names-wrong-partition](bugs/ask-names-wrong-partition.md): An ask for a key that named the wrong partition got final zeros
 - [audit-aborts-when-a-folder-is-deleted](bugs/audit-aborts-when-a-folder-is-deleted.md): A data folder that was deleted during an audit ended it
 - [audit-believes-a-stopped-folders-cold-claims](bugs/audit-believes-a-stopped-folders-cold-claims.md): The audit believed what a stopped node's folder says of the cold store
+- [audit-blames-a-reseated-lane](bugs/audit-blames-a-reseated-lane.md): The audit found damage in a reseated lane
 - [audit-blames-either-side-of-a-tie](bugs/audit-blames-either-side-of-a-tie.md): The audit could blame the sound one of two copies
 - [audit-calls-a-full-disk-damage](bugs/audit-calls-a-full-disk-damage.md): An audit that could not write its export exited as if it had found damage
 - [audit-calls-an-outage-damage](bugs/audit-calls-an-outage-damage.md): `audit --url` called sound history damaged while the cold store was down
@@ -356,6 +357,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [cut-off-survivor-gives-final-zeros](bugs/cut-off-survivor-gives-final-zeros.md): After an accepted loss, all that a cut-off survivor had missed was read as final zeros
 - [damage-in-the-last-write](bugs/damage-in-the-last-write.md): Damage to the journal's last write passed for a tear
 - [damage-takes-a-lane-behind-its-record](bugs/damage-takes-a-lane-behind-its-record.md): No record ended a lane that damage had taken back behind an earlier record
+- [damaged-keys-count-a-file-twice](bugs/damaged-keys-count-a-file-twice.md): A file counted twice after a restore, if its table of keys was damaged
 - [damaged-lane-object-stops-uploads](bugs/damaged-lane-object-stops-uploads.md): A read of a damaged lane object stopped that lane's uploads
 - [damaged-manifest-write-stops-uploads](bugs/damaged-manifest-write-stops-uploads.md): One garbled manifest stopped its series for good
 - [damaged-start-loses-votes](bugs/damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
@@ -375,6 +377,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [duration-not-read-back](bugs/duration-not-read-back.md): Some durations were accepted, and could not be read back
 - [early-pairs-restart-a-partition](bugs/early-pairs-restart-a-partition.md): A partition began the pairs of a window that it had given up, and started again
 - [emptied-cluster-gives-final-zeros](bugs/emptied-cluster-gives-final-zeros.md): Nodes that all started on empty folders gave final zeros
+- [emptied-files-stall-with-no-diagnosis](bugs/emptied-files-stall-with-no-diagnosis.md): Folders of empty files stalled, and `status` saw no risk
 - [emptied-home-stays-unready](bugs/emptied-home-stays-unready.md): A home behind a broken link never got its lane back
 - [emptied-lane-is-founded-again](bugs/emptied-lane-is-founded-again.md): A lane whose emptied holders started first began again
 - [emptied-node-denies-a-view](bugs/emptied-node-denies-a-view.md): A node with an empty disk said that a live view did not exist
@@ -479,6 +482,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [half-restored-folder-founds-a-cluster](bugs/half-restored-folder-founds-a-cluster.md): A node that started on half of its backup founded a new cluster unasked
 - [having-takes-alias-for-grouping-column](bugs/having-takes-alias-for-grouping-column.md): `HAVING` took a grouping column's name for an aggregate of the same name
 - [head-is-no-read](bugs/head-is-no-read.md): `HEAD` did a read's work outside the rules for reads
+- [healed-cut-gives-short-totals](bugs/healed-cut-gives-short-totals.md): Reads gave zeros as a cut healed
 - [healthy-node-halts-after-a-loss](bugs/healthy-node-halts-after-a-loss.md): After an accepted loss, a healthy node halted as if it had been replaced
 - [high-copy-rate-overflows](bugs/high-copy-rate-overflows.md): A very high `copy_mb_per_s` stopped a node that copied
 - [history-copied-by-a-long-detour](bugs/history-copied-by-a-long-detour.md): A node copied its history by a long detour, though a nearer node had it
@@ -509,6 +513,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [import-ends-in-the-future](bugs/import-ends-in-the-future.md): With a long `window`, an import of fresh records put the frontier into the future
 - [incomplete-window-lacks-a-survivors-event](bugs/incomplete-window-lacks-a-survivors-event.md): After several losses, an incomplete window lacks an event that a survivor had
 - [init-makes-absolute-data-relative](bugs/init-makes-absolute-data-relative.md): `init` made an absolute data folder relative
+- [insecure-node-opens-all-addresses](bugs/insecure-node-opens-all-addresses.md): A node without credentials listened on all addresses unasked
 - [intake-replaces-nulls-against-its-setting](bugs/intake-replaces-nulls-against-its-setting.md): The intake put a schema's default in the place of a null, though its converter was told not to
 - [intake-skips-records-after-log-is-cut](bugs/intake-skips-records-after-log-is-cut.md): After a power cut had shortened a log, the intake skipped new records, or wrote letters again
 - [intakes-of-one-name-share-a-hold](bugs/intakes-of-one-name-share-a-hold.md): Two intakes of one name with other topics can let a new topic's first records grow late
@@ -571,6 +576,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [list-says-false-things](bugs/list-says-false-things.md): `members list` called flowing finals stalled, and copies missing that were there
 - [lists-of-a-large-window-exhaust-heap](bugs/lists-of-a-large-window-exhaust-heap.md): Many lists of one large window ran an owner out of heap
 - [lists-of-a-large-window-make-a-node-deaf](bugs/lists-of-a-large-window-make-a-node-deaf.md): Lists of a large window left a small node deaf after their readers had gone
+- [live-backup-lacks-a-part](bugs/live-backup-lacks-a-part.md): A backup of a running node could lack the part that its head names
 - [live-export-has-unsaved-events](bugs/live-export-has-unsaved-events.md): An export from data folders passed with an event that was never saved
 - [live-stream-waits-behind-long-reads](bugs/live-stream-waits-behind-long-reads.md): A live stream of a large window waited behind its token's costly reads
 - [local-chronyd-is-trusted](bugs/local-chronyd-is-trusted.md): A chronyd without a source is trusted
@@ -629,6 +635,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [members-rewrites-data-paths](bugs/members-rewrites-data-paths.md): A change of members moved every node's data folder in the cluster file
 - [memory-mb-above-heap](bugs/memory-mb-above-heap.md): A `memory_mb` above the heap turned spilling off
 - [mended-manifest-has-no-version](bugs/mended-manifest-has-no-version.md): 0.2.0 would have deleted the rest of a piece that this release had mended
+- [missing-record-vouches-for-no-fields](bugs/missing-record-vouches-for-no-fields.md): A node whose record of changes was missing refused valid events as malformed
 - [money-in-a-field-loses-its-scale](bugs/money-in-a-field-loses-its-scale.md): Money in an integer field was read a hundred times too small
 - [moved-folders-are-never-synced](bugs/moved-folders-are-never-synced.md): A power cut after a move emptied the history on every holder
 - [narrow-links-delay-finals-in-a-flood](bugs/narrow-links-delay-finals-in-a-flood.md): A flood behind narrow links delays finals by over a second
@@ -645,6 +652,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [nodes-trust-commented-out-authority](bugs/nodes-trust-commented-out-authority.md): Nodes trusted an authority that was commented out
 - [note-condemns-a-newer-folder](bugs/note-condemns-a-newer-folder.md): A machine's note took a newer folder for an old copy
 - [old-alerts-stop-the-live-view](bugs/old-alerts-stop-the-live-view.md): A reader of old alerts stopped the view for everyone
+- [old-client-skips-a-put-off-window](bugs/old-client-skips-a-put-off-window.md): A Java client of 0.4.0 skipped a window where two statements came in one second
 - [old-damaged-journals-exhaust-heap-at-start](bugs/old-damaged-journals-exhaust-heap-at-start.md): Old damaged journals exhausted the heap at a start
 - [old-havings-are-computed-for-ever](bugs/old-havings-are-computed-for-ever.md): Every aggregate that a view's `HAVING` had ever had was computed for each new event
 - [old-java-reader-skips-a-views-first-window](bugs/old-java-reader-skips-a-views-first-window.md): With long windows, a Java reader of 0.2.0 skipped a new view's first alerts
@@ -686,6 +694,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [passing-read-error-ruins-files](bugs/passing-read-error-ruins-files.md): A read error that passed left garbage in the place of sound files
 - [pause-loses-hold](bugs/pause-loses-hold.md): A live node lost its hold in a short pause
 - [paused-home-passes-the-hold](bugs/paused-home-passes-the-hold.md): A home that was paused for over a horizon passed a hold that was on every holder
+- [paused-owner-makes-a-bystander-refuse](bugs/paused-owner-makes-a-bystander-refuse.md): Beside an owner that pauses, another node sometimes refuses a bearable rise
+- [paused-shell-ends-the-clocks-bound](bugs/paused-shell-ends-the-clocks-bound.md): A node never asked chronyd again once its shell was paused
 - [pauses-use-up-a-full-disks-reserve](bugs/pauses-use-up-a-full-disks-reserve.md): Pauses of another holder used up a full disk's reserve
 - [peer-port-lockout](bugs/peer-port-lockout.md): A stranger's TLS hellos kept nodes from connecting
 - [pipe-changes-line-ends-in-cells](bugs/pipe-changes-line-ends-in-cells.md): A pipe changed the line ends within a quoted cell
@@ -766,6 +776,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [replay-begins-before-whole-lane-loss-is-heard](bugs/replay-begins-before-whole-lane-loss-is-heard.md): With wide stamps, a loss of several lanes withheld two horizons of new finals
 - [replay-files-dates-in-1970](bugs/replay-files-dates-in-1970.md): `replay` read `20261214` as microseconds
 - [replay-takes-milliseconds-beside-a-zero](bugs/replay-takes-milliseconds-beside-a-zero.md): `replay` read seconds and milliseconds as microseconds if one row's time was 0
+- [reseated-lane-never-uploads](bugs/reseated-lane-never-uploads.md): A reseated lane never reached the cold store
+- [reseating-skips-a-gone-member](bugs/reseating-skips-a-gone-member.md): A reseating left out a member that came back with more entries
 - [resend-after-loss-counts-twice-on-one-owner](bugs/resend-after-loss-counts-twice-on-one-owner.md): After `--accept-loss`, a resend counted on some owners only
 - [resend-after-whole-lane-loss-withholds-two-horizons](bugs/resend-after-whole-lane-loss-withholds-two-horizons.md): After a lane had lost all its entries, one resend withheld two horizons of new finals
 - [resend-with-new-sent](bugs/resend-with-new-sent.md): An event that is sent again with a new `sent`, over two horizons later, counts twice
@@ -980,6 +992,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [status-shows-equal-clocks-apart](bugs/status-shows-equal-clocks-apart.md): `status` showed equal clocks 44 ms apart
 - [status-shows-far-clock-ahead](bugs/status-shows-far-clock-ahead.md): `status` showed a right clock in a far region 288 ms ahead
 - [steady-load-taken-for-a-surge](bugs/steady-load-taken-for-a-surge.md): A new owner took a steady load for a surge
+- [step-is-forgotten-with-several-sources](bugs/step-is-forgotten-with-several-sources.md): With several time sources, a step of the clock was still forgotten too soon
 - [stopped-broker-delays-finals](bugs/stopped-broker-delays-finals.md): A broker that was only stopped delayed finals by 35 s
 - [stopped-nodes-stay-full](bugs/stopped-nodes-stay-full.md): Full nodes that had been stopped made all others refuse events for good
 - [stopping-all-nodes-in-turn-drops-the-sinks-holds](bugs/stopping-all-nodes-in-turn-drops-the-sinks-holds.md): Stopping all nodes one after another dropped the Kafka sink's holds
