@@ -136,6 +136,12 @@ public final class Join {
     spans[key * WIDTH + DIGEST] += mix(hash, earliest, latest);
   }
 
+  /** Whether it is follows no pattern, so this does without a branch. */
+  public void digestSignalIfInReach(int key, long earliest, long latest, long hash) {
+    spans[key * WIDTH + DIGEST] +=
+        mix(hash, earliest, latest) & -oneIfReaches(key, earliest, latest);
+  }
+
   public void digestSignals(StampRuns signals) {
     for (int n = 0; n < signals.count; n++) {
       digestSignal(signals.keys[n], signals.earliest(n), signals.latest(n), signals.hashes[n]);
@@ -216,6 +222,18 @@ public final class Join {
       sums[at + 1] += other.sums[at + 1];
       sums[at + 2] += other.sums[at + 2];
     }
+  }
+
+  /** Adds to a key the span, the counts and the digest that another join has for it. */
+  public void absorb(int key, Join other, int keyThere) {
+    int at = key * WIDTH;
+    int there = keyThere * WIDTH;
+    spans[at + FROM] = Math.min(spans[at + FROM], other.spans[there + FROM]);
+    spans[at + TO] = Math.max(spans[at + TO], other.spans[there + TO]);
+    spans[at + DIGEST] += other.spans[there + DIGEST];
+    sums[at] += other.sums[there];
+    sums[at + 1] += other.sums[there + 1];
+    sums[at + 2] += other.sums[there + 2];
   }
 
   /** The highest {@code latest} of the key's authorizations; {@code BEGINNING} if it has none. */

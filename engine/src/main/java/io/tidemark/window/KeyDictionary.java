@@ -146,6 +146,18 @@ public final class KeyDictionary {
     }
   }
 
+  /** By number, each name's number in another dictionary with the same hashes, or -1. */
+  public int[] numbersIn(KeyDictionary other) {
+    int[] numbers = new int[size];
+    for (long entry : slots) {
+      if (entry != 0) {
+        int number = (int) entry - 1;
+        numbers[number] = other.find((int) (entry >> 32), bytes, offset(number), length(number));
+      }
+    }
+    return numbers;
+  }
+
   private int slotOf(int hash, byte[] name, int offset, int length) {
     int mask = slots.length - 1;
     for (int slot = hash & mask; ; slot = slot + 1 & mask) {
@@ -238,7 +250,7 @@ public final class KeyDictionary {
     return offsets[number + 1] - offsets[number];
   }
 
-  long memoryBytes() {
+  public long memoryBytes() {
     return 8L * (slots.length + records.length) + 4L * offsets.length + bytes.length;
   }
 

@@ -5,7 +5,7 @@ import io.tidemark.join.StampRuns;
 import io.tidemark.owner.archive.CopyFlags;
 import io.tidemark.owner.archive.EventPage;
 import io.tidemark.owner.archive.PageView;
-import io.tidemark.window.WindowTotals;
+import io.tidemark.window.KeyDictionary;
 
 /** Picks some of a page's events for a join, and gives each its key's row in a window's totals. */
 final class PageChooser {
@@ -57,17 +57,26 @@ final class PageChooser {
     }
   }
 
-  /** For any page. It drops the events whose keys the totals lack. */
-  void findRows(WindowTotals totals, PageView view, EventPage page) {
+  /** For any page. It drops the events whose keys the dictionary lacks. */
+  void findKeys(KeyDictionary keys, PageView view, EventPage page) {
+    hashKeys(view, page);
+    keys.find(page.events.keys(), keyHashes, chosen.places, chosen.count, chosen.keys);
+    chosen.dropUnknownKeys();
+  }
+
+  /** The same, but it adds those keys. */
+  void addKeys(KeyDictionary keys, PageView view, EventPage page) {
+    hashKeys(view, page);
+    keys.intern(page.events.keys(), keyHashes, chosen.places, chosen.count, chosen.keys);
+  }
+
+  private void hashKeys(PageView view, EventPage page) {
     int[] places = chosen.places;
-    int count = chosen.count;
     if (keyHashes.length < view.count()) {
       keyHashes = new int[view.count()];
     }
-    for (int n = 0; n < count; n++) {
+    for (int n = 0, count = chosen.count; n < count; n++) {
       keyHashes[places[n]] = (int) hash.of(page.events.keys(), places[n]);
     }
-    totals.keys().find(page.events.keys(), keyHashes, places, count, chosen.keys);
-    chosen.dropUnknownKeys();
   }
 }

@@ -348,7 +348,7 @@ public final class WindowJoin {
     if (known != null) {
       chooser.takeRows(known);
     } else {
-      chooser.findRows(totals, view, page);
+      chooser.findKeys(totals.keys(), view, page);
     }
   }
 }

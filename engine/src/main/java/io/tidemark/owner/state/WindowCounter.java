@@ -96,6 +96,20 @@ final class WindowCounter {
                 null));
   }
 
+  /** On the loop: the same finals if very little is left to do for them, or else null. */
+  @Nullable WindowFinals atOnce(PartitionState state, WindowState window, long reachMicros) {
+    IndexedResults encoded = window.finalTotals;
+    if (encoded == null || window.totals().encodedBytes() > partBytes()) {
+      return null;
+    }
+    WindowTotals.PairWriter pairs = early.finishAtOnce(state, window, reachMicros);
+    if (pairs == null) {
+      return null;
+    }
+    join.release();
+    return WindowFinals.of(context.partition, window.startMicros, encoded.withPairs(pairs));
+  }
+
   /** The same finals, in parts however few they are. */
   WindowFinals inParts(WindowTotals totals, List<PageView> views, Archive archive)
       throws DamagedException {

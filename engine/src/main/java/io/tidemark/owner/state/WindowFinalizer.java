@@ -149,8 +149,9 @@ public final class WindowFinalizer {
     marks.finishBefore(Math.min(closedBefore, Math.min(next, uncached.from())));
     if (marks.finalBeforeMicros() == closedBefore) {
       // A window keeps its totals if it turns out to miss events, but is never counted.
-      if (closedBefore >= marks.exactFromMicros()) {
-        countEarly(state.windows.all.get(closedBefore));
+      WindowState open = state.windows.all.get(closedBefore);
+      if (open != null && closedBefore >= marks.exactFromMicros()) {
+        countEarly(counter.early.dueJob(state, open));
       }
       return;
     } else if (unstoredBytes > context.memory.unhinderedBytes()) {
@@ -170,8 +171,7 @@ public final class WindowFinalizer {
     }
   }
 
-  private void countEarly(@Nullable WindowState open) {
-    ShardJobs.Reading<Boolean> job = open == null ? null : counter.early.dueJob(state, open);
+  private void countEarly(ShardJobs.@Nullable Reading<Boolean> job) {
     if (job != null) {
       counting = true;
       jobs.read(
@@ -212,9 +212,18 @@ public final class WindowFinalizer {
     WindowTotals totals = window.totals();
     long reach = totals.lastLatest() + settings.withinMicros();
     if (marks.frontier() > reach) {
+      long untilMicros = Math.max(window.startMicros, reach);
+      WindowFinals finals = counter.atOnce(state, window, untilMicros);
+      if (finals != null) {
+        finish(window, finals);
+        jobs.later(0, onProgress);
+        return;
+      }
       IndexedResults encoded = window.finalTotals;
-      PageScope scope = state.scopeToCount(window.startMicros, Math.max(window.startMicros, reach));
+      PageScope scope = state.scopeToCount(window.startMicros, untilMicros);
       count(window, archive -> counter.fromTotals(totals, encoded, scope.pages(archive), archive));
+    } else {
+      countEarly(counter.early.closingJob(state, window));
     }
   }
 

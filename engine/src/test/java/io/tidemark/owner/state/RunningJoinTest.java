@@ -10,6 +10,7 @@ import io.tidemark.owner.archive.PageView;
 import io.tidemark.owner.pairs.RunningJoin;
 import io.tidemark.owner.pairs.WindowJoin;
 import io.tidemark.result.KeyFilter;
+import io.tidemark.testkit.world.ShuffledForkJoin;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
 import io.tidemark.window.WindowTotals;
@@ -45,7 +46,7 @@ class RunningJoinTest {
     /** Times are whole multiples of {@code grainMicros}, so that a coarse one hits every border. */
     Story(Settings settings, long seed, int events, int keys, long widestMicros, long grainMicros) {
       partition = new TestPartition(settings, hash);
-      join = new RunningJoin(settings, hash);
+      join = new RunningJoin(settings, hash, new ShuffledForkJoin(1 + (int) seed % 4, seed), 100);
       SplittableRandom random = new SplittableRandom(seed);
       for (int i = 0; i < events; i++) {
         int id = random.nextInt(5 * events);
@@ -73,8 +74,7 @@ class RunningJoinTest {
 
     boolean advance(long frontier, long limitBytes) throws IOException {
       takeUpTo(frontier);
-      long from = hasBegun ? Math.max(START, join.neededFromMicros()) : START;
-      List<PageView> views = partition.state.scope(from, frontier).pages(partition.archive);
+      List<PageView> views = needed(frontier);
       if (!hasBegun) {
         join.begin(START, views);
         hasBegun = true;
@@ -82,12 +82,29 @@ class RunningJoinTest {
       return join.advance(frontier, totals().keys().size(), views, partition.archive, limitBytes);
     }
 
+    void close(long frontier) throws IOException {
+      takeUpTo(frontier);
+      assertThat(join.close(frontier, totals(), needed(frontier), partition.archive, NO_LIMIT))
+          .isTrue();
+    }
+
+    /** No more pages than the join asks for. */
+    List<PageView> needed(long toMicros) throws IOException {
+      long from = hasBegun ? join.neededFromMicros() : Micros.BEGINNING;
+      if (from == Micros.BEGINNING) {
+        return partition.state.scopeToCount(START, toMicros).pages(partition.archive);
+      }
+      return partition.state.scope(from, toMicros).pages(partition.archive).stream()
+          .filter(view -> view.window() >= START)
+          .toList();
+    }
+
     byte[] finish() throws IOException {
       takeUpTo(2 * END);
       return totals()
           .encode(
               KeyFilter.ALL,
-              requireNonNull(join.finish(totals(), pages(), partition.archive, NO_LIMIT)));
+              requireNonNull(join.finish(totals(), needed(2 * END), partition.archive, NO_LIMIT)));
     }
 
     byte[] atOnce() throws IOException {
@@ -112,6 +129,7 @@ class RunningJoinTest {
     "20000, 300, true, 10ms, 15000, 5000",
     "20000, 3000, false, 10ms, 0, 10000",
     "20000, 50, true, 200ms, 400000, 1000",
+    "5000, 500, false, 700ms, 400000, 1000",
     "2000, 200, false, 0ms, 20000, 5000",
     "300, 20, false, 10ms, 100000, 10000"
   })
@@ -120,12 +138,15 @@ class RunningJoinTest {
       throws IOException {
     Settings settings =
         Settings.of(Map.of("match_device", String.valueOf(matchDevice), "within", within));
-    for (long seed = 0; seed < 8; seed++) {
+    for (long seed = 0; seed < 12; seed++) {
       Story story = new Story(settings, seed, events, keys, widestMicros, grainMicros);
       SplittableRandom random = new SplittableRandom(seed);
       // Frontiers fall on the stamps' edges, and one microsecond to either side.
       for (long step = START + 10_000; step < END; step += 10_000 * random.nextLong(1, 30)) {
         assertThat(story.advance(step + random.nextLong(-1, 2), NO_LIMIT)).isTrue();
+      }
+      if (seed % 3 > 0) {
+        story.close(END + Math.max(0, 10_000 * random.nextLong(4) + random.nextLong(-1, 2)));
       }
 
       assertThat(story.finish()).isEqualTo(story.atOnce());
@@ -144,6 +165,21 @@ class RunningJoinTest {
 
     assertThat(results).isEqualTo(story.atOnce());
     assertThat(afterTheEnd).isLessThan(read.get() * 3 / 4);
+  }
+
+  @Test
+  void aClosedWindowWaitsOnlyForThePagesAroundItsEnd() throws IOException {
+    Story story = new Story(Settings.DEFAULTS, 1, 400_000, 3_000, 15_000, 1);
+    story.advance(END - 30 * Micros.MILLI, NO_LIMIT);
+    story.close(END);
+    AtomicLong read = new AtomicLong();
+    story.partition.archive.beforeEachStep(read::addAndGet);
+
+    byte[] results = story.finish();
+    long afterTheEnd = read.getAndSet(0);
+
+    assertThat(results).isEqualTo(story.atOnce());
+    assertThat(afterTheEnd).isLessThan(read.get() / 8);
   }
 
   @Test
