@@ -406,6 +406,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     peer = sender;
+    socket.takeTurnsIn(network.inbound());
     if (!dialed) {
       ClientConnection.of(channel).exempt();
     }

@@ -16,6 +16,8 @@ import io.tidemark.host.Timing;
 import io.tidemark.recovery.identity.Descent;
 import io.tidemark.server.limits.ClientLimits;
 import io.tidemark.server.runtime.HostPort;
+import io.tidemark.server.runtime.NettyLoop;
+import io.tidemark.server.runtime.SlicedQueue;
 import io.tidemark.server.runtime.Sockets;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
@@ -48,6 +50,16 @@ import org.slf4j.LoggerFactory;
  */
 public final class PeerNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
+
+  /**
+   * Peers' messages usually have the loop for this long at a time. So a backlog of them delays no
+   * promise, sync or feed that is due, and leaves clients' calls a share. See
+   * journal/short-turns.md.
+   */
+  private static final long LEAST_SLICE_MICROS = Micros.MILLI;
+
+  private static final long MOST_SLICE_MICROS = 5 * Micros.MILLI;
+
   private static final long WARNING_INTERVAL_MICROS = 5 * Micros.SECOND;
 
   /** Bulk of up to this size delays nothing, and is not worth a connection. */
@@ -61,6 +73,7 @@ public final class PeerNetwork implements Network {
   private final Set<PeerConnection> connections = ConcurrentHashMap.newKeySet();
   private final LinkMemory memory = new LinkMemory();
   private final Impairments impairments;
+  private final SlicedQueue<PeerSocket> inbound;
   private final DelayLine delayLine;
   private final Dialer dialer;
   private final DialFailures dialFailures;
@@ -91,6 +104,10 @@ public final class PeerNetwork implements Network {
     learner = (layout, peer) -> setup.layout().adopt(layout);
     setup.layout().onChange(this::dropRemovedPeers);
     impairments = new Impairments(setup);
+    // On a loop that is never stopped, since what has been read must be released.
+    inbound =
+        new SlicedQueue<>(
+            new NettyLoop(setup.thread(), setup.halt()), LEAST_SLICE_MICROS, MOST_SLICE_MICROS);
     delayLine = new DelayLine(loop);
     dialFailures = new DialFailures(loop);
     dialer = new Dialer(this, setup);
@@ -381,6 +398,10 @@ public final class PeerNetwork implements Network {
 
   Optional<PeerConnection> connectionNumbered(int peer, long number) {
     return connections.stream().filter(each -> each.is(peer, number)).findAny();
+  }
+
+  SlicedQueue<PeerSocket> inbound() {
+    return inbound;
   }
 
   Dialer dialer() {

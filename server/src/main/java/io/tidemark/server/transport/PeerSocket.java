@@ -1,14 +1,18 @@
 package io.tidemark.server.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
+import io.tidemark.server.runtime.SlicedQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A peer's channel, as the node's loop uses it. Its TLS and its system calls run on that loop too,
@@ -16,7 +20,7 @@ import java.util.function.Consumer;
  * and the end in their order. Methods are for the loop, but for those that say otherwise.
  */
 final class PeerSocket {
-  /** Reading pauses while so much waits for the loop, as it would if the loop itself read. */
+  /** Reading pauses while so much waits for the loop. */
   static final int MAX_UNDELIVERED_BYTES = 1 << 20;
 
   /** Never reached, since {@link LinkMemory} limits the queue. So Netty has no news to pass on. */
@@ -28,6 +32,9 @@ final class PeerSocket {
   private final Runnable onEnd;
   private final AtomicLong undeliveredBytes = new AtomicLong();
   private volatile boolean paused;
+
+  /** Until it is set, bytes are delivered as they are read. */
+  private volatile @Nullable SlicedQueue<PeerSocket> inbound;
 
   /** What the channel's thread has read in this turn. */
   private List<ByteBuf> gathered = new ArrayList<>();
@@ -57,13 +64,21 @@ final class PeerSocket {
         .setWriteBufferWaterMark(new WriteBufferWaterMark(HIGH_WATER_BYTES, HIGH_WATER_BYTES));
   }
 
+  /**
+   * From now on, what it reads takes turns with the other sockets of that queue. Call it once the
+   * greeting is over, which needs the channel as it is, and before any move.
+   */
+  void takeTurnsIn(SlicedQueue<PeerSocket> queue) {
+    inbound = queue;
+  }
+
   boolean isOffLoop() {
     return thread != loop;
   }
 
-  /** Whether what has been read still counts. Another thread may have seen the end after it. */
+  /** Whether what has been read still counts. The channel may have ended after it. */
   boolean isReading() {
-    return !closedHere && (isOffLoop() || isMoving || channel.isOpen());
+    return !closedHere && (inbound != null || channel.isOpen());
   }
 
   /** What has been written, and is not yet with the kernel. */
@@ -155,7 +170,7 @@ final class PeerSocket {
                 // It has closed on the way, and Netty tells the pipeline of that only while it is
                 // registered. This releases what the handlers hold.
                 channel.pipeline().fireChannelUnregistered();
-                loop.execute(this::end);
+                inTurn(this::end);
               }
               loop.execute(this::endMove);
             });
@@ -180,15 +195,14 @@ final class PeerSocket {
 
   /** For the channel's thread. */
   void onRead(ByteBuf bytes) {
-    if (loop.inEventLoop()) {
-      trafficBytes += bytes.readableBytes();
+    if (inbound == null) {
       reader.accept(bytes);
     } else {
       gathered.add(bytes);
     }
   }
 
-  /** For the channel's thread. All that it has read in a turn costs the loop one task. */
+  /** For the channel's thread. All that it has read in a turn costs the loop one wake-up. */
   void onReadComplete() {
     if (gathered.isEmpty()) {
       return;
@@ -199,12 +213,17 @@ final class PeerSocket {
     if (undeliveredBytes.addAndGet(bytes) > MAX_UNDELIVERED_BYTES) {
       setAutoRead();
     }
-    loop.execute(() -> deliver(read, bytes));
+    read.forEach(piece -> inTurn(() -> deliver(piece)));
   }
 
-  private void deliver(List<ByteBuf> read, long bytes) {
+  private void inTurn(Runnable task) {
+    requireNonNull(inbound).submit(this, task);
+  }
+
+  private void deliver(ByteBuf piece) {
+    int bytes = piece.readableBytes();
     trafficBytes += bytes;
-    read.forEach(reader);
+    reader.accept(piece);
     long beforeBytes = undeliveredBytes.getAndAdd(-bytes);
     if (beforeBytes > MAX_UNDELIVERED_BYTES && beforeBytes - bytes <= MAX_UNDELIVERED_BYTES) {
       reviewReading();
@@ -218,11 +237,11 @@ final class PeerSocket {
 
   /** For the channel's thread. Runs a task on the loop, after all that has been read. */
   void afterReads(Runnable task) {
-    if (loop.inEventLoop()) {
+    if (inbound == null) {
       task.run();
     } else {
       onReadComplete();
-      loop.execute(task);
+      inTurn(task);
     }
   }
 }

@@ -30,6 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class SocketThreadsTest {
+  private static final int LARGER_THAN_A_READ = 300_000;
+
   private final SharedThreads others = new SharedThreads(2);
   private final AtomicInteger lostConnections = new AtomicInteger();
   @TempDir private Path folder;
@@ -109,6 +111,39 @@ class SocketThreadsTest {
     stuckAgain.complete(null);
     assertThat(b.next()).isEqualTo("0:last words");
     until(() -> lostConnections.get() == 1);
+  }
+
+  @Test
+  void aTimerThatIsDueDoesNotWaitForABacklogOfMessages() throws Exception {
+    start(true);
+    Channel channel = ask(b, () -> b.network.link(0).connection().orElseThrow().channel());
+    moveAway(b);
+    on(
+        b,
+        () ->
+            b.network.deliverTo(
+                (from, message) -> {
+                  if (message.length > LARGER_THAN_A_READ) {
+                    b.received.add("message");
+                    b.loop.schedule(0, () -> b.received.add("timer"));
+                    long end = b.loop.nowMicros() + 10 * Micros.MILLI;
+                    while (b.loop.nowMicros() < end) {
+                      Thread.onSpinWait();
+                    }
+                  }
+                }));
+    var stuck = new CompletableFuture<Void>();
+    b.loop.execute(stuck::join);
+    for (int number = 0; number < 6; number++) {
+      a.send(1, "x".repeat(LARGER_THAN_A_READ + 1));
+    }
+    until(() -> !channel.config().isAutoRead());
+
+    stuck.complete(null);
+
+    for (int number = 0; number < 6; number++) {
+      assertThat(List.of(b.next(), b.next())).containsExactly("message", "timer");
+    }
   }
 
   @Test
