@@ -23,9 +23,9 @@ public final class ResultWriter {
       long sumHigh,
       long signals) {
     out.varint(keyLength)
-        .raw(key, keyOffset, keyLength)
+        .rawShort(key, keyOffset, keyLength)
         .varint(count)
-        .zigzag(sum)
+        .unevenVarint(sum << 1 ^ sum >> 63)
         .zigzag(sum - sumLow)
         .zigzag(sumHigh - sum)
         .varint(signals);
