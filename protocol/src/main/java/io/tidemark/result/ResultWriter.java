@@ -23,9 +23,9 @@ public final class ResultWriter {
       long sumHigh,
       long signals) {
     out.varint(keyLength)
-        .rawShort(key, keyOffset, keyLength)
+        .raw(key, keyOffset, keyLength)
         .varint(count)
-        .unevenVarint(sum << 1 ^ sum >> 63)
+        .zigzag(sum)
         .zigzag(sum - sumLow)
         .zigzag(sumHigh - sum)
         .varint(signals);

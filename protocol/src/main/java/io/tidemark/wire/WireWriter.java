@@ -54,32 +54,6 @@ public final class WireWriter {
     return this;
   }
 
-  /**
-   * The same bytes as {@link #varint}, without a branch on their number, which is quicker where
-   * that can't be foreseen.
-   */
-  public WireWriter unevenVarint(long value) {
-    if (value >>> 56 != 0) {
-      return varint(value);
-    }
-    reserve(Long.BYTES);
-    long spread = (value & 0x0FFF_FFFFL) | (value & 0x00FF_FFFF_F000_0000L) << 4;
-    spread = (spread & 0x0000_3FFF_0000_3FFFL) | (spread & 0x0FFF_C000_0FFF_C000L) << 2;
-    spread = (spread & 0x007F_007F_007F_007FL) | (spread & 0x3F80_3F80_3F80_3F80L) << 1;
-    int lastByte = (Long.SIZE - 1 - Long.numberOfLeadingZeros(spread | 1)) >>> 3;
-    long continued = 0x8080_8080_8080_8080L & (1L << Byte.SIZE * lastByte) - 1;
-    LittleEndian.setLong(bytes, size, spread | continued);
-    size += lastByte + 1;
-    return this;
-  }
-
-  /** As {@link #raw}, and quicker for up to 16 bytes. */
-  public WireWriter rawShort(byte[] source, int offset, int length) {
-    int at = claim(length);
-    LittleEndian.copyShort(source, offset, bytes, at, length);
-    return this;
-  }
-
   /** Short for small values of either sign. */
   public WireWriter zigzag(long value) {
     return varint(value << 1 ^ value >> 63);
