@@ -193,6 +193,39 @@ class MirroredSubscriptionsTest {
   }
 
   @Test
+  void whileTheTwoSoonestOwnersAreLateTheThirdIsFollowedToo() {
+    start(1);
+    Subscriber subscriber = new Subscriber(others[0], keys);
+    world.runFor(5 * SECOND);
+    Layout layout = world.layout();
+    int region = layout.cluster().region(others[0]);
+    int[] inOrder = new int[3];
+    for (int owner : layout.owners(PARTITION)) {
+      inOrder[Mirrors.ownersBefore(layout, region, PARTITION, owner)] = owner;
+    }
+    long byThird =
+        Collections.min(subscriber.delays)
+            + (layout
+                        .cluster()
+                        .regions()
+                        .roundTripMicros(region, layout.cluster().region(inOrder[2]))
+                    - layout
+                        .cluster()
+                        .regions()
+                        .roundTripMicros(region, layout.cluster().region(inOrder[0])))
+                / 2;
+
+    IntStream.of(inOrder).limit(2).forEach(owner -> owners.get(owner).lag += 200 * MILLI);
+    world.runFor(60 * SECOND);
+    assertThat(subscriber.delays.subList(7, 65)).allMatch(delay -> delay < byThird + 15 * MILLI);
+
+    IntStream.of(inOrder).limit(2).forEach(owner -> owners.get(owner).lag -= 200 * MILLI);
+    world.runFor(25 * SECOND);
+    assertThat(inSeconds(5, () -> owners.stream().mapToInt(one -> one.windowsSent.size()).sum()))
+        .isEqualTo(2 * 5);
+  }
+
+  @Test
   void mirrorsThatCatchUpPassTheirReadersOnToOthers() {
     start(1);
     List<Subscriber> both =

@@ -12,11 +12,13 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,9 @@ public final class HedgedReads {
 
   private static final long HISTORY_MICROS = 300 * Micros.SECOND;
 
+  /** Subscriptions follow all owners for this long after a late final. */
+  private static final long ALL_OWNERS_MICROS = 15 * Micros.SECOND;
+
   /** For the answers that are kept for late subscriptions. A node has as much for each token. */
   private static final long CLIENT_KEEPS_BYTES = 16 << 20;
 
@@ -57,6 +62,7 @@ public final class HedgedReads {
   private final BestFrontiers bestFrontiers = new BestFrontiers(this);
   private final SharedReads shared;
   private @Nullable Detour detour;
+  private long lateFinalAtMicros = Micros.BEGINNING;
   private LongSupplier wallMicros = () -> Micros.NEVER;
 
   /** For a client in {@code region}. {@code layout} gives the newest that it knows. */
@@ -167,6 +173,31 @@ public final class HedgedReads {
     var ask = new SharedReads.Ask(SharedReads.ANY_OWNER, query, "", dueAtMicros);
     // Before it is shared, or one reader's bad key would end the chains of all.
     return ifValid(query, reply, () -> shared.ask(ask, reply));
+  }
+
+  /** How long after the soonest owner's final the last owner's can be here, by distance alone. */
+  long ownersSpreadMicros(int partition) {
+    LongSummaryStatistics arrivals =
+        IntStream.of(layout().owners(partition))
+            .mapToLong(this::finalArrivesMicros)
+            .summaryStatistics();
+    return arrivals.getMax() - arrivals.getMin();
+  }
+
+  /**
+   * The two soonest owners are so late with a final that the last could have brought it, or has.
+   */
+  void noteLateFinal() {
+    lateFinalAtMicros = loop.nowMicros();
+  }
+
+  /**
+   * Whatever makes one partition's owners late, such as a peak or busy hosts, lasts for a while and
+   * meets other partitions too. The last owner is then often the first, and is worth its bytes. See
+   * journal/following-all-owners.md.
+   */
+  boolean followsAllOwners() {
+    return loop.nowMicros() < lateFinalAtMicros + ALL_OWNERS_MICROS;
   }
 
   /** Whether it asks for windows so old that no other is likely to want them now. */

@@ -17,6 +17,9 @@ final class HedgedSource implements SharedReads.Source, OwnerAsker {
   private final Map<Integer, MirrorRoutes.Route> routeByOwner = new TreeMap<>();
   private int asksOfThisStep;
 
+  /** Until then, it is only a guess when an answer is due. */
+  private boolean hasAnswered;
+
   HedgedSource(HedgedReads reads, MirrorRoutes routes) {
     this.reads = reads;
     this.routes = routes;
@@ -32,6 +35,7 @@ final class HedgedSource implements SharedReads.Source, OwnerAsker {
             .loop()
             .schedule(
                 Math.max(0, dueInMicros) + HedgedRead.HEDGE_MARGIN_MICROS, this::checkMirrors);
+    Cancellable lateness = watchForLateFinal(ask.query(), dueInMicros);
     HedgedRead read =
         new HedgedRead(
             reads,
@@ -39,14 +43,43 @@ final class HedgedSource implements SharedReads.Source, OwnerAsker {
             ask.query(),
             Micros.NEVER,
             answer -> {
+              hasAnswered = true;
               check.cancel();
+              lateness.cancel();
               reply.accept(answer);
             });
+    // A reader that is further behind gets a backlog, which one owner gives as well as three.
+    if (ask.query() instanceof Query.Finals
+        && dueInMicros > -reads.layout().settings().windowMicros()
+        && reads.followsAllOwners()) {
+      read.raceAllOwners();
+    }
     read.start(dueInMicros);
     return () -> {
       check.cancel();
+      lateness.cancel();
       read.cancel();
     };
+  }
+
+  /**
+   * A final that is late because the reader's link is full would only be later with more copies.
+   */
+  private Cancellable watchForLateFinal(Query query, long dueInMicros) {
+    if (!hasAnswered || dueInMicros <= 0 || !(query instanceof Query.Finals)) {
+      return Cancellable.NOTHING;
+    }
+    long lateMicros =
+        Math.max(HedgedRead.HEDGE_MARGIN_MICROS, reads.ownersSpreadMicros(query.partition()));
+    return reads
+        .loop()
+        .schedule(
+            dueInMicros + lateMicros,
+            () -> {
+              if (routeByOwner.keySet().stream().noneMatch(this::isReceivingFrom)) {
+                reads.noteLateFinal();
+              }
+            });
   }
 
   @Override
