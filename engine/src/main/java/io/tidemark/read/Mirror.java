@@ -130,11 +130,23 @@ final class Mirror {
     }
   }
 
-  /** The owner may reply before it returns, and nothing here expects that. */
+  /**
+   * The owner may reply before it returns, and nothing here expects that. Any other reply goes on
+   * at once, since even a timer of no length waits until the loop has read all of its sockets.
+   */
   private Cancellable askOwnOwner(String token, Query.Chained query, Consumer<Answer> reply) {
     Cancellable[] replying = {Cancellable.NOTHING};
-    Consumer<Answer> later = answer -> replying[0] = loop.schedule(0, () -> reply.accept(answer));
+    boolean[] hasReturned = {false};
+    Consumer<Answer> later =
+        answer -> {
+          if (hasReturned[0]) {
+            reply.accept(answer);
+          } else {
+            replying[0] = loop.schedule(0, () -> reply.accept(answer));
+          }
+        };
     Cancellable asked = senders.apply(token).ask(host.self(), query, query.quietMicros(), later);
+    hasReturned[0] = true;
     return () -> {
       asked.cancel();
       replying[0].cancel();
