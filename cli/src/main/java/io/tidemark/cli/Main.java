@@ -5,6 +5,7 @@ import io.tidemark.cli.audit.CheckpointCommand;
 import io.tidemark.cli.audit.ExportCommand;
 import io.tidemark.cli.demo.DemoCommand;
 import io.tidemark.cli.importing.ImportCommand;
+import io.tidemark.cli.operate.CacheCommand;
 import io.tidemark.cli.operate.DownCommand;
 import io.tidemark.cli.operate.FaultCommand;
 import io.tidemark.cli.operate.GatewayCommand;
@@ -82,7 +83,8 @@ public final class Main {
           InitCommand.class,
           NodeCommand.class,
           GatewayCommand.class,
-          FoundCommand.class);
+          FoundCommand.class,
+          CacheCommand.class);
 
   @Option(
       names = {"-h", "--help"},

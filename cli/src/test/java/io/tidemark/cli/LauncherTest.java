@@ -24,6 +24,12 @@ class LauncherTest {
   }
 
   @Test
+  void aNodesCacheComesAfterItsClassPath() throws Exception {
+    assertThat(startNode("echo -Dtidemark.processes=1; echo '@/my  lib/start.args'"))
+        .endsWith("/* @/my  lib/start.args io.tidemark.cli.Main node\n");
+  }
+
+  @Test
   void aNodeDoesNotStartWithoutItsFlags() throws Exception {
     assertThat(startNode("echo 'no memory'; exit 1")).startsWith("75 ").contains("no memory");
   }

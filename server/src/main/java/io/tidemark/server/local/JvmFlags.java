@@ -44,7 +44,7 @@ public final class JvmFlags {
 
   /**
    * Prints the flags for a node with a machine to itself, or for a {@code gateway}, for the
-   * launcher.
+   * launcher. A second line has the argument for the {@link StartCache}, if there is one.
    */
   public static void main(String[] args) {
     System.out.println(
@@ -53,6 +53,7 @@ public final class JvmFlags {
             List.of(args).contains("gateway")
                 ? forGateways(1, 1, System.getenv())
                 : forNodes(1, 1)));
+    StartCache.argument(System.getenv()).ifPresent(System.out::println);
   }
 
   /** For a process of {@code nodes} nodes, on a machine that it shares among {@code processes}. */
@@ -89,7 +90,7 @@ public final class JvmFlags {
     return flags;
   }
 
-  private static List<String> forAll(int processes) {
+  static List<String> forAll(int processes) {
     List<String> flags = new ArrayList<>();
     flags.add("-Dtidemark.processes=" + processes);
     flags.add("--enable-native-access=ALL-UNNAMED");
@@ -145,7 +146,7 @@ public final class JvmFlags {
     return flags;
   }
 
-  private static List<String> flagsIn(List<String> variables, Map<String, String> environment) {
+  static List<String> flagsIn(List<String> variables, Map<String, String> environment) {
     return variables.stream()
         .flatMap(name -> Stream.of(environment.getOrDefault(name, "").split("\\s+")))
         .filter(flag -> !flag.isEmpty())

@@ -91,8 +91,9 @@ final class NodeProcesses {
     command.add(numberFlag(number));
     command.add("-Dtidemark.tethered=" + !detached);
     command.addAll(flags);
-    command.addAll(
-        List.of("-cp", classPath(), program.getName(), dir.resolve(ClusterFile.NAME).toString()));
+    command.addAll(List.of("-cp", classPath()));
+    StartCache.argument(System.getenv()).ifPresent(command::add);
+    command.addAll(List.of(program.getName(), dir.resolve(ClusterFile.NAME).toString()));
     command.addAll(names);
     return command;
   }
