@@ -7,7 +7,7 @@ A review measured receipts of over 1 s from 22 MiB on, and a lane that kept bein
 
 | Where | Now | Not chosen |
 |---|---|---|
-| A node's disk | Parts of 512 KiB that are written once, and a head that names [all but the newest](bugs/live-backup-lacks-a-part.md) and has the later changes. Each is a `StateFile`, so each is scrubbed and mended as before | One file that is appended to: a power cut may tear the sector that an append shares with confirmed changes, on all nodes at once. Encoding on a worker: the loop is free, but each statement still writes 96 MiB |
+| A node's disk | Parts of 512 KiB, of which [only the last grows](bugs/live-backup-lacks-a-part.md), and a head that names them. Each is a `StateFile`, so each is scrubbed and mended as before | One file that is appended to: a power cut may tear the sector that an append shares with confirmed changes, on all nodes at once. Encoding on a worker: the loop is free, but each statement still writes 96 MiB |
 | Records of losses, and descriptions | A list refers to the one before it in the same file or message | Records that keep only what they add: each would need the others to be read, and the agreement passes single records around |
 | Peers, gateways and clients | The same reference, to changes that the reader has named by their number and digest, or that its link has carried | A snapshot of the schema in place of the history: clients and the audit derive old versions from the changes, by rules that each change names |
 | Memory | Persistent lists and maps from PCollections, so a new layout shares all but a few nodes with the last | Sorted arrays that are copied at each change: by arithmetic, a start with 100,000 statements would copy 80 GB |

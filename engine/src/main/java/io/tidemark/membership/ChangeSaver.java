@@ -7,53 +7,57 @@ import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.StateSaver;
 import io.tidemark.membership.SavedChanges.Head;
+import io.tidemark.membership.SavedChanges.Part;
 import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
- * Writes a node's {@link SavedChanges}. Each change goes into a part once, so a save costs no more
- * than two parts, however long the history is. Use it on the node's loop.
- *
- * <p>The head goes on holding the changes of the newest part, and does not name it. A backup lists
- * a folder before it reads the head, so it may lack that part.
+ * Writes a node's {@link SavedChanges}. A save writes the parts from the last one on, and then the
+ * head, so it costs the same however long the history is. Use it on the node's loop.
  */
 final class ChangeSaver {
+  private record Save(Layout layout, long knownBeforeMicros, List<Proposal> keyUses) {}
+
   private final Host host;
   private final StateSaver<Head> headSaver;
-  private int parts;
-  private int changesInParts;
-  private int namedParts;
-  private int changesInNamedParts;
-  private int unsavedParts;
+  private final Map<Integer, StateSaver<Part>> partSavers = new HashMap<>();
+  private final List<Part> fullParts;
   private boolean isBeingRebuilt;
-  private Head latest;
-  private Head durable;
+
+  /** It waits for its parts. Later saves wait for it, so that they can't put it off for ever. */
+  private Optional<Head> unwritten = Optional.empty();
+
+  private Optional<Save> waiting = Optional.empty();
+  private int savedVersion;
+  private long savedBeforeMicros;
 
   /**
    * @param found what the disk has
    */
   ChangeSaver(Host host, SavedChanges found) {
     this.host = host;
-    headSaver = new StateSaver<>(host, SavedChanges.FILE, written -> durable = written);
-    for (List<Proposal> part : found.parts()) {
-      new StateSaver<>(host, SavedChanges.part(parts++)).guard(part);
-      changesInParts += part.size();
+    headSaver = new StateSaver<>(host, SavedChanges.FILE, this::noteSaved);
+    fullParts = new ArrayList<>(found.fullParts());
+    for (int number = 1; number < fullParts.size(); number++) {
+      saverOf(number).guard(fullParts.get(number));
     }
-    namedParts = parts;
-    changesInNamedParts = changesInParts;
     isBeingRebuilt = found.isBeingRebuilt();
-    latest = headOf(found.layout(), found.knownBeforeMicros(), found.keyUses());
-    durable = latest;
+    savedVersion = found.layout().version();
+    savedBeforeMicros = found.knownBeforeMicros();
   }
 
   /** That of the layout on the disk. */
   int savedVersion() {
-    return durable.version();
+    return savedVersion;
   }
 
   /** The disk has every accepted change that is earlier than this. */
   long savedBeforeMicros() {
-    return durable.knownBeforeMicros();
+    return savedBeforeMicros;
   }
 
   /** See {@link SavedChanges#isBeingRebuilt}. */
@@ -68,50 +72,71 @@ final class ChangeSaver {
 
   /** The layout must go on from the last one. */
   void save(Layout layout, long knownBeforeMicros, List<Proposal> keyUses) {
-    ChangeHistory history = layout.history();
+    waiting = Optional.of(new Save(layout, knownBeforeMicros, keyUses));
+    goOn();
+  }
+
+  private void goOn() {
+    while (partSavers.values().stream().allMatch(StateSaver::isSaved)) {
+      unwritten.ifPresent(headSaver::save);
+      unwritten = waiting.map(this::saveParts);
+      waiting = Optional.empty();
+      if (unwritten.isEmpty()) {
+        return;
+      }
+    }
+  }
+
+  /** A part is begun as soon as the one before it is full, so a backup lists it in good time. */
+  private Head saveParts(Save save) {
+    ChangeHistory history = save.layout.history();
     long bytes = 0;
-    for (int next = changesInParts; next < history.size(); next++) {
-      bytes += history.get(next).writeTo(new WireWriter()).size();
+    for (int end = changesInFullParts() + 1; end <= history.size(); end++) {
+      bytes += history.get(end - 1).writeTo(new WireWriter()).size();
       if (bytes >= host.tuning().get(SizeLimit.CHANGES_PART_BYTES)) {
-        savePart(history.subList(changesInParts, next + 1));
+        long nextMicros =
+            end < history.size() ? history.get(end).timeMicros() : save.knownBeforeMicros;
+        Part full = partBefore(history, end, nextMicros);
+        saveLast(full);
+        fullParts.add(full);
         bytes = 0;
       }
     }
-    latest = headOf(layout, knownBeforeMicros, keyUses);
-    saveHeadIfDue();
+    Part last = partBefore(history, history.size(), save.knownBeforeMicros);
+    saveLast(last);
+    return new Head(
+        save.layout.founding(),
+        fullParts.isEmpty() ? last : fullParts.get(0),
+        save.keyUses,
+        history.whole(),
+        save.knownBeforeMicros,
+        isBeingRebuilt);
   }
 
-  private void savePart(List<Proposal> changes) {
-    namedParts = parts;
-    changesInNamedParts = changesInParts;
-    unsavedParts++;
-    new StateSaver<>(
-            host,
-            SavedChanges.part(parts++),
-            written -> {
-              unsavedParts--;
-              saveHeadIfDue();
-            })
-        .save(List.copyOf(changes));
-    changesInParts += changes.size();
-  }
-
-  /** A head that is on the disk names only parts that are. */
-  private void saveHeadIfDue() {
-    if (unsavedParts == 0) {
-      headSaver.save(latest);
+  /** The first part is saved with the head. */
+  private void saveLast(Part part) {
+    if (!fullParts.isEmpty()) {
+      saverOf(fullParts.size()).save(part);
     }
   }
 
-  private Head headOf(Layout layout, long knownBeforeMicros, List<Proposal> keyUses) {
-    ChangeHistory history = layout.history();
-    return new Head(
-        layout.founding(),
-        history.subList(changesInNamedParts, history.size()),
-        knownBeforeMicros,
-        keyUses,
-        namedParts,
-        history.prefix(changesInNamedParts),
-        isBeingRebuilt);
+  private Part partBefore(ChangeHistory history, int end, long knownBeforeMicros) {
+    int start = changesInFullParts();
+    return new Part(
+        history.prefix(start), List.copyOf(history.subList(start, end)), knownBeforeMicros);
+  }
+
+  private int changesInFullParts() {
+    return fullParts.stream().mapToInt(part -> part.changes().size()).sum();
+  }
+
+  private StateSaver<Part> saverOf(int number) {
+    return partSavers.computeIfAbsent(
+        number, unused -> new StateSaver<>(host, SavedChanges.part(number), written -> goOn()));
+  }
+
+  private void noteSaved(Head head) {
+    savedVersion = head.whole().size();
+    savedBeforeMicros = head.knownBeforeMicros();
   }
 }

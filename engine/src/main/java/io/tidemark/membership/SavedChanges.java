@@ -20,20 +20,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's record of the accepted changes. The older ones lie in parts, {@code members/changes-N},
- * which never change. The file {@code members/layout} names those, and has the newest changes. A
- * record that is old or missing says how far it is complete, and peers or the lanes have the rest.
+ * A node's record of the accepted changes, as a chain of parts. The first lies in the head, {@code
+ * members/layout}, and the others are {@code members/changes-N}. Only the last one grows.
+ *
+ * <p>Each part says how far the chain up to it is complete. So the files that the folder had at any
+ * moment are a record as of then or later, whenever each is read, as they are by a backup. Peers or
+ * the lanes have the rest.
  *
  * @param knownBeforeMicros {@code layout} has every accepted change that is earlier than this
  * @param keyUses the same for the {@link OperationKeys} that have not expired
- * @param parts the changes in each part
+ * @param fullParts those that will not change again
  * @param isBeingRebuilt whether an earlier record was lost, which may have had later changes
  */
 public record SavedChanges(
     Layout layout,
     long knownBeforeMicros,
     List<Proposal> keyUses,
-    List<List<Proposal>> parts,
+    List<Part> fullParts,
     boolean isBeingRebuilt) {
   private static final Logger LOG = LoggerFactory.getLogger(SavedChanges.class);
 
@@ -41,59 +44,61 @@ public record SavedChanges(
       new StateFile<>("members/layout", Format.LAYOUT_FILE, Head::read, Head::writeTo);
 
   /**
-   * @param inParts the changes that the parts have between them
+   * @param before the changes of all earlier parts
+   * @param knownBeforeMicros no later part has a change that is earlier than this
+   */
+  record Part(ChangeHistory.Prefix before, List<Proposal> changes, long knownBeforeMicros) {
+    private static Part read(WireReader in) {
+      return new Part(ChangeHistory.Prefix.read(in), in.list(Proposal::read), Micros.read(in));
+    }
+
+    private void writeTo(WireWriter out) {
+      before.writeTo(out).list(changes, (to, one) -> one.writeTo(to)).int64(knownBeforeMicros);
+    }
+  }
+
+  /**
+   * @param whole the changes of all parts. Any further ones were written for a later head
    */
   record Head(
       Cluster founding,
-      List<Proposal> newest,
-      long knownBeforeMicros,
+      Part first,
       List<Proposal> keyUses,
-      int parts,
-      ChangeHistory.Prefix inParts,
+      ChangeHistory.Prefix whole,
+      long knownBeforeMicros,
       boolean isBeingRebuilt) {
-    /** Of a record without parts or keys. */
+    /** Of a record without further parts or keys. */
     static Head of(Layout layout, long knownBeforeMicros) {
+      var all = new Part(ChangeHistory.Prefix.NONE, layout.history(), knownBeforeMicros);
       return new Head(
-          layout.founding(),
-          layout.history(),
-          knownBeforeMicros,
-          List.of(),
-          0,
-          ChangeHistory.Prefix.NONE,
-          false);
-    }
-
-    /** That of its layout. */
-    int version() {
-      return inParts.size() + newest.size();
+          layout.founding(), all, List.of(), layout.history().whole(), knownBeforeMicros, false);
     }
 
     private static Head read(WireReader in, int format) {
-      return new Head(
-          ClusterCodec.read(in, format > 8),
-          in.list(Proposal::read),
-          Micros.read(in),
-          format > 9 ? in.list(Proposal::read) : List.of(),
-          format > 10 ? in.natural() : 0,
-          format > 10 ? ChangeHistory.Prefix.read(in) : ChangeHistory.Prefix.NONE,
-          format > 10 && in.bool());
+      Cluster founding = ClusterCodec.read(in, format > 8);
+      var first = new Part(ChangeHistory.Prefix.NONE, in.list(Proposal::read), Micros.read(in));
+      List<Proposal> keyUses = format > 9 ? in.list(Proposal::read) : List.of();
+      if (format > 10) {
+        return new Head(
+            founding, first, keyUses, ChangeHistory.Prefix.read(in), Micros.read(in), in.bool());
+      }
+      ChangeHistory.Prefix whole = ChangeHistory.EMPTY.followedBy(first.changes).whole();
+      return new Head(founding, first, keyUses, whole, first.knownBeforeMicros, false);
     }
 
     private void writeTo(WireWriter out) {
       ClusterCodec.write(out, founding, founding.settings().toMap())
-          .list(newest, (to, one) -> one.writeTo(to))
-          .int64(knownBeforeMicros)
+          .list(first.changes, (to, one) -> one.writeTo(to))
+          .int64(first.knownBeforeMicros)
           .list(keyUses, (to, one) -> one.writeTo(to));
-      inParts.writeTo(out.varint(parts)).bool(isBeingRebuilt);
+      whole.writeTo(out).int64(knownBeforeMicros).bool(isBeingRebuilt);
     }
   }
 
-  static StateFile<List<Proposal>> part(int number) {
+  /** From number 1 on. */
+  static StateFile<Part> part(int number) {
     return new StateFile<>(
-        "members/changes-" + number,
-        Format.LAYOUT_FILE,
-        (WireReader in) -> in.list(Proposal::read),
-        (changes, out) -> out.list(changes, (to, one) -> one.writeTo(to)));
+        "members/changes-" + number, Format.LAYOUT_FILE, Part::read, Part::writeTo);
   }
 
   /** Blocks. Whether any of its files is there, sound or not. */
@@ -101,32 +106,48 @@ public record SavedChanges(
     return !disk.list("members").isEmpty();
   }
 
-  /** Blocks. Empty if any of its files is missing or damaged. */
+  /** Blocks. Empty if the head is missing or damaged. It ends before any other part that is. */
   public static Optional<SavedChanges> read(Disk disk) throws IOException {
     Head head = FILE.read(disk).orElse(null);
     if (head == null) {
       return Optional.empty();
     }
     try {
-      List<List<Proposal>> parts = new ArrayList<>();
-      ChangeHistory history = ChangeHistory.EMPTY;
-      while (parts.size() < head.parts) {
-        StateFile<List<Proposal>> file = part(parts.size());
-        parts.add(
-            file.read(disk)
-                .orElseThrow(() -> new MalformedException("It needs " + file.path() + ".")));
-        history = history.followedBy(parts.get(parts.size() - 1));
-      }
-      if (!history.whole().equals(head.inParts)) {
-        throw new MalformedException("Its parts have other changes than it names.");
-      }
-      Layout layout = new Layout(head.founding).upTo(history.followedBy(head.newest));
-      return Optional.of(
-          new SavedChanges(
-              layout, head.knownBeforeMicros, head.keyUses, parts, head.isBeingRebuilt));
+      return Optional.of(readChain(disk, head));
     } catch (MalformedException | IllegalArgumentException e) {
       LOG.warn("The file {} is of no use, and counts as missing. {}", FILE.path(), e.getMessage());
       return Optional.empty();
     }
+  }
+
+  private static SavedChanges readChain(Disk disk, Head head) throws IOException {
+    var founded = new Layout(head.founding);
+    List<Part> full = new ArrayList<>();
+    Part last = head.first;
+    ChangeHistory history = ChangeHistory.EMPTY.followedBy(last.changes);
+    while (history.size() < head.whole.size()) {
+      Part next = part(full.size() + 1).read(disk).orElse(null);
+      if (next == null || !next.before.equals(history.whole())) {
+        LOG.warn(
+            "This folder has only the first {} of the {} changes that {} names.",
+            history.size(),
+            head.whole.size(),
+            FILE.path());
+        long knownBeforeMicros = Math.min(last.knownBeforeMicros, head.knownBeforeMicros);
+        return new SavedChanges(founded.upTo(history), knownBeforeMicros, head.keyUses, full, true);
+      }
+      full.add(last);
+      last = next;
+      history = history.followedBy(last.changes);
+    }
+    if (!history.startsWith(head.whole)) {
+      throw new MalformedException("Its parts have other changes than it names.");
+    }
+    return new SavedChanges(
+        founded.upTo(history.subList(0, head.whole.size())),
+        head.knownBeforeMicros,
+        head.keyUses,
+        full,
+        head.isBeingRebuilt);
   }
 }

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
+import io.tidemark.host.Disk;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.membership.SavedChanges;
 import io.tidemark.recovery.loss.DiskLoss;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -26,6 +26,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A blocklist that is replaced again and again makes a long history of statements. */
 @Tag("slow")
@@ -41,7 +43,8 @@ class LongHistoryTest {
     replaceBlocklist(STATEMENTS);
     World world = cluster.world;
     SimulatedDisk disk = world.machine(0).disk();
-    var parts = disk.syncedVersions(path -> path.startsWith("members/changes-"));
+    String growing = "members/changes-" + disk.syncedVersions(LongHistoryTest::isPart).size();
+    var parts = disk.syncedVersions(path -> isPart(path) && !path.equals(growing));
     List<Integer> sentBytes = new ArrayList<>();
     Cancellable deaf =
         world
@@ -62,10 +65,16 @@ class LongHistoryTest {
 
     long statementBytes = schemaAt(0).savedBytes() / (STATEMENTS + 1);
     assertThat(sentBytes).isNotEmpty().allMatch(bytes -> bytes < 2 * statementBytes);
-    assertThat(disk.size("members/layout")).isLessThan(6 * statementBytes);
+    assertThat(List.of("members/layout", growing))
+        .map(disk::size)
+        .allMatch(bytes -> bytes < 4 * statementBytes);
     assertThat(parts)
         .hasSizeGreaterThan(2)
-        .isSubsetOf(disk.syncedVersions(path -> path.startsWith("members/changes-")));
+        .isSubsetOf(disk.syncedVersions(LongHistoryTest::isPart));
+  }
+
+  private static boolean isPart(String path) {
+    return path.matches("members/changes-[0-9]+");
   }
 
   @Test
@@ -159,12 +168,45 @@ class LongHistoryTest {
     }
   }
 
-  @Test
-  void andEvenIfManyDo() throws IOException {
-    replaceBlocklist(1);
-    Optional<SavedChanges> restored = backUpDuring(STATEMENTS / 2);
+  /** The lanes of a backup have all from the time on that its first file was saved with. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, STATEMENTS / 2})
+  void andIfManyDoItHasAllFromBeforeItBegan(int before) throws IOException {
+    replaceBlocklist(before);
+    cluster.world.runFor(60 * SECOND);
+    long savedBeforeMicros =
+        SavedChanges.read(cluster.world.machine(0).disk()).orElseThrow().knownBeforeMicros();
 
-    KnownBug.expectFailure("live-backup-lacks-a-part", () -> assertThat(restored).isPresent());
+    assertIsWholeFrom(savedBeforeMicros, backUpDuring(STATEMENTS).orElseThrow());
+  }
+
+  @Test
+  void soItHasIfItsPartsAreCopiedLongBeforeItsHead() throws IOException {
+    replaceBlocklist(STATEMENTS / 2);
+    cluster.world.runFor(60 * SECOND);
+    SimulatedDisk disk = cluster.world.machine(0).disk();
+    SimulatedDisk backup = disk.snapshot();
+    long savedBeforeMicros = SavedChanges.read(backup).orElseThrow().knownBeforeMicros();
+    replaceBlocklist(STATEMENTS);
+
+    byte[] head = new byte[(int) disk.size("members/layout")];
+    backup.delete("members/layout");
+    try (Disk.File from = disk.open("members/layout");
+        Disk.File to = backup.open("members/layout")) {
+      from.read(0, head, 0, head.length);
+      to.write(0, head, 0, head.length);
+    }
+
+    assertIsWholeFrom(savedBeforeMicros, SavedChanges.read(backup).orElseThrow());
+  }
+
+  private void assertIsWholeFrom(long micros, SavedChanges restored) {
+    assertThat(restored.knownBeforeMicros()).isGreaterThanOrEqualTo(micros);
+    assertThat(restored.layout().history())
+        .containsAll(
+            cluster.world.machine(0).host().layout().history().stream()
+                .filter(change -> change.timeMicros() < restored.knownBeforeMicros())
+                .toList());
   }
 
   /** As {@code tar} does, it lists the folder first, and reads the files later. */
