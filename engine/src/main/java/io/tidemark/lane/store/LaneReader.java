@@ -137,12 +137,12 @@ public final class LaneReader {
     }
   }
 
-  /** The edges of this copy's gaps, and the end of its committed entries. */
+  /** The edges of this copy's gaps, its start, and the end of its committed entries. */
   public List<Boundary> edges() {
     return Stream.concat(
             catalog.coverage().gapSpans().stream()
                 .flatMap(gap -> Stream.of(gap.start(), gap.end())),
-            Stream.of(log.chunks().boundaryAt(log.committed())))
+            Stream.of(catalog.coverage().removed(), log.chunks().boundaryAt(log.committed())))
         .toList();
   }
 

@@ -186,6 +186,19 @@ public final class LaneRemains {
         || configuration.voters().stream().anyMatch(node -> copy(node).membership().isRolledBack());
   }
 
+  /** The last entry that {@code keep} has removed, and that no copy has any more. */
+  long removedEverywhere() {
+    Ranges removed = Ranges.of(0, mostRemoved());
+    for (StoredLane copy : copies.values()) {
+      removed = removed.without(copy.present().within(copy.removed(), Micros.NEVER));
+    }
+    return Math.max(0, removed.end());
+  }
+
+  private long mostRemoved() {
+    return copies.values().stream().mapToLong(StoredLane::removed).max().orElse(0);
+  }
+
   /** The committed entries that no copy has, but for those whose loss has been accepted. */
   public List<MissingEntries> onNoDisk(List<MissingEntries> accepted) {
     Ranges lost = Ranges.of(0, mostCommitted()).without(MissingEntries.ranges(accepted));
@@ -203,8 +216,7 @@ public final class LaneRemains {
       limit = Math.min(limit, rollback.keptEntries());
       fromMicros = rollback.fromMicros();
     }
-    long removed = copies.values().stream().mapToLong(StoredLane::removed).max().orElse(0);
-    long kept = Math.max(removed, present().within(0, Math.min(atMost, limit)).end());
+    long kept = Math.max(mostRemoved(), present().within(0, Math.min(atMost, limit)).end());
     if (kept == 0) {
       return new Cut(0, OptionalInt.empty(), Micros.BEGINNING, true);
     }

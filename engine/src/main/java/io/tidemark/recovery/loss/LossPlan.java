@@ -69,6 +69,13 @@ final class LossPlan {
   private final Ranges ownedEverywhere;
   private final PartitionTimes standingAlone;
   private final KnownChanges changes;
+
+  /**
+   * The time whose changes no participant knows, and whose entries {@code keep} has removed. A
+   * backup has such a time if its lanes were copied long after its record of the changes.
+   */
+  private final Ranges unsearchable;
+
   private final long storedBeforeMicros;
   private final long salvageFromMicros;
   private final long resumeAtMicros;
@@ -110,11 +117,16 @@ final class LossPlan {
     owned = PartitionTimes.union(reports.values().stream().map(Report::owned));
     ownedEverywhere = owned.inAll(layout.partitions());
     standingAlone = remains.standingAlone();
-    changes =
+    KnownChanges known =
         reports.values().stream()
             .map(Report::changes)
             .reduce(cold.changes(), KnownChanges::with)
             .with(new KnownChanges(layout.history(), Micros.BEGINNING, List.of()));
+    unsearchable =
+        ballot.word().givesUpEntries()
+            ? Ranges.of(known.knownBeforeMicros(), removedBeforeMicros())
+            : Ranges.NONE;
+    changes = known.with(new KnownChanges(List.of(), unsearchable.end(), List.of()));
 
     Settings settings = layout.settings();
     storedBeforeMicros =
@@ -145,6 +157,19 @@ final class LossPlan {
     planSalvage();
   }
 
+  /** No lane has lost a later proposal to {@code keep} on all of its copies. */
+  private long removedBeforeMicros() {
+    return remains.lanes().stream()
+        .flatMap(
+            lane ->
+                reports.values().stream()
+                    .flatMap(report -> report.edgesOf(lane.lane()).stream())
+                    .filter(edge -> edge.position() == lane.removedEverywhere()))
+        .filter(edge -> edge.reachMicros() > Micros.BEGINNING)
+        .mapToLong(edge -> edge.reachMicros() + 1)
+        .reduce(Micros.BEGINNING, Math::max);
+  }
+
   /** The plan must be made again with what {@link RollbackCuts} finds in these. */
   List<LaneRemains> rolledBack() {
     return remains.lanes().stream().filter(LaneRemains::isRolledBack).toList();
@@ -167,8 +192,11 @@ final class LossPlan {
   /** The record, once each of {@link #endings} has been gathered. */
   LossRecord record(List<LaneEnding> gathered, Optional<Fork> fork) {
 
-    Ranges unknown = Ranges.NONE;
-    Ranges unstored = Ranges.NONE;
+    // A member that was added in the unsearchable time had events, which only archives have now.
+    Ranges unknown =
+        Ranges.of(unsearchable.firstFrom(Micros.BEGINNING), fenceMicros)
+            .without(remains.archived().inAll(layout.partitions()));
+    Ranges unstored = unknown;
     for (Tail tail : tails) {
       unknown = unknown.with(unknownOf(tail, ownedEverywhere));
       unstored = unstored.with(unknownOf(tail, ownedEverywhere).without(leftToStore(tail)));
@@ -196,7 +224,10 @@ final class LossPlan {
   private Ranges lostStatements() {
     Ranges gone =
         new Ranges(tails.stream().map(Tail::times).toList()).with(LostEntries.times(lost));
-    return Ranges.of(gone.firstFrom(changes.knownBeforeMicros()), fenceMicros);
+    long fromMicros =
+        Math.min(
+            gone.firstFrom(changes.knownBeforeMicros()), unsearchable.firstFrom(Micros.BEGINNING));
+    return Ranges.of(fromMicros, fenceMicros);
   }
 
   /**
