@@ -1,15 +1,14 @@
 # Deleting an ended parent's folder stops its heir's uploads
 
-**Open.** New history does not reach the cold store, and `status` says so. The nodes keep it.
-
 **Found by.** An independent tester of operators' tools, at a7b1cbc49.
 
-**How it shows.** Restore, end the parent, and wait until `keep` has removed a window from after the restore. Then delete the parent's folder, as the manual allows. `stored_before` stands still, and `status` names a manifest of the parent as missing.
+**How it showed.** Restore, end the parent, and wait until `keep` has removed a window from after the restore. Then delete the parent's folder, as the manual allows. `stored_before` stood still, and `status` named a manifest of the parent as missing.
 
-**Cause.** `SeriesAncestry.beneath` reads the parent until the heir's own manifest has removed the time of the restore. That is later than `keep`, since only whole pieces are removed. The failed read then stops the very upload that would move that boundary.
+**Cause.** `SeriesAncestry.beneath` read the parent until the heir's own manifest had removed the time of the restore. That is later than `keep`, since only whole pieces are removed. The failed read then stopped the very upload that would have moved that boundary.
 
-**Until it is fixed.** Leave the folder alone. After `identities --end`, the heir's `keep` deletes the parent's data by itself.
+**Fix.** Once the cluster's `removed_before` has passed the restore, a series begins at its first own piece, and the ancestor is not read. The next manifest says so, for readers without a node.
+Taking a missing parent for a removed one was rejected: a folder that is deleted too early is a loss, and must still be named.
 
-**What to try.** Pass over an ancestor once the cluster's own `removed_before` is beyond the restore. Readers of the store without a node need that time too. No fix has been tried.
+**Cost.** None. A series of which the heir has stored nothing since the restore still reads its parent.
 
-**Test.** `NewIdentityTest.uploadsGoOnIfAnEndedParentIsDeletedOnceKeepHasPassedTheRestore`, expected to fail.
+**Test.** `NewIdentityTest.uploadsGoOnIfAnEndedParentIsDeletedOnceKeepHasPassedTheRestore`, which also restarts all nodes, and restores the heir.

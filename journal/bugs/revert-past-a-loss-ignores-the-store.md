@@ -16,7 +16,19 @@ So the store still shows nothing if it has no entry between the snapshot and the
 
 **Cost.** No more requests. By reading, if two rehearsals in turn take the store of a stopped cluster, the second supersedes the first one's pieces. That cluster's lanes may then stop at its start, until a loss is accepted.
 
-**What is still open.** A loss that keeps the identity leaves a lane that was not ended, whose later uploads show the revert. So the gap is a loss that takes a new identity in place, followed by a revert of all machines with their notes.
-The store then has a child of this identity. Stopping every lane whose frontier is before that child's fence was considered, and not built: a majority that was only switched off while a minority gave it up has the same folders, and may go on as the parent.
-They differ in that a survivor of the record now runs as the parent. But a record does not say which of its participants had current folders. Adding that is the fix left to try.
-`NewIdentityTest.theStoreDoesNotShowARevertToTheLastMomentBeforeAChangeInPlace` shows it, and is expected to fail.
+## A loss that took a new identity
+
+A loss that keeps the identity leaves a lane that was not ended, whose later uploads show the revert. One that takes a new identity in place leaves the parent's objects as they were. So a revert of all machines, with their notes, still gave a final 0.
+
+**Fix.** A restarted quorum also reads the descriptions of the store's other identities (`StoredHeirs`). If one has left this identity in place, or by a restore whose parent was declared ended, its fence counts as a frontier that the lane has had.
+The lane then stops, and a loss on those folders is refused until `--identity` says which cluster goes on. After `recover reverted`, they go on as the heir with all that it has stored.
+A fence does not count if the node knows of a later commit, since the parent has then run beside its heir, nor after a later loss of its own.
+
+The other way was to record which participants had current folders, and to stop only if one of those runs as the parent. That spares a majority which was only switched off while a minority gave it up.
+But it gives the wrong final again if the survivor comes back empty, and no record of 0.4.0 has that fact.
+
+**Cost.** Such a majority no longer goes on by itself, if it has committed nothing since it was given up. It joins the heir when it reaches one of its nodes, or waits for an operator.
+Each poll lists the store's identities, and makes about six requests for each that is not an ancestor. Like all of the store's evidence, this counts only if it comes within 3 s, so delete the folders of old rehearsals.
+
+**Tests.** In `NewIdentityTest`: `theStoreShowsARevertToTheLastMomentBeforeAChangeInPlace`, and the three that follow it.
+`aMachineThatGoesBackToTheParentWithAnEmptyFolderIsCurrentAgain` had let two folders from before the change go on as the parent, which is this bug. They now do so while the store is out of their reach.

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -327,10 +328,17 @@ public final class History {
   }
 
   /** Empty without a cold store. Each has a worker of its own. */
-  public Optional<StoredFrontiers> newStoredFrontiers(IntSupplier identity) {
+  public Optional<StoredFrontiers> newStoredFrontiers(
+      IntSupplier identity, Function<ColdStore, StoredFrontiers.Heirs> heirs) {
     return context
         .cold()
-        .map(cold -> new StoredFrontiers(cold, host.worker("cold-witness", host.loop()), identity));
+        .map(
+            cold ->
+                new StoredFrontiers(
+                    cold,
+                    host.worker("cold-witness", host.loop()),
+                    identity,
+                    heirs.apply(cold.store())));
   }
 
   /** Uploads what the cold store lacks now, and not at the end of the period. */

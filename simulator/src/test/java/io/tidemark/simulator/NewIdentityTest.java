@@ -212,7 +212,16 @@ class NewIdentityTest extends LossStories {
     objectsOf(parent).keySet().forEach(store::delete);
     pay(30);
 
-    KnownBug.expectFailure("deleted-parent-stops-uploads", this::assertThatUploadsGoOn);
+    assertThatUploadsGoOn();
+    IntStream.range(0, nodes.length).forEach(this::restart);
+    awaitWhole();
+    assertThatItHasLostNothing(own);
+    long last = save(0, "last", 5);
+    uploadAll();
+    int heir = identity();
+    stop();
+    restore(heir, Map.of());
+    assertThat(finalSum(last)).isEqualTo(5);
   }
 
   @Test
@@ -504,7 +513,7 @@ class NewIdentityTest extends LossStories {
     runTheCommand(Set.of(), ++runs);
     awaitWhole();
 
-    Answer answer = answerForAPaymentAfterARevertTo(ofParent);
+    Answer answer = result(revertAfterAPayment(ofParent));
 
     KnownBug.expectFailure(
         "mark-misses-a-revert-past-a-restore",
@@ -512,31 +521,97 @@ class NewIdentityTest extends LossStories {
   }
 
   /** The notes go back too, and the parent's part of the store ends before the snapshots. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theStoreShowsARevertToTheLastMomentBeforeAChangeInPlace(boolean goesOnAsTheChild) {
+    List<SimulatedDisk> ofParent = snapshotsWithoutNotes();
+    int parent = identity();
+    world.machine(2).start();
+    loseAndAccept(0, 1);
+    int child = identity();
+    long since = revertAfterAPayment(ofParent);
+    assertThat(result(since)).isNotInstanceOf(Answer.OneResult.class);
+    assertThat(refusalOf(0)).contains("several identities");
+
+    if (goesOnAsTheChild) {
+      stop();
+      startOnCopiesOf(snapshots());
+    }
+    runTheCommand(Set.of(), ++runs, goesOnAsTheChild ? child : parent);
+    IntStream.range(0, nodes.length).forEach(this::restart);
+    awaitWhole();
+
+    assertThatNewEventsBecomeFinal(0);
+    if (goesOnAsTheChild) {
+      assertThat(finalSum(since)).isEqualTo(900);
+    } else {
+      assertIncomplete(since, 0);
+    }
+  }
+
   @Test
-  void theStoreDoesNotShowARevertToTheLastMomentBeforeAChangeInPlace() {
+  void itDoesSoIfTheSurvivorOfThatChangeHasBeenEmptied() {
+    List<SimulatedDisk> ofParent = snapshotsWithoutNotes();
+    world.machine(2).start();
+    loseAndAccept(0, 1);
+    long since = payAndStop();
+
+    List.of(0, 1).forEach(node -> putBack(node, ofParent));
+    empty(2);
+    world.runFor(30 * SECOND);
+
+    assertThat(result(0, since)).isNotInstanceOf(Answer.OneResult.class);
+  }
+
+  @Test
+  void itShowsARevertToBeforeARestoreOnceTheParentHasEnded() {
+    List<SimulatedDisk> ofParent = snapshotsWithoutNotes();
+    int parent = identity();
+    startOnCopiesOf(ofParent);
+    runTheCommand(Set.of(), ++runs);
+    awaitWhole();
+    ClusterDescription.storeOf(store, parent).end(identity());
+
+    assertThat(result(revertAfterAPayment(ofParent))).isNotInstanceOf(Answer.OneResult.class);
+  }
+
+  @Test
+  void aParentThatHasRunBesideItsHeirStartsByItself() {
+    List<SimulatedDisk> ofParent = snapshotsWithoutNotes();
+    world.machine(2).start();
+    loseAndAccept(0, 1);
+    hostOf = host -> host;
+    revertAfterAPayment(ofParent);
+    hostOf = host -> new HostWithStore(host, Optional.of(store));
+
+    IntStream.range(0, nodes.length).forEach(this::restart);
+
+    awaitWhole();
+    assertThatNewEventsBecomeFinal(0);
+  }
+
+  private List<SimulatedDisk> snapshotsWithoutNotes() {
     found(Map.of());
     uploadAll();
     stop();
-    List<SimulatedDisk> ofParent = snapshots();
-    world.machine(2).start();
-    loseAndAccept(0, 1);
-
-    Answer answer = answerForAPaymentAfterARevertTo(ofParent);
-
-    KnownBug.expectFailure(
-        "revert-past-a-loss-ignores-the-store",
-        () -> assertThat(answer).isNotInstanceOf(Answer.OneResult.class));
+    return snapshots();
   }
 
-  private Answer answerForAPaymentAfterARevertTo(List<SimulatedDisk> ofParent) {
+  /** Returns the payment's window. */
+  private long revertAfterAPayment(List<SimulatedDisk> ofParent) {
+    long since = payAndStop();
+    IntStream.range(0, nodes.length).forEach(node -> putBack(node, ofParent));
+    world.runFor(30 * SECOND);
+    return since;
+  }
+
+  private long payAndStop() {
     awaitEndOfLoss();
     long since = save(0, "since", 900);
     uploadAll();
     stop();
     world.runFor(SECOND);
-    IntStream.range(0, nodes.length).forEach(node -> putBack(node, ofParent));
-    world.runFor(30 * SECOND);
-    return result(since);
+    return since;
   }
 
   @Test
@@ -551,10 +626,13 @@ class NewIdentityTest extends LossStories {
     stop();
     // These two stand for members on other machines, which have gone on as the parent.
     List.of(0, 1).forEach(node -> world.machine(node).disk().addMarkDevice().lose("ended-"));
+    // The store, which would stop them, was out of their reach.
+    hostOf = host -> host;
     List.of(0, 1).forEach(node -> putBack(node, ofParent));
     empty(2);
     awaitWhole();
     stop();
+    hostOf = host -> new HostWithStore(host, Optional.of(store));
     world.machine(2).start();
     world.runFor(5 * SECOND);
     assertThat(nodes[2].status().notReady()).noneMatch(why -> why.contains("out of date"));

@@ -321,6 +321,7 @@ public final class ColdSync {
   /** {@code unoffered} is what this node lacks, and has found on no other. */
   public void tick(Ranges unoffered) {
     long now = context.nowMicros();
+    series.ancestry().markRemovedBefore(policy.removedBeforeMicros());
     if (state instanceof Asking asking && now >= asking.untilMicros) {
       upload(asking.round, asking.heard);
     }
@@ -537,7 +538,7 @@ public final class ColdSync {
     Set<Computed> witnessed = new HashSet<>(round.own.records());
     Predicate<HistoryRecord> isAgreed =
         record -> !isArchive || witnessed.contains(rules.computed(catalog.id().number(), record));
-    Boundary removed = policy.agreedStart();
+    Boundary removed = agreedStart(round.base);
     long keptFromMicros = policy.keptFromMicros();
     ColdUpload upload =
         new ColdUpload(
@@ -565,6 +566,15 @@ public final class ColdSync {
                 },
                 abandon),
         abandon);
+  }
+
+  /** A reader that is no node learns only from this that it can do without an ancestor. */
+  private Boundary agreedStart(Head base) {
+    Boundary read = base.usable().removed();
+    return read.position() > base.own().removed().position()
+            && read.isBefore(policy.removedBeforeMicros())
+        ? policy.agreedStart().orLater(read)
+        : policy.agreedStart();
   }
 
   /** As {@link ColdUpload#sweep}. A former node does not know how far the series has come. */

@@ -9,6 +9,7 @@ import io.tidemark.wire.WireWriter;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -37,12 +38,19 @@ final class SeriesAncestry {
   /** The parent comes first. */
   private final List<Chain> chains;
 
+  private volatile long removedBeforeMicros = Micros.BEGINNING;
+
   SeriesAncestry(ColdStore store, SeriesId id, List<Ancestor> ancestors) {
     this.store = store;
     chains =
         ancestors.stream()
             .map(one -> new Chain(one, ColdSeries.asStored(store.of(one.identity()), id)))
             .toList();
+  }
+
+  /** Takes the cluster's {@code removed_before}. An ancestor that is earlier is read no more. */
+  void markRemovedBefore(long micros) {
+    removedBeforeMicros = micros;
   }
 
   /**
@@ -55,9 +63,23 @@ final class SeriesAncestry {
       if (all.removed().frontierMicros() >= chain.ancestor.leftAtMicros()) {
         break;
       }
+      Optional<Boundary> start = startWithout(chain.ancestor, all);
+      if (start.isPresent()) {
+        return all.with(all.epoch(), start.get());
+      }
       all = fill(all, chain.ancestor, reading.apply(chain.series).stored());
     }
     return all;
+  }
+
+  /** Where the series begins, if all that the ancestor could add to it has been removed. */
+  private Optional<Boundary> startWithout(Ancestor ancestor, Manifest newer) {
+    long beforeMicros = removedBeforeMicros;
+    return newer.spans().stream()
+        .filter(span -> span.end().frontierMicros() >= ancestor.leftAtMicros())
+        .map(Span::start)
+        .findFirst()
+        .filter(start -> ancestor.leftAtMicros() <= beforeMicros && start.isBefore(beforeMicros));
   }
 
   private Manifest fill(Manifest newer, Ancestor ancestor, Manifest older) {

@@ -6,40 +6,87 @@ import io.tidemark.host.ColdStoreException;
 import io.tidemark.host.Worker;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What the cold store knows that a node's disk may not. It does not go back when machines are
  * reverted, and may be in reach when members are not. Use it on the node's loop.
  */
 public final class StoredFrontiers {
+  private static final Logger LOG = LoggerFactory.getLogger(StoredFrontiers.class);
+
   private final ColdContext cold;
   private final Worker worker;
 
   /** It only reads, so it need not wait until this is confirmed. */
   private final IntSupplier identity;
 
-  public StoredFrontiers(ColdContext cold, Worker worker, IntSupplier identity) {
+  private final Heirs heirs;
+
+  /**
+   * The clusters that have gone on from this one under other identities.
+   *
+   * @param leftAtMicros blocks. When the last of them left that identity, or {@code BEGINNING}
+   * @param isOutlived whether this cluster has committed anything from that time on, and so has run
+   *     beside its heir
+   */
+  public record Heirs(IntToLongFunction leftAtMicros, LongPredicate isOutlived) {}
+
+  public StoredFrontiers(ColdContext cold, Worker worker, IntSupplier identity, Heirs heirs) {
     this.identity = identity;
     this.cold = cold;
     this.worker = worker;
+    this.heirs = heirs;
   }
 
   /**
-   * Calls back with a frontier that the lane has committed since its last accepted loss, or with
-   * nothing if the store has failed.
+   * @param onFrontier takes each frontier that the lane has reached since its last accepted loss,
+   *     under this identity or an heir's
+   * @param done is told last whether the store has answered
    */
-  public void askFrontier(int lane, Consumer<OptionalLong> done) {
+  public void askFrontier(int lane, LongConsumer onFrontier, Consumer<Boolean> done) {
     SeriesId id = SeriesId.lane(lane);
-    ColdStore store = cold.store().afresh().enter(identity.getAsInt());
-
+    int own = identity.getAsInt();
+    ColdStore store = cold.store().afresh().enter(own);
     ColdSeries series = ColdSeries.withoutAncestors(store, id, cold.cluster().get().epochOf(id));
+    ask(
+        () -> frontierIn(series.epoch(), series.refresh()),
+        stored -> {
+          stored.ifPresent(onFrontier);
+          ask(
+              () -> heirs.leftAtMicros.applyAsLong(own),
+              left -> {
+                long micros = left.orElse(Micros.BEGINNING);
+                if (micros > Micros.BEGINNING && !heirs.isOutlived.test(micros)) {
+                  warnOfHeir(micros);
+                  onFrontier.accept(micros);
+                }
+                done.accept(stored.isPresent() && left.isPresent());
+              });
+        });
+  }
+
+  private static void warnOfHeir(long leftAtMicros) {
+    LOG.warn(
+        "The cold store shows that the cluster has gone on without this folder at {}, under a new identity. Start a node of that one. If these disks were reverted, stop all nodes and run 'tidemark recover reverted'.",
+        Instant.EPOCH.plus(leftAtMicros, ChronoUnit.MICROS));
+  }
+
+  private void ask(LongSupplier reading, Consumer<OptionalLong> done) {
     worker.submit(
         () -> {
           try {
-            return OptionalLong.of(frontierIn(series.epoch(), series.refresh()));
+            return OptionalLong.of(reading.getAsLong());
           } catch (ColdStoreException | MalformedException e) {
             return OptionalLong.empty();
           }

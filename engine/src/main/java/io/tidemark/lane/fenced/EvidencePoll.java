@@ -7,7 +7,6 @@ import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
 import java.util.BitSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
@@ -76,14 +75,17 @@ final class EvidencePoll {
     nextNode = left.length > MEMBERS_PER_PERIOD ? left[MEMBERS_PER_PERIOD] : 0;
     if (awaitsStore() && !isAskingStore) {
       isAskingStore = true;
-      shared.storedFrontiers().get().orElseThrow().askFrontier(holders.lane, this::takeFromStore);
+      shared
+          .storedFrontiers()
+          .get()
+          .orElseThrow()
+          .askFrontier(holders.lane, onStoredFrontier, this::noteStoreAsked);
     }
   }
 
-  private void takeFromStore(OptionalLong frontierMicros) {
+  private void noteStoreAsked(boolean hasAnswered) {
     isAskingStore = false;
-    hasHeardStore = frontierMicros.isPresent();
-    frontierMicros.ifPresent(onStoredFrontier);
+    hasHeardStore = hasAnswered;
   }
 
   boolean awaitsStore() {

@@ -371,17 +371,28 @@ final class Attempt {
     }
   }
 
+  /** What such a lane lacks may lie under an heir's identity. */
+  private boolean endsALaneThatHasGoneBack() {
+    return ballot.word().givesUpEntries()
+        && remains().lanes().stream().anyMatch(LaneRemains::isRolledBack);
+  }
+
   private void chooseIdentity(Runnable isOwn) {
     Optional<ColdStore> store = node.history().coldStore();
-    if (store.isEmpty() || !needsNewIdentity()) {
+    boolean forks = needsNewIdentity();
+    if (store.isEmpty() || !(forks || endsALaneThatHasGoneBack())) {
       isOwn.run();
       return;
     }
-    var choice =
-        new IdentityChoice(store.get(), node.identity().getAsInt(), records, node.description());
+    int own = node.identity().getAsInt();
+    var choice = new IdentityChoice(store.get(), own, records, node.description());
+    var heirs = new StoredHeirs(store.get(), records, node.description());
     boolean isRestore = isRestore();
     coldReads.read(
-        () -> choice.choose(ballot.word().identity(), isRestore),
+        () ->
+            forks || heirs.leftAtMicros(own) > Micros.BEGINNING
+                ? choice.choose(ballot.word().identity(), isRestore)
+                : new IdentityChoice.Own(),
         outcome -> {
           if (outcome instanceof IdentityChoice.Descendant descendant) {
             end();
