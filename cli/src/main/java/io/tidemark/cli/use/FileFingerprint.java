@@ -36,21 +36,13 @@ final class FileFingerprint {
   void add(Event event) {
     needsSent |= FileSender.isUntimed(event);
     out.clear();
-    writeIdentity(event, out);
-    ids.update(out.array(), 0, out.size());
-    writeContent(event, out);
-    events.update(out.array(), 0, out.size());
-  }
-
-  static void writeIdentity(Event event, WireWriter out) {
     out.string(event.key()).varint(event.kind().ordinal()).string(event.id());
-  }
-
-  static void writeContent(Event event, WireWriter out) {
+    ids.update(out.array(), 0, out.size());
     Stamp stamp = Objects.requireNonNullElse(event.stamp(), new Stamp(0, 0));
     out.zigzag(event.amount()).optional(event.device()).bytes(AddedFields.encode(event.fields()));
     out.zigzag(Objects.requireNonNullElse(event.sent(), 0L));
     out.zigzag(stamp.earliest()).zigzag(stamp.latest());
+    events.update(out.array(), 0, out.size());
   }
 
   SentFile finish(long count) {

@@ -8,7 +8,6 @@ import io.tidemark.event.Receipt;
 import io.tidemark.input.InputFile;
 import io.tidemark.input.InputMapping;
 import io.tidemark.input.InputRow;
-import io.tidemark.query.Query;
 import io.tidemark.server.http.ingest.FileProgress;
 import io.tidemark.server.runtime.SetupException;
 import io.tidemark.sort.ScratchFolder;
@@ -16,7 +15,6 @@ import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -146,52 +144,28 @@ public final class SendCommand implements Callable<Integer> {
       var recent = new RecentIds(2 * client.layout().settings().horizonMicros());
       var totals = new TotalsRows();
       boolean allSaved;
-      boolean isNumbered = mapping.idPrefix() != null;
-      boolean hashesIds = isNumbered && !client.mayRead();
-      try (var numbered = numberedRows(client, report);
-          var outbox = new Outbox(report)) {
+      try (var outbox = new Outbox(report)) {
         for (InputRow read; (read = rows.next()) != null; ) {
           InputRow row = rows.isCsv() && !hasNoTotals ? totals.judge(read) : read;
-          CompletableFuture<Receipt> receipt;
-          if (!(row instanceof InputRow.Sound sound)) {
-            receipt = malformed(((InputRow.Faulty) row).fault());
-          } else if (hashesIds) {
-            Event hashed = NumberedRows.withHashInId(sound.event());
-            row = new InputRow.Sound(row.line(), hashed);
-            receipt = send(client, hashed, report);
-          } else if (isNumbered) {
-            receipt = numbered.send(sound.event());
-          } else {
-            receipt = sendUnlessInConflict(client, sound.event(), recent, report);
-          }
-          outbox.add(new Row(row.line(), false, "", row), receipt);
+          outbox.add(
+              new Row(row.line(), false, "", row),
+              row instanceof InputRow.Sound sound
+                  ? sendUnlessInConflict(client, sound.event(), recent, report)
+                  : malformed(((InputRow.Faulty) row).fault()));
         }
       } finally {
         allSaved = report.finish();
       }
       totals.notice().ifPresent(options.err()::println);
-      if (!allSaved && isNumbered) {
+      if (!allSaved && mapping.idPrefix() != null) {
         options
             .err()
             .printf(
-                "Each run numbers its rows from 1. So give the rows that you send now another --id-prefix than '%s'.%n",
+                "Each run numbers its rows from 1. So give the rows that you send now another --id-prefix than '%s', or they may pass for repeats of these.%n",
                 mapping.idPrefix());
       }
       return allSaved;
     }
-  }
-
-  private NumberedRows numberedRows(TidemarkClient client, SendReport report) {
-    return new NumberedRows(
-        event -> send(client, event, report),
-        (event, nearMicros) -> {
-          int partition = client.layout().partitionOf(event.key());
-          return client.ask(
-              new Query.FindEvent(partition, event.key(), event.kind(), event.id(), nearMicros),
-              Duration.ZERO);
-        },
-        sent != null,
-        NumberedRows.PATIENCE);
   }
 
   private CompletableFuture<Receipt> sendUnlessInConflict(
