@@ -4,16 +4,20 @@
 
 **How it showed.** A pipe with `--id-prefix` ended at a bad row. The manual said to mend it and send the rest again. That said "Saved 2 of 2", and the finals had 4 cents of 1,204.
 
-**Cause.** Each run numbers its rows from 1, so the rest had the ids of saved rows, and was taken for their repeats.
+**Cause.** Each run numbers its rows from 1, and nothing recorded that a prefix was in use. So the rest had the ids of saved rows, and was taken for their repeats. Two files with one prefix did the same.
 
-**What was done.** The manual's step was wrong. It and `send` now say that the rest needs another prefix.
+**Fix.** A run notes its prefix in the cluster (`PrefixClaim`). Another that is no repeat is refused before it sends a row, also if its rows are equal. Any token that may send can do that, and ids are as before.
+The notes have a table of their own beside that of files, and last six horizons, so frequent jobs fill neither.
 
-**Open.** Two pipes with one prefix, within two horizons, still lose rows in silence. Three ways were thought through, and none was built:
-
-| Way | Why not |
+| Other way | Why not |
 |---|---|
-| A hash of each row in its id | Ids are documented as the prefix and the row's number, and programs look them up. Equal rows in the same place would still collide |
+| Look each row up once it is saved. It was built, and reverted | It refuses only the rows that collide. But 300,000 rows, half of them of one key, took 104 to 107 s in place of 2 to 3 s, and about half were `unknown` after 30 s. A token that may only send can't look up |
+| A hash of each row in its id | Programs look up the documented ids. Equal rows in the same place would still collide |
 | The run's `sent` in its ids | A repeat may give any time at which the first run had begun, and would then count twice |
-| Note each prefix in the cluster's table of files | Frequent jobs are told to use pipes because that table is small, and they would fill it |
 
-**Tests.** `CommandsTest.theRestOfAPipeWithNumberedRowsIsToldToTakeAnotherPrefix`. `twoPipesWithOnePrefixBothCountOrOneIsRefused` is expected to fail.
+**Cost.** Three calls for each run, and one more each half horizon. A job that reuses its prefix within two horizons is refused even if its keys differ. So is a repeat whose first good row has changed.
+
+**What it does not cover.** Rows go out after 3 s without an answer, and stamped rows at once, so that a stall stops no pipe. `send` then reports a clash, or that no node could tell, only afterwards.
+An input with `--sent` and the same first row is believed to be a repeat.
+
+**Tests.** `PrefixClaimTest`, `OperationKeysTest.aJobMayUseANewPrefixEverySecondAndTheNewestUseStays`, and in `CommandsTest`: `twoPipesWithOnePrefixBothCountOrOneIsRefused`, `anEqualRowOfAnotherPipeIsRefusedUnlessThatIsARepeat` and `aFileKeepsItsPrefixFromOtherFilesAndPipes`.

@@ -40,6 +40,7 @@ paths:
     get:
       operationId: getFile
       x-right: send
+      parameters: [{name: prefix, in: query, description: "The hash is of an `--id-prefix`. Such entries have a table of their own, and last six horizons.", schema: {type: boolean, default: false}}]
       summary: All that `tidemark send` has said of a file, until 7 days after the last of it. 503 rather than a part.
       responses:
         "200":
@@ -49,6 +50,7 @@ paths:
     post:
       operationId: addFileProgress
       x-right: send
+      parameters: [{name: prefix, in: query, description: "As for reading.", schema: {type: boolean, default: false}}]
       summary: Save an entry, and then read them all. Of two calls at once, at least one sees the other's.
       requestBody:
         required: true

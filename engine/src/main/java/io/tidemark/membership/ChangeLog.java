@@ -525,6 +525,7 @@ public final class ChangeLog {
     if (saver.savedVersion() != host.layout().version()
         || beforeMicros - saver.savedBeforeMicros() >= periodMicros) {
       keys.expire(knownBeforeMicros);
+      keys.expirePrefixes(knownBeforeMicros, host.layout().settings().horizonMicros());
       saver.save(host.layout(), beforeMicros, List.copyOf(keys.since(Micros.BEGINNING)));
     }
   }

@@ -15,13 +15,16 @@ import java.util.TreeSet;
 
 /**
  * The keys of recent operations, by which a repeat is recognized: every saved {@link KeyUse}, until
- * its key has not been used for a week.
+ * its key has not been used for a week. Those of prefixes go sooner.
  *
  * <p>It is a set, so uses may come in any order and any number of times, and none needs a verdict.
  * A hold on finals therefore delays none. {@link ChangeLog} knows how far the set is complete.
  */
 public final class OperationKeys {
   public static final long LIFETIME_MICROS = 7 * 86_400 * Micros.SECOND;
+
+  /** Until then a run's last copy may be within two horizons of another run's oldest stamp. */
+  static final int PREFIX_HORIZONS = 6;
 
   /** Of one kind of operation. Each node refuses by its own count, so a few more may get in. */
   static final int MAX_USES = 64_000;
@@ -50,16 +53,17 @@ public final class OperationKeys {
   public Optional<String> objection(KeyUse use) {
     if (countByToken.getOrDefault(new Name(use.operation(), use.token()), 0)
         >= MAX_USES_OF_A_TOKEN) {
-      return Optional.of(full(MAX_USES_OF_A_TOKEN + " entries of this kind for one token"));
+      return Optional.of(full(use, MAX_USES_OF_A_TOKEN + " entries of this kind for one token"));
     }
     return countByOperation.getOrDefault(use.operation(), 0) >= MAX_USES
-        ? Optional.of(full(MAX_USES + " entries of this kind"))
+        ? Optional.of(full(use, MAX_USES + " entries of this kind"))
         : Optional.empty();
   }
 
-  private static String full(String limit) {
-    return "The table of operations' keys is at its limit of %s. Entries expire after 7 days."
-        .formatted(limit);
+  private static String full(KeyUse use, String limit) {
+    return "The table of operations' keys is at its limit of %s. Entries expire after %s."
+        .formatted(
+            limit, use.operation() == Operation.PREFIX ? PREFIX_HORIZONS + " horizons" : "7 days");
   }
 
   void add(Proposal proposal) {
@@ -94,6 +98,30 @@ public final class OperationKeys {
         byKey.remove(nameOf(old));
         uses.forEach(byTime::remove);
         uses.forEach(use -> count((KeyUse) use.change(), -1));
+      }
+    }
+  }
+
+  /**
+   * These go one by one, since a pipe renews its use for as long as it runs. The newest use stays,
+   * because peers and the cold store know a table by its time.
+   */
+  void expirePrefixes(long nowMicros, long horizonMicros) {
+    if (countByOperation.getOrDefault(Operation.PREFIX, 0) == 0) {
+      return;
+    }
+    long beforeMicros = nowMicros - PREFIX_HORIZONS * horizonMicros;
+    for (Proposal old : before(Math.min(beforeMicros, newestBefore(nowMicros)))) {
+      var use = (KeyUse) old.change();
+      if (use.operation() == Operation.PREFIX) {
+        byTime.remove(old);
+        byKey.computeIfPresent(
+            nameOf(old),
+            (name, uses) -> {
+              uses.remove(old);
+              return uses.isEmpty() ? null : uses;
+            });
+        count(use, -1);
       }
     }
   }

@@ -44,6 +44,29 @@ class OperationKeysTest {
     assertThat(keys.objection(ofFile("new", "till"))).isEmpty();
   }
 
+  @Test
+  void aJobMayUseANewPrefixEverySecondAndTheNewestUseStays() {
+    long horizon = 30 * Micros.SECOND;
+    Proposal file = new Proposal(0, 1, ofFile("a", "till"));
+    keys.add(file);
+    long time = 0;
+    for (int run = 0; run <= MAX_USES_OF_A_TOKEN; run++) {
+      time += Micros.SECOND;
+      var use = new KeyUse(Operation.PREFIX, "run" + run, "till", List.of());
+      assertThat(keys.objection(use)).isEmpty();
+      keys.add(new Proposal(time, 1, use));
+      if (run % 1_000 == 0) {
+        keys.expirePrefixes(time, horizon);
+      }
+    }
+    assertThat(keys.usesOf(Operation.PREFIX, "run" + (MAX_USES_OF_A_TOKEN - 180))).hasSize(1);
+    assertThat(keys.usesOf(Operation.PREFIX, "run" + (MAX_USES_OF_A_TOKEN - 181))).isEmpty();
+
+    keys.expirePrefixes(2 * time, horizon);
+    assertThat(keys.since(0)).hasSize(2).startsWith(file);
+    assertThat(keys.newestBefore(2 * time)).isEqualTo(time);
+  }
+
   /** A small file takes two entries. */
   @Test
   void aJobMaySendAFileEveryTenSecondsForAWeek() {

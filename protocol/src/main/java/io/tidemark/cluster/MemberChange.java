@@ -207,7 +207,10 @@ public sealed interface MemberChange {
   /** What a {@link KeyUse} belongs to. Each has keys of its own. */
   enum Operation {
     SCRIPT,
-    FILE
+    FILE,
+
+    /** Of the ids of numbered rows. Such a use lasts only a few horizons. */
+    PREFIX
   }
 
   /**

@@ -29,6 +29,12 @@ final class FileFingerprint {
     this.name = name;
   }
 
+  static long of(Event event) {
+    var alone = new FileFingerprint("");
+    alone.add(event);
+    return shortened(alone.events);
+  }
+
   InputStream watch(InputStream in) {
     return new DigestInputStream(in, bytes);
   }

@@ -1,9 +1,13 @@
 package io.tidemark.cli.use;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.history.Hash;
 import io.tidemark.server.http.ingest.FileProgress;
 import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -27,19 +31,37 @@ interface FileTable {
 
     @Override
     public FileHistory read(SentFile file) throws IOException {
-      return historyIn(file, () -> nodes.get("/v1/files/" + file.sha256()));
+      return historyIn(patienceFor(file), () -> nodes.get("/v1/files/" + file.sha256()));
     }
 
     @Override
     public FileHistory add(SentFile file, FileProgress progress) throws IOException {
-      return historyIn(file, () -> nodes.post("/v1/files/" + file.sha256(), progress.toMap()));
+      return historyIn(
+          patienceFor(file), () -> nodes.post("/v1/files/" + file.sha256(), progress.toMap()));
     }
 
-    private FileHistory historyIn(SentFile file, Callable<JsonNode> call) throws IOException {
-      JsonNode json =
-          await(
-              () -> atAnyMember(call),
-              file.needsSent() ? PATIENCE_SECONDS : TIMED_PATIENCE_SECONDS);
+    PrefixClaim.Table ofPrefix(String prefix) {
+      String hash = HexFormat.of().formatHex(Hash.sha256().digest(prefix.getBytes(UTF_8)));
+      String path = "/v1/files/" + hash + "?prefix=true";
+      return new PrefixClaim.Table() {
+        @Override
+        public FileHistory read() throws IOException {
+          return historyIn(PATIENCE_SECONDS, () -> nodes.get(path));
+        }
+
+        @Override
+        public FileHistory add(FileProgress entry) throws IOException {
+          return historyIn(PATIENCE_SECONDS, () -> nodes.post(path, entry.toMap()));
+        }
+      };
+    }
+
+    private static long patienceFor(SentFile file) {
+      return file.needsSent() ? PATIENCE_SECONDS : TIMED_PATIENCE_SECONDS;
+    }
+
+    private FileHistory historyIn(long seconds, Callable<JsonNode> call) throws IOException {
+      JsonNode json = await(() -> atAnyMember(call), seconds);
       return new FileHistory(
           json.get("now").asLong(),
           json.get("losses").asLong(),

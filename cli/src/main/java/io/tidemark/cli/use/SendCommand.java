@@ -14,10 +14,12 @@ import io.tidemark.sort.ScratchFolder;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,6 +46,9 @@ import picocli.CommandLine.Parameters;
       "%nExits with 0 if all were saved; 3 if not; " + ExitCodes.USUAL
     })
 public final class SendCommand implements Callable<Integer> {
+  private static final String PREFIX_TAKEN =
+      "Another run has just used this --id-prefix, so these rows would pass for its repeats. Give them another, or repeat that run from its first row with --sent.";
+
   @Mixin private ClusterOptions options;
 
   @Parameters(arity = "0..*", paramLabel = "FILE", description = "Default: standard input.")
@@ -118,26 +123,101 @@ public final class SendCommand implements Callable<Integer> {
       if (sound.isEmpty()) {
         return false;
       }
-      try (var outbox = new Outbox(report)) {
-        var context =
-            new FileSender.Context(
-                client.layout().settings(),
-                new FileTable.OverHttp(options.connect()),
-                new EarlierCopies.ByLookUps(client),
-                client::send,
-                outbox,
-                report,
-                options.err(),
-                again,
-                sent);
-        FileSender.sendAll(context, sound, check.events());
+      String prefix = mapping.idPrefix();
+      if (prefix == null) {
+        return sendChecked(sound, check, client, report);
       }
-      return report.finish();
+      try (PrefixClaim claim = claimOf(prefix, client)) {
+        if (!claim.admits(firstEvent(sources.get(0), mapping, client), sound.get(0))) {
+          options.err().println(PREFIX_TAKEN + " Nothing was sent.");
+          return false;
+        }
+        boolean allSaved = sendChecked(sound, check, client, report);
+        return finish(claim, report) && allSaved;
+      }
     }
+  }
+
+  private static Event firstEvent(InputFile checked, InputMapping mapping, TidemarkClient client)
+      throws IOException {
+    try (InputStream in = checked.open()) {
+      if (new SendableRows(in, mapping, client, false).next() instanceof InputRow.Sound first) {
+        return first.event();
+      }
+      throw new SetupException("The file has changed since it was checked. Nothing was sent.");
+    }
+  }
+
+  private boolean sendChecked(
+      List<SentFile> sound, FileCheck check, TidemarkClient client, SendReport report)
+      throws IOException {
+    try (var outbox = new Outbox(report)) {
+      var context =
+          new FileSender.Context(
+              client.layout().settings(),
+              new FileTable.OverHttp(options.connect()),
+              new EarlierCopies.ByLookUps(client),
+              client::send,
+              outbox,
+              report,
+              options.err(),
+              again,
+              sent);
+      FileSender.sendAll(context, sound, check.events());
+    }
+    return report.finish();
   }
 
   private boolean sendPipe(
       InputFile source, InputMapping mapping, TidemarkClient client, SendReport report)
+      throws IOException {
+    String prefix = mapping.idPrefix();
+    if (prefix == null) {
+      return sendRows(source, mapping, client, report, any -> true);
+    }
+    try (PrefixClaim claim = claimOf(prefix, client)) {
+      boolean allSaved = sendRows(source, mapping, client, report, claim::admits);
+      boolean hasOwnIds = finish(claim, report);
+      if (hasOwnIds && !allSaved) {
+        options
+            .err()
+            .printf(
+                "Each run numbers its rows from 1. So give the rows that you send now another --id-prefix than '%s'.%n",
+                prefix);
+      }
+      return allSaved && hasOwnIds;
+    }
+  }
+
+  private PrefixClaim claimOf(String prefix, TidemarkClient client) {
+    PrefixClaim.Table table = new FileTable.OverHttp(options.connect()).ofPrefix(prefix);
+    return new PrefixClaim(table, client.layout().settings(), sent != null);
+  }
+
+  /** False if the prefix was another run's. */
+  private boolean finish(PrefixClaim claim, SendReport report) {
+    PrintWriter err = options.err();
+    claim
+        .finish(report.isSettled())
+        .ifPresent(
+            why ->
+                err.println(
+                    "No node could say whether another run has just used this --id-prefix. If one has, these rows may pass for its repeats. "
+                        + why));
+    if (claim.isTaken() && report.hasSaved()) {
+      err.println(
+          "Another run has just used this --id-prefix, as the cluster said only after rows had gone out. Of two saved rows with one id, key and kind, only one counts: look them up.");
+    }
+    return !claim.isTaken();
+  }
+
+  /** It ends at the first event for which {@code hasOwnId} fails. */
+  private boolean sendRows(
+      InputFile source,
+      InputMapping mapping,
+      TidemarkClient client,
+      SendReport report,
+      Predicate<Event> hasOwnId)
       throws IOException {
     try (InputStream in = source.open()) {
       var rows = new SendableRows(in, mapping, client, true);
@@ -147,23 +227,20 @@ public final class SendCommand implements Callable<Integer> {
       try (var outbox = new Outbox(report)) {
         for (InputRow read; (read = rows.next()) != null; ) {
           InputRow row = rows.isCsv() && !hasNoTotals ? totals.judge(read) : read;
-          outbox.add(
-              new Row(row.line(), false, "", row),
-              row instanceof InputRow.Sound sound
-                  ? sendUnlessInConflict(client, sound.event(), recent, report)
-                  : malformed(((InputRow.Faulty) row).fault()));
+          var numbered = new Row(row.line(), false, "", row);
+          if (!(row instanceof InputRow.Sound sound)) {
+            outbox.add(numbered, malformed(((InputRow.Faulty) row).fault()));
+          } else if (hasOwnId.test(sound.event())) {
+            outbox.add(numbered, sendUnlessInConflict(client, sound.event(), recent, report));
+          } else {
+            outbox.add(numbered, malformed(PREFIX_TAKEN + InputRow.REST_UNREAD));
+            break;
+          }
         }
       } finally {
         allSaved = report.finish();
       }
       totals.notice().ifPresent(options.err()::println);
-      if (!allSaved && mapping.idPrefix() != null) {
-        options
-            .err()
-            .printf(
-                "Each run numbers its rows from 1. So give the rows that you send now another --id-prefix than '%s', or they may pass for repeats of these.%n",
-                mapping.idPrefix());
-      }
       return allSaved;
     }
   }

@@ -75,6 +75,15 @@ final class SendReport {
     return lines == 0;
   }
 
+  /** Whether no copy can still be on its way. */
+  boolean isSettled() {
+    return !notSaved.containsKey("unknown");
+  }
+
+  boolean hasSaved() {
+    return saved > 0;
+  }
+
   boolean hasFaults() {
     return saved < lines;
   }

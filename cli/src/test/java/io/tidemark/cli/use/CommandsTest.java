@@ -9,6 +9,8 @@ import io.tidemark.server.http.HttpTestClient;
 import io.tidemark.server.http.OnCluster;
 import io.tidemark.server.http.SavedEventsFixture;
 import io.tidemark.server.http.SharedClusters;
+import io.tidemark.server.runtime.Permission;
+import io.tidemark.server.security.Credentials;
 import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.io.BufferedReader;
@@ -350,11 +352,38 @@ class CommandsTest {
     }
     assertThat(runs.get(0).out()).contains("\"same-1\"", "saved");
 
-    KnownBug.expectFailure(
-        "rest-of-a-pipe-reuses-ids",
-        () ->
-            assertThat(runs.get(1))
-                .matches(second -> second.exit() != 0 || !second.out().contains("\"same-1\"")));
+    assertThat(runs.get(1).exit()).isEqualTo(3);
+    assertThat(runs.get(1).out()).contains("Another run has just used").doesNotContain("\"saved\"");
+  }
+
+  @Test
+  @Tag("slow")
+  void anEqualRowOfAnotherPipeIsRefusedUnlessThatIsARepeat(@TempDir Path folder) throws Exception {
+    Path dir = SharedClusters.secure().dir();
+    String token = "--token=" + new Credentials(dir).token(Permission.SEND);
+    String began = "--sent=" + System.currentTimeMillis() * Micros.MILLI;
+    List<Integer> exits = new ArrayList<>();
+
+    for (String option : List.of("--json", began, "--no-totals")) {
+      String pipe = pipe(folder.resolve(option), "key,kind,amount\nequal,order,1\n");
+      exits.add(runAlone("send", pipe, "--id-prefix=equal-", "--dir=" + dir, token, option).exit());
+    }
+
+    assertThat(exits).containsExactly(0, 0, 3);
+  }
+
+  @Test
+  @Tag("slow")
+  void aFileKeepsItsPrefixFromOtherFilesAndPipes(@TempDir Path folder) throws Exception {
+    String rows = "key,kind,amount\nkept,authorization,1\n";
+    String file = Files.writeString(folder.resolve("a.csv"), rows).toString();
+    String other =
+        Files.writeString(folder.resolve("b.csv"), rows + "kept,authorization,2\n").toString();
+
+    assertThat(List.of(file, other, pipe(folder.resolve("pipe"), rows), file))
+        .map(input -> run("send", input, "--id-prefix=kept-").exit())
+        .containsExactly(0, 3, 3, 0);
+    assertThat(run("send", other, "--id-prefix=free-").out()).contains("Saved 2 of 2");
   }
 
   @Test

@@ -160,8 +160,8 @@ public final class HttpApi {
   private static List<Call> calls() {
     return List.of(
         Call.of("POST /v1/events", SEND, on -> on.ingest::events).withLargeBody(),
-        Call.of("GET /v1/files/{sha256}", SEND, on -> on.files::read),
-        Call.of("POST /v1/files/{sha256}", SEND, on -> on.files::add),
+        Call.of("GET /v1/files/{sha256}?prefix", SEND, on -> on.files::read),
+        Call.of("POST /v1/files/{sha256}?prefix", SEND, on -> on.files::add),
         Call.of("PUT /v1/holds/{name}", HOLD, on -> on.holds::placeHold),
         Call.of("DELETE /v1/holds/{name}", HOLD, on -> on.holds::liftHold),
         Call.of("GET /v1/windows/{window}?wait&local", READ, on -> on.read::window),

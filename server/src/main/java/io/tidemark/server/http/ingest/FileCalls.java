@@ -14,7 +14,10 @@ import io.tidemark.server.http.call.Problem;
 import io.tidemark.server.limits.Resource;
 import java.util.concurrent.CompletableFuture;
 
-/** What senders have said of a file, by its SHA-256. A node keeps that, and acts on none of it. */
+/**
+ * What senders have said of a file or a prefix of ids, by its SHA-256. A node keeps that, and acts
+ * on none of it.
+ */
 public final class FileCalls {
   private static final long ENTRY_BYTES = 1_024;
 
@@ -27,14 +30,18 @@ public final class FileCalls {
   public CompletableFuture<HttpReply> read(HttpCall call) {
     String key = keyOf(call);
     call.lease().take(Resource.QUERIES, 1);
-    return engine.readKey(Operation.FILE, key).thenCompose(known -> reply(call, known));
+    return engine.readKey(operationOf(call), key).thenCompose(known -> reply(call, known));
   }
 
   public CompletableFuture<HttpReply> add(HttpCall call) {
     var progress = FileProgress.of(call.object("{}", FileProgress.MEMBERS.toArray(String[]::new)));
-    var use = new KeyUse(Operation.FILE, keyOf(call), call.caller().name(), progress.values());
+    var use = new KeyUse(operationOf(call), keyOf(call), call.caller().name(), progress.values());
     call.lease().take(Resource.QUERIES, 1);
     return engine.useKey(use).thenCompose(known -> reply(call, known));
+  }
+
+  private static Operation operationOf(HttpCall call) {
+    return call.flag("prefix") ? Operation.PREFIX : Operation.FILE;
   }
 
   private static String keyOf(HttpCall call) {

@@ -1,0 +1,182 @@
+package io.tidemark.cli.use;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
+
+import io.tidemark.cluster.Settings;
+import io.tidemark.event.Event;
+import io.tidemark.server.http.ingest.FileProgress;
+import io.tidemark.time.Micros;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps two runs that number their rows from sharing a prefix, since no receipt shows that an id
+ * was used before. A run notes its prefix in the cluster as it begins, now and then, and as it
+ * ends. Another may have that prefix meanwhile only if it is a repeat: its first event is the same,
+ * and has a time of its own or that of {@code --sent}.
+ *
+ * <p>In an entry, {@code ids} names the run, {@code round} its file or else is 0, {@code events} is
+ * a hash of its first event, and {@code saved} is 1 once it has ended with no copy on its way.
+ */
+final class PrefixClaim implements AutoCloseable {
+  /** The entries of one prefix, as {@link FileTable} gives those of a file. */
+  interface Table {
+    FileHistory read() throws IOException;
+
+    FileHistory add(FileProgress entry) throws IOException;
+  }
+
+  private final Table table;
+  private final Settings settings;
+  private final boolean hasSent;
+  private final long run = new SecureRandom().nextLong() & FileProgress.MAX_VALUE;
+  private final ScheduledExecutorService notes =
+      Executors.newSingleThreadScheduledExecutor(
+          work -> {
+            var thread = new Thread(work, "prefix-claim");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  /** Whether the prefix is this run's. */
+  private final CompletableFuture<Boolean> isOwn = new CompletableFuture<>();
+
+  private final CompletableFuture<Boolean> firstTry = new CompletableFuture<>();
+  private volatile String trouble = "No node has said so in time.";
+  private @Nullable FileProgress claim;
+
+  PrefixClaim(Table table, Settings settings, boolean hasSent) {
+    this.table = table;
+    this.settings = settings;
+    this.hasSent = hasSent;
+  }
+
+  /**
+   * False once another run is known to have the prefix. The first event waits for the cluster's
+   * answer, unless it has a stamp, and so would grow late.
+   */
+  boolean admits(Event event) {
+    return admits(event, 0);
+  }
+
+  /** The same for a file's first event. A run of the same file is a repeat too. */
+  boolean admits(Event first, SentFile file) {
+    return admits(first, 1 + Long.parseLong(file.sha256().substring(0, 12), 16));
+  }
+
+  private boolean admits(Event event, long file) {
+    if (claim == null) {
+      var entry = new FileProgress(FileFingerprint.of(event), run, file, 0, 0, 0, 0, 0);
+      claim = entry;
+      notes.execute(() -> keep(entry, event));
+      if (event.stamp() == null) {
+        awaitBriefly(firstTry);
+      }
+    }
+    return !isTaken();
+  }
+
+  boolean isTaken() {
+    return !isOwn.getNow(true);
+  }
+
+  private void keep(FileProgress entry, Event first) {
+    long pauseMicros = renewalMicros();
+    try {
+      if (isOwn.isDone()) {
+        table.add(entry);
+      } else {
+        // It reads first, so that a run which is refused stands in nobody's way.
+        isOwn.complete(
+            isFree(table.read(), entry, first) && isFree(table.add(entry), entry, first));
+      }
+    } catch (IOException e) {
+      trouble = String.valueOf(e.getMessage());
+      pauseMicros = Math.min(pauseMicros, Micros.SECOND);
+    }
+    firstTry.complete(true);
+    if (!isTaken() && !notes.isShutdown()) {
+      var unused = notes.schedule(() -> keep(entry, first), pauseMicros, MICROSECONDS);
+    }
+  }
+
+  private long renewalMicros() {
+    return settings.horizonMicros() / 2;
+  }
+
+  private boolean isFree(FileHistory known, FileProgress own, Event first) {
+    boolean mayBeRepeat = hasSent || !FileSender.isUntimed(first);
+    long fromMicros =
+        first.stamp() == null
+            ? known.nowMicros()
+            : Math.min(known.nowMicros(), first.stamp().earliest());
+    Set<Long> ended =
+        known.entries().stream()
+            .map(FileHistory.Entry::progress)
+            .filter(one -> one.saved() > 0)
+            .map(FileProgress::ids)
+            .collect(toSet());
+    for (FileHistory.Entry entry : known.entries()) {
+      FileProgress other = entry.progress();
+      // A run that was killed may have sent until its next note was due, and left copies on their
+      // way.
+      long lastCopyMicros =
+          entry.timeMicros()
+              + settings.maxUncertaintyMicros()
+              + (ended.contains(other.ids()) ? 0 : renewalMicros() + settings.horizonMicros());
+      boolean isSameFile = own.round() != 0 && other.round() == own.round();
+      if (other.ids() != run
+          && !isSameFile
+          && fromMicros <= lastCopyMicros + 2 * settings.horizonMicros()
+          && !(mayBeRepeat && other.events() == own.events())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * For a run that sends no more. Gives the reason if the cluster has never said whose the prefix
+   * is.
+   *
+   * @param isSettled whether no copy can be on its way
+   */
+  Optional<String> finish(boolean isSettled) {
+    FileProgress entry = claim;
+    if (entry == null) {
+      return Optional.empty();
+    }
+    awaitBriefly(firstTry);
+    if (isOwn.getNow(false) && isSettled) {
+      awaitBriefly(CompletableFuture.supplyAsync(() -> noteEnd(entry), notes));
+    }
+    return isOwn.isDone() ? Optional.empty() : Optional.of(trouble);
+  }
+
+  /** Without this note, the prefix is only kept for longer. */
+  private boolean noteEnd(FileProgress entry) {
+    try {
+      table.add(new FileProgress(entry.events(), run, entry.round(), 0, 0, 0, 1, 0));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static void awaitBriefly(CompletableFuture<Boolean> call) {
+    call.completeOnTimeout(false, FileTable.TIMED_PATIENCE_SECONDS, SECONDS).join();
+  }
+
+  @Override
+  public void close() {
+    notes.shutdownNow();
+  }
+}
