@@ -24,14 +24,16 @@ final class G1Eden implements TimelyCollections.Eden {
 
   /** Empty under another collector. */
   static Optional<G1Eden> find() {
-    Optional<GarbageCollectorMXBean> young =
-        ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .filter(bean -> bean.getName().equals("G1 Young Generation"))
-            .findFirst();
     return ManagementFactory.getMemoryPoolMXBeans().stream()
         .filter(bean -> bean.getName().equals("G1 Eden Space"))
         .findFirst()
-        .flatMap(pool -> young.map(collector -> new G1Eden(pool, collector)));
+        .flatMap(pool -> youngCollector().map(collector -> new G1Eden(pool, collector)));
+  }
+
+  static Optional<GarbageCollectorMXBean> youngCollector() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+        .filter(bean -> bean.getName().equals("G1 Young Generation"))
+        .findFirst();
   }
 
   @Override

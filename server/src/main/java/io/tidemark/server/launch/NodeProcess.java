@@ -75,18 +75,23 @@ public final class NodeProcess {
     var process = new NodeProcess(config);
     Runtime.getRuntime().addShutdownHook(new Thread(process::shutDown, "shutdown"));
     ignoreHangUps();
-    // It keeps the first touch of the heap, up to 2 ms for each megabyte, out of the collector's
-    // pauses. It is off as it takes that memory at once. JvmFlags turns it on unless the machine is
-    // crowded, or the whole heap is touched anyway. See journal/hot-owner.md.
-    if (Boolean.getBoolean("tidemark.touch")) {
-      FirstHeap.touch();
-    }
+    G1Old.find().ifPresent(NodeProcess::tend);
     try {
       process.start(names, insecure);
     } catch (RuntimeException e) {
       halt(label, "It could not start.", e);
     }
     await();
+  }
+
+  private static void tend(G1Old old) {
+    EarlyMarking.start(old);
+    // It keeps the first touch of memory out of the collector's pauses. It is off as it takes up to
+    // a gigabyte before that is needed. JvmFlags turns it on unless the machine is crowded, or the
+    // whole heap is touched anyway. See journal/fresh-memory.md.
+    if (Boolean.getBoolean("tidemark.touch")) {
+      EarlyTouch.start(old);
+    }
   }
 
   private void start(List<String> names, boolean insecure) {

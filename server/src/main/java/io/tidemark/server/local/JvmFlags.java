@@ -21,7 +21,7 @@ public final class JvmFlags {
   /** More processes than this, and start-up time and memory matter more than speed. */
   private static final int CROWD = 64;
 
-  /** What a node's heap starts at. It holds 100,000 events a second on six nodes. */
+  /** What a node first takes of its heap. It holds 100,000 events a second on six nodes. */
   private static final long START_MIB = 384;
 
   private static final long MAX_START_MIB = GIB;
@@ -39,6 +39,21 @@ public final class JvmFlags {
           "-XX:InlineSmallCode=1000",
           "-XX:FreqInlineSize=100",
           "-XX:LoopOptsCount=5");
+
+  /**
+   * The heap has its full size from the start, since G1 moves all new objects to untouched memory
+   * whenever it grows. Only what is touched takes memory, and {@code EarlyMarking} asks for the
+   * markings that keep that small. G1's own come when the heap is half full. See
+   * journal/fresh-memory.md.
+   */
+  private static final List<String> FOLLOWING_LIVE_DATA =
+      List.of(
+          "-XX:+ExplicitGCInvokesConcurrent",
+          "-XX:G1HeapWastePercent=1",
+          "-XX:G1MixedGCCountTarget=4",
+          "-XX:-G1UseAdaptiveIHOP",
+          "-XX:InitiatingHeapOccupancyPercent=55",
+          "-XX:GCTimeRatio=1");
 
   private JvmFlags() {}
 
@@ -118,16 +133,19 @@ public final class JvmFlags {
     flags.add("-Xmx" + heap + "m");
     flags.addAll(processes > CROWD ? frugal(chosen.startMib().orElse(32)) : fast(processes));
     if (processes <= CROWD) {
-      // A node on its own machine may be given the hottest keys, and a heap that has to grow pauses
-      // for hundreds of milliseconds.
+      // A node on its own machine may be given the hottest keys.
       long share = processes == 1 ? heap / 4 : heap / 16;
-      long start = Math.max(START_MIB * nodes, Math.min(MAX_START_MIB, share));
-      flags.addAll(followingLiveData(chosen.startMib().orElse(Math.min(heap, start)), heap));
+      long first = Math.min(heap, Math.max(START_MIB * nodes, Math.min(MAX_START_MIB, share)));
+      boolean tended = chosen.startMib().isEmpty() && !otherCollector;
+      long start = chosen.startMib().orElse(tended ? heap : first);
+      flags.add("-Xms" + start + "m");
+      long young = Math.min(Math.min(first, start) * (processes == 1 ? 4 : 3) / 5, heap / 8);
+      flags.add((otherCollector ? "-XX:NewSize=" : "-Xmn") + Math.max(1, young) + "m");
+      flags.addAll(FOLLOWING_LIVE_DATA);
       flags.add("-XX:G1HeapRegionSize=" + regionMib(heap) + "m");
       if (processes == 1 || 2 * processes <= Runtime.getRuntime().availableProcessors()) {
         // On a crowded machine, memory matters more than the time of its first touch.
-        boolean mayGrowMuch = chosen.startMib().isEmpty() && heap >= 2 * start;
-        flags.add(mayGrowMuch && !otherCollector ? "-Dtidemark.touch=true" : "-XX:+AlwaysPreTouch");
+        flags.add(tended ? "-Dtidemark.touch=true" : "-XX:+AlwaysPreTouch");
       }
     }
     if (processes > CROWD || processes >= 3 * Runtime.getRuntime().availableProcessors()) {
@@ -138,7 +156,7 @@ public final class JvmFlags {
       flags.removeIf(JvmFlags::choosesCollector);
     }
     if (users.stream().anyMatch(flag -> flag.matches("-Xmn.*|-XX:(Max)?New(Size|Ratio)=.*"))) {
-      flags.removeIf(flag -> flag.startsWith("-XX:NewSize="));
+      flags.removeIf(flag -> flag.matches("-Xmn.*|-XX:NewSize=.*"));
     }
     // The JVM rounds a size up, so the user's own could be less than the start that follows from
     // it.
@@ -164,21 +182,6 @@ public final class JvmFlags {
     var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     long affordable = (system.getTotalMemorySize() >> 20) * 6 / 10 / processes;
     return Math.max(96, Math.min(affordable, Math.max(30 * GIB / processes, 2 * GIB * nodes)));
-  }
-
-  /**
-   * Left to itself, G1 lets garbage fill the heap before it marks, and then grows the heap because
-   * it is full. It also grows it after slow pauses, which new memory only makes slower. And it
-   * answers a slow pause with a small young generation, which gives more pauses and no shorter
-   * ones.
-   */
-  private static List<String> followingLiveData(long startMib, long heapMib) {
-    return List.of(
-        "-Xms" + startMib + "m",
-        "-XX:NewSize=" + Math.max(1, Math.min(startMib * 2 / 5, heapMib / 12)) + "m",
-        "-XX:-G1UseAdaptiveIHOP",
-        "-XX:InitiatingHeapOccupancyPercent=55",
-        "-XX:GCTimeRatio=1");
   }
 
   /**

@@ -13,9 +13,9 @@ class JvmFlagsTest {
   @CsvSource({
     "TIDEMARK_JAVA_OPTS, -Xmx300m, 300, 300",
     "TIDEMARK_JAVA_OPTS, -Xmx307m, 308, 308",
-    "TIDEMARK_JAVA_OPTS, -Xmx536870912, 512, 384",
+    "TIDEMARK_JAVA_OPTS, -Xmx536870912, 512, 512",
     "TIDEMARK_JAVA_OPTS, -XX:MaxHeapSize=512m -Xms64m, 512, 64",
-    "TIDEMARK_JAVA_OPTS, -XX:MaxRAM=2g -XX:MaxRAMPercentage=25, 512, 384",
+    "TIDEMARK_JAVA_OPTS, -XX:MaxRAM=2g -XX:MaxRAMPercentage=25, 512, 512",
     "JAVA_TOOL_OPTIONS, -Xmx200m, 200, 200",
     "JDK_JAVA_OPTIONS, -Xmx1g -Xms1g, 1024, 1024",
   })
@@ -43,7 +43,7 @@ class JvmFlagsTest {
   @Test
   void theUsersLimitForNewObjectsIsNotRaised() {
     assertThat(JvmFlags.forNodes(1, 1, Map.of("TIDEMARK_JAVA_OPTS", "-XX:MaxNewSize=64m")))
-        .noneMatch(flag -> flag.startsWith("-XX:NewSize="));
+        .noneMatch(flag -> flag.matches("-Xmn.*|-XX:NewSize=.*"));
   }
 
   @Test
