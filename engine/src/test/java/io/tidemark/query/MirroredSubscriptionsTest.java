@@ -226,6 +226,33 @@ class MirroredSubscriptionsTest {
   }
 
   @Test
+  void aReaderOfAllKeysDoesNotDependOnTheMirrorsOfItsLateHub() {
+    start(1);
+    Layout layout = world.layout();
+    int own = layout.owners(PARTITION)[0];
+    int hub = layout.cluster().region(own);
+    List<Integer> inHub = IntStream.of(Mirrors.of(layout, hub, PARTITION)).boxed().toList();
+    int reader =
+        IntStream.of(layout.nodesIn(hub)).filter(node -> !inHub.contains(node)).min().orElseThrow();
+    Subscriber subscriber = new Subscriber(reader, KeyFilter.ALL);
+    world.runFor(5 * SECOND);
+
+    owners.get(own).lag += 200 * MILLI;
+    world.runFor(SECOND);
+    owners.get(own).lag += 500 * MILLI;
+    world.runFor(3 * SECOND);
+    long byFarOwner = subscriber.delays.get(8);
+    assertThat(byFarOwner).isLessThan(250 * MILLI);
+
+    // They still answer pings.
+    world
+        .network()
+        .drop((from, to, any) -> inHub.contains(to) && layout.cluster().region(from) != hub);
+    world.runFor(8 * SECOND);
+    assertThat(subscriber.delays.subList(9, 17)).allMatch(delay -> delay < byFarOwner + 15 * MILLI);
+  }
+
+  @Test
   void mirrorsThatCatchUpPassTheirReadersOnToOthers() {
     start(1);
     List<Subscriber> both =
@@ -312,7 +339,11 @@ class MirroredSubscriptionsTest {
     Subscription subscription;
 
     Subscriber(int node, List<String> wanted) {
-      interest = Interest.ALL_FINALS.withKeys(KeyFilter.only(wanted));
+      this(node, KeyFilter.only(wanted));
+    }
+
+    Subscriber(int node, KeyFilter wanted) {
+      interest = Interest.ALL_FINALS.withKeys(wanted);
       subscription = new Subscription(reads.get(node), interest, Position.at(EPOCH_MICROS), this);
     }
 
@@ -327,9 +358,13 @@ class MirroredSubscriptionsTest {
 
     @Override
     public void onFinal(ResultBlock block, int owner) {
+      if (interest.keys().isAll() && block.partition() != PARTITION) {
+        return;
+      }
       assertThat(block.window()).isEqualTo(EPOCH_MICROS + delays.size() * SECOND);
       assertThat(block.toList().stream().map(Result::key).sorted().toList())
-          .isEqualTo(interest.keys().keys().stream().sorted().toList());
+          .isEqualTo(
+              (interest.keys().isAll() ? keys : interest.keys().keys()).stream().sorted().toList());
       delays.add(world.nowMicros() - block.window() - SECOND);
     }
 

@@ -184,9 +184,7 @@ public final class HedgedReads {
     return arrivals.getMax() - arrivals.getMin();
   }
 
-  /**
-   * The two soonest owners are so late with a final that the last could have brought it, or has.
-   */
+  /** The soonest owner has lost to a much farther one, or is later than the farthest could be. */
   void noteLateFinal() {
     lateFinalAtMicros = loop.nowMicros();
   }

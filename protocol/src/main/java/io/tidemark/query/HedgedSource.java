@@ -17,8 +17,11 @@ final class HedgedSource implements SharedReads.Source, OwnerAsker {
   private final Map<Integer, MirrorRoutes.Route> routeByOwner = new TreeMap<>();
   private int asksOfThisStep;
 
-  /** Until then, it is only a guess when an answer is due. */
-  private boolean hasAnswered;
+  /**
+   * Whether the last answer was waited for. If not, the reader is new or reads a backlog, and it is
+   * only a guess when the next is due.
+   */
+  private boolean keepsUp;
 
   HedgedSource(HedgedReads reads, MirrorRoutes routes) {
     this.reads = reads;
@@ -35,6 +38,7 @@ final class HedgedSource implements SharedReads.Source, OwnerAsker {
             .loop()
             .schedule(
                 Math.max(0, dueInMicros) + HedgedRead.HEDGE_MARGIN_MICROS, this::checkMirrors);
+    long windowMicros = reads.layout().settings().windowMicros();
     Cancellable lateness = watchForLateFinal(ask.query(), dueInMicros);
     HedgedRead read =
         new HedgedRead(
@@ -43,14 +47,16 @@ final class HedgedSource implements SharedReads.Source, OwnerAsker {
             ask.query(),
             Micros.NEVER,
             answer -> {
-              hasAnswered = true;
+              noteIfFromFartherOwner(ask.query(), answer);
+              keepsUp = reads.loop().nowMicros() > ask.dueAtMicros() - windowMicros / 2;
               check.cancel();
               lateness.cancel();
               reply.accept(answer);
             });
     // A reader that is further behind gets a backlog, which one owner gives as well as three.
     if (ask.query() instanceof Query.Finals
-        && dueInMicros > -reads.layout().settings().windowMicros()
+        && keepsUp
+        && dueInMicros > -windowMicros
         && reads.followsAllOwners()) {
       read.raceAllOwners();
     }
@@ -66,7 +72,7 @@ final class HedgedSource implements SharedReads.Source, OwnerAsker {
    * A final that is late because the reader's link is full would only be later with more copies.
    */
   private Cancellable watchForLateFinal(Query query, long dueInMicros) {
-    if (!hasAnswered || dueInMicros <= 0 || !(query instanceof Query.Finals)) {
+    if (!keepsUp || dueInMicros <= 0 || !(query instanceof Query.Finals)) {
       return Cancellable.NOTHING;
     }
     long lateMicros =
@@ -80,6 +86,18 @@ final class HedgedSource implements SharedReads.Source, OwnerAsker {
                 reads.noteLateFinal();
               }
             });
+  }
+
+  /** An owner that stays late soon makes its lateness the usual, but goes on losing. */
+  private void noteIfFromFartherOwner(Query query, Answer answer) {
+    if (keepsUp && query instanceof Query.Finals && answer instanceof Answer.Blocks finals) {
+      long furtherMicros =
+          reads.roundTripMicros(finals.owner())
+              - reads.roundTripMicros(reads.soonestOwner(query.partition()));
+      if (furtherMicros / 2 > HedgedRead.HEDGE_MARGIN_MICROS) {
+        reads.noteLateFinal();
+      }
+    }
   }
 
   @Override

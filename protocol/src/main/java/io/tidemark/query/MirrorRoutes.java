@@ -74,7 +74,8 @@ final class MirrorRoutes {
     Route route = new Route(follow, pushes);
     if (reads.regionOf(follow.owner()) == region
         || layout.nodesIn(region).length == 0
-        || reads.isHistory(follow.query())) {
+        || reads.isHistory(follow.query())
+        || avoidsMirrors(follow.query())) {
       route.goDirectly(follow);
     } else {
       int[] choices = Mirrors.of(layout, region, follow.query().partition(), follow.owner());
@@ -87,6 +88,19 @@ final class MirrorRoutes {
       }
     }
     return route;
+  }
+
+  /**
+   * A region with owners has its mirrors on the same busy nodes and links. So whatever makes its
+   * own finals late holds up those of far owners too. Readers of named keys stay with the mirrors,
+   * since they come in thousands. See journal/following-all-owners.md.
+   */
+  private boolean avoidsMirrors(Query.Chained query) {
+    return query instanceof Query.Finals
+        && !query.keys().isNamesOnly()
+        && reads.followsAllOwners()
+        && IntStream.of(reads.layout().owners(query.partition()))
+            .anyMatch(owner -> reads.regionOf(owner) == region);
   }
 
   private boolean isUsable(int node, boolean isHedge) {
@@ -196,7 +210,13 @@ final class MirrorRoutes {
       heard(from);
       endDirect();
       next = next.after(push.answer()).orElse(next);
-      pushes.accept(push);
+      if (avoidsMirrors(next)) {
+        // Now a new follow has a whole window in which to reach the owner.
+        leaveMirror();
+        pushes.accept(new Push(Push.Kind.LAST, push.position(), push.answer()));
+      } else {
+        pushes.accept(push);
+      }
     }
 
     private void detour() {
