@@ -29,7 +29,20 @@ Overdue is 2 s and twice the longest usual gap in gossip about one lane: 5 s wit
 While a lane is stalled because its home and another holder are dead, reads of the present fail unless they say `allow_stale`. Finals are stalled then too. Fresh reads gained that parameter, the query type 34, and a flag in the ask for tails.
 A read with a recent frontier costs one more reading of the clock.
 
+## When the refusal ends
+
+Gossip comes back [before the events do](bugs/healed-cut-gives-short-totals.md). The first two options and the last were built.
+
+| It ends when | Outcome |
+|---|---|
+| The silent nodes are heard | Zeros for half a second |
+| The frontier has passed the cut, or after 10 s | Zeros from an owner that needs longer, and 10 s of refusals under a hold |
+| Each mark of a feed says when its oldest lane last wrote, and that is after the cut | It would do, but adds bytes to every message and trusts the leaders' clocks. A stalled lane writes nothing, so it gains nothing there |
+| The same, and that time replaces the rule above | One rule instead of two, but any owner or relay that is 2 s late would refuse, also in a failover that `survive` names |
+| **The frontier has passed the cut, or a barrier from after the cut has reached the shard** | Chosen. Feeds had barriers already, and those need no clock and pass any hold |
+
+That the feeds have passed the barrier is not enough, since a fresh read overtakes the events that wait for the shard. So the barrier is queued behind those, and a read is judged by how far it had come when the read began.
+
 ## What is left
 
 For the first 2 s of a cut nobody can tell it from a delay, and only `complete_before` shows it.
-The end of a cut [needed a rule of its own](bugs/healed-cut-gives-short-totals.md).

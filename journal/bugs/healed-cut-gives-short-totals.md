@@ -7,11 +7,15 @@ The same happened when only the holder returned. It showed at three of four ends
 
 **Cause.** The refusal ended when gossip brought news of the silent nodes. Their events come later, by the feeds.
 
-**Fix.** `LaneSilence` notes in each round of gossip whether a lane is out of reach. After that it refuses until the answer's frontier, with `grace` added, is within 2 s of the last such round.
-A hold keeps the frontier back though all events have come, so this wait ends after 10 s.
+**First fix.** `LaneSilence` noted in each round of gossip whether a lane was out of reach. After that it refused until the answer's frontier, with `grace` added, was within 2 s of the last such round.
+A hold keeps the frontier back though all events have come, so this wait ended after 10 s. An owner that needed longer gave short results again, and one under a hold refused for all of the 10 s.
 
-**Cost.** Reads are refused until the owner has caught up. Under a hold, an owner that was cut off or paused refuses for those 10 s, and other owners answer if they were not.
+**Fix.** The timeout is gone. When the lanes are in reach again, the node raises a barrier, as a look-up does. A partition answers once its shard has taken all that came before the barrier, or once its frontier has passed the end of the cut. [The decision](../reads-in-a-cut.md#when-the-refusal-ends) has the other options.
+The same mistake was in two more places:
 
-**What is left.** An owner that needs over 10 s to catch up gives short results again, with an old `complete_before`. To tell that from a hold, feeds would have to say how recent their entries are.
+- A pause counted only if the next round of gossip ran before the peers' old messages were read. Now a gap of 2 s between rounds counts by itself.
+- A mirror answered from the changes of an owner that was catching up. It now sends the read on if its copy is 2 s behind the cluster's frontier.
 
-**Test.** `StaleTotalsTest.itGoesOnRefusingUntilWhatWasSavedInTheCutHasArrived`. The case on real processes then gave no short answer in two runs, of about 1,000 answers each.
+**Cost.** One barrier for each node and cut. No barrier passes a stalled lane, so an owner that was cut off, paused or started refuses until that stall ends. The failures that `survive` names stall no lane.
+
+**Tests.** `SlowCatchUpTest`, `FreshReadStoriesTest.norDoesItGiveThemHoweverLongItsFeedsTakeToReturn`, and for the first fix `StaleTotalsTest.itGoesOnRefusingUntilWhatWasSavedInTheCutHasArrived`. The case on real processes then gave no short answer in two runs, of about 1,000 answers each.

@@ -1,18 +1,18 @@
-# After a restart of all nodes but one, provisional results lack saved events
+# After a restart of all nodes but one, provisional results lacked saved events
 
-**Open.** No final is affected.
+No final was affected.
 
-**Found by.** Not recorded. The manual names it. It shows in the simulator, and did not in one run of three real processes, which gave 503.
+**Found by.** Not recorded. The manual named it. It showed in the simulator, and did not in one run of three real processes, which gave 503.
 
-**How it shows.** Six nodes save 1,200 in an open window, and lose power. One holder of that lane stays down. The window's provisional sum lacks the payment until that node is back, or declared gone.
+**How it showed.** Six nodes saved 1,200 in an open window, and lost power. One holder of that lane stayed down. The window's provisional sum lacked the payment until that node was back, or declared gone.
 
-**Cause,** by reading. The lane's other holders have the entry, but may not vote until they have heard the third. A lane without a leader feeds nobody, and the other lanes' provisional results go on.
+**Cause.** The lane's other holders have the entry, but may not vote until they have heard the third, and feed nobody until then. An owner counts as caught up without such a lane, so that it can give the finals that it has. It then gave provisional results too.
 
-**What was considered.** Nothing was built.
+**Fix.** A relay's frontier is unknown until it has read each lane of its row. So an owner can tell whether it has been given every lane since it started, and `Feeds.hasHadEveryLane` records that.
+Until it has, `MissingLaneGuard` refuses provisional totals, lists and changes, and `LaneSilence` refuses reads of the present that do not allow stale results. An owner that had every lane before a stall goes on as it did.
 
-| Option | Against |
-|---|---|
-| Feed what a holder knows to be committed, before it has caught up | The last entries are not known to be, so the sum could still be low. The disk may also be an old one |
-| Refuse provisional results until every lane has been heard since the start | An owner knows only each row's lowest frontier. It would also refuse them for as long as the node is down, though they are promised while finals are stalled |
+Feeding what a holder has before it has caught up would keep those reads answered. But its last entries are not known to be committed, and its disk may be an old one, so the sum could still be low.
 
-**Test.** `ProvisionalAfterRestartTest`, which is expected to fail.
+**Cost.** In that state there are no provisional totals until the node is back, or declared gone. Finals are stalled then too.
+
+**Test.** `ProvisionalAfterRestartTest`.

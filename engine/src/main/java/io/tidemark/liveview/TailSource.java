@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 
 /**
@@ -27,12 +28,12 @@ final class TailSource {
   private final ViewContext context;
   private final Host host;
   private final Owner owner;
-  private final LongPredicate isCutOff;
+  private final IntFunction<LongPredicate> isCutOff;
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private long waitingBytes;
 
   /** {@code isCutOff} is as in {@link ViewOwner.Present}. */
-  TailSource(ViewContext context, Owner owner, LongPredicate isCutOff) {
+  TailSource(ViewContext context, Owner owner, IntFunction<LongPredicate> isCutOff) {
     this.context = context;
     this.host = context.host;
     this.owner = owner;
@@ -117,6 +118,7 @@ final class TailSource {
         inHand.addAll(one.want().inHand());
         fromMicros = Math.min(fromMicros, one.want().fromMicros());
       }
+      LongPredicate mayHideEvents = isCutOff.apply(number);
       owner.read(
           number,
           new OpenEvents.Request<List<TailMessages.Outcome>>(
@@ -124,23 +126,27 @@ final class TailSource {
               inHand,
               (archive, moment) ->
                   find(used.new Search(archive, moment, now), archive, moment, batch),
-              outcomes -> end(batch, outcomes),
+              outcomes -> end(batch, outcomes, mayHideEvents),
               why -> {
                 // Its job may have stopped halfway, or may still be running.
                 index.close();
                 index = new TailIndex(context);
-                end(batch, batch.stream().map(one -> one.want().refused(why)).toList());
+                end(
+                    batch,
+                    batch.stream().map(one -> one.want().refused(why)).toList(),
+                    mayHideEvents);
               }));
     }
 
-    private void end(List<Asked> batch, List<TailMessages.Outcome> outcomes) {
+    private void end(
+        List<Asked> batch, List<TailMessages.Outcome> outcomes, LongPredicate mayHideEvents) {
       isBusy = false;
       begin();
       boolean mayLackEvents =
           outcomes.stream()
               .filter(outcome -> outcome.refusal() == null)
               .limit(1)
-              .anyMatch(outcome -> isCutOff.test(outcome.frontier()));
+              .anyMatch(outcome -> mayHideEvents.test(outcome.frontier()));
       Map<Integer, List<TailMessages.Outcome>> byNode = new TreeMap<>();
       for (int i = 0; i < batch.size(); i++) {
         Asked one = batch.get(i);

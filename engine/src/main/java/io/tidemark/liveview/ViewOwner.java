@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -44,10 +45,10 @@ public final class ViewOwner {
    * What fresh reads must know of the present.
    *
    * @param nowMicros is {@link Micros#BEGINNING} while the node does not know the time
-   * @param isCutOff whether a partition with that frontier may lack events that were saved out of
-   *     reach
+   * @param isCutOff for a read of a partition that begins now: whether results with some frontier
+   *     may lack events that were saved out of reach
    */
-  public record Present(LongSupplier nowMicros, LongPredicate isCutOff) {}
+  public record Present(LongSupplier nowMicros, IntFunction<LongPredicate> isCutOff) {}
 
   /** All that exists only while there are views. */
   private record Running(

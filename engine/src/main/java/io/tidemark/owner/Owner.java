@@ -270,6 +270,21 @@ public final class Owner {
     return groupOf(partition).map(PartitionGroup::passedBarrier).orElse(0L);
   }
 
+  /** Lets {@link #takenBarrier} reach that barrier. It must be called until it has. */
+  public void followBarrier(long barrier) {
+    groups.forEach(group -> group.followBarrier(barrier));
+  }
+
+  /** Even a read that overtakes waiting events sees all that was saved before this barrier. */
+  public long takenBarrier(int partition) {
+    return groupOf(partition).map(group -> group.shard(partition).takenBarrier()).orElse(0L);
+  }
+
+  /** Whether it computes the partition, and no holder has given it some lane since it began. */
+  public boolean lacksALane(int partition) {
+    return groupOf(partition).filter(group -> !group.hasHadEveryLane()).isPresent();
+  }
+
   /** Whether it answers. A partition that it has taken on since it started does not count. */
   public boolean caughtUp() {
     return groups.stream().noneMatch(PartitionGroup::isAwaited)

@@ -72,6 +72,8 @@ final class ShardHandle {
   private OptionalLong openedFrom = OptionalLong.empty();
   private long recentBytes;
   private long heldAtMicros = Micros.NEVER;
+  private long sentBarrier;
+  private long takenBarrier;
 
   private Optional<Range> unstoredTimes = Optional.empty();
   private boolean closed;
@@ -293,6 +295,21 @@ final class ShardHandle {
   /** As {@link Shard#reach}, once it has taken all that was delivered. */
   void askReach(LongConsumer done) {
     tell(shard -> shard.reach(untilMicros -> onNodeLoop(() -> done.accept(untilMicros))));
+  }
+
+  /** Queues a barrier of the feeds behind all that has been delivered. */
+  void sendBarrier(long barrier) {
+    sentBarrier = barrier;
+    tell(shard -> onNodeLoop(() -> takenBarrier = barrier));
+  }
+
+  long sentBarrier() {
+    return sentBarrier;
+  }
+
+  /** The shard has taken all events before this barrier. */
+  long takenBarrier() {
+    return takenBarrier;
   }
 
   /** It overtakes the events that wait, since it is about none of those. */

@@ -3,12 +3,14 @@ package io.tidemark.read;
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.Layout;
-import io.tidemark.cluster.Settings;
 import io.tidemark.gossip.ClusterProgress;
 import io.tidemark.gossip.FailureDetector;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
+import io.tidemark.owner.Owner;
 import io.tidemark.time.Micros;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -18,51 +20,83 @@ import java.util.stream.IntStream;
  * reach, all saved events still arrive and count. See journal/reads-in-a-cut.md.
  */
 public final class LaneSilence {
+  /** A barrier that no owner reaches. */
+  private static final long NOT_RAISED = Long.MAX_VALUE;
+
   private final Host host;
   private final CheckedClock clock;
   private final FailureDetector peers;
   private final ClusterProgress progress;
+  private final Owner owner;
+  private final LongSupplier raiseBarrier;
 
   /** The last monotonic time at which some lane may have been saving out of reach. */
   private long outOfReachAtMicros = Micros.BEGINNING;
 
+  /** One that was raised after that time, or 0 if there has been no such time. */
+  private long barrier;
+
+  private long reviewedAtMicros = Micros.NEVER;
+
   public LaneSilence(
-      Host host, CheckedClock clock, FailureDetector peers, ClusterProgress progress) {
+      Host host,
+      CheckedClock clock,
+      FailureDetector peers,
+      ClusterProgress progress,
+      Owner owner,
+      LongSupplier raiseBarrier) {
     this.host = host;
     this.clock = clock;
     this.peers = peers;
     this.progress = progress;
-  }
-
-  Host host() {
-    return host;
-  }
-
-  ClusterProgress progress() {
-    return progress;
+    this.owner = owner;
+    this.raiseBarrier = raiseBarrier;
   }
 
   /** Call it several times a second, since no read may come until a cut has ended. */
   public void review() {
-    if (isSomeLaneOutOfReach(progress.frontier())) {
+    if (isCutOff()) {
       outOfReachAtMicros = host.loop().nowMicros();
+      barrier = NOT_RAISED;
+    } else {
+      barrier = barrier == NOT_RAISED ? raiseBarrier.getAsLong() : barrier;
+      owner.followBarrier(barrier);
     }
+    reviewedAtMicros = host.loop().nowMicros();
   }
 
-  /** Whether results with that frontier may lack events that were saved out of reach. */
-  public boolean mayHideEvents(long frontier) {
-    return clock.mayHaveSlept() || isSomeLaneOutOfReach(frontier) || awaitsEventsOfCut(frontier);
+  /** Whether no read of the present can be trusted here, whatever its partition. */
+  boolean isCutOff() {
+    return clock.mayHaveSlept() || wasPaused() || isSomeLaneOutOfReach(progress.frontier());
+  }
+
+  /**
+   * For a read of the partition that begins now. Given the frontier of its results, the test says
+   * whether those may lack events that were saved out of reach.
+   */
+  public LongPredicate mayHideEvents(int partition) {
+    boolean lacksALane = owner.lacksALane(partition);
+    long takenBarrier = owner.takenBarrier(partition);
+    return frontier ->
+        clock.mayHaveSlept()
+            || (frontier != Micros.NEVER && (lacksALane || wasPaused()))
+            || isSomeLaneOutOfReach(frontier)
+            || (takenBarrier < barrier && !hasPassedCut(frontier));
+  }
+
+  /** After a pause, old messages can make all peers look heard before the next review. */
+  private boolean wasPaused() {
+    return host.loop().nowMicros() - reviewedAtMicros > limitMicros()
+        && host.layout().members().length > 1;
   }
 
   /**
    * Nodes are heard again before the events that they have saved arrive. The frontier shows when
-   * those have. A hold keeps it from doing so, and so the wait has an end.
+   * those have, unless a hold keeps it back. The barrier shows it then too, but a little later.
    */
-  private boolean awaitsEventsOfCut(long frontier) {
-    Settings settings = host.layout().settings();
+  private boolean hasPassedCut(long frontier) {
     long agoMicros = host.loop().nowMicros() - outOfReachAtMicros;
-    return agoMicros < settings.paced(Timing.GIVE_UP_MICROS)
-        && frontier + settings.graceMicros() < clock.estimateMicros() - agoMicros - limitMicros();
+    return frontier + host.layout().settings().graceMicros() >= clock.estimateMicros() - agoMicros;
   }
 
   /** A recent frontier has come from every lane, so it settles the usual case at no cost. */

@@ -10,6 +10,7 @@ import io.tidemark.host.Host;
 import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.Timing;
 import io.tidemark.query.Answer;
+import io.tidemark.query.CompleteBefore;
 import io.tidemark.query.HedgedReads;
 import io.tidemark.query.Query;
 import io.tidemark.query.QuerySender;
@@ -175,7 +176,10 @@ public final class MirroredTotals implements QueryTransport.Local {
         finalsFromMicros = Math.min(finalsFromMicros, first);
         mostWindows = query.last();
       }
-      return copy.answer(query, heardSinceMicros());
+      // An owner that is catching up sends changes too, and only it knows what those lack.
+      long levelMicros = progress.frontier() - settings.paced(Timing.FAILOVER_MICROS);
+      return copy.answer(query, heardSinceMicros())
+          .filter(answer -> CompleteBefore.of(answer) >= levelMicros);
     }
 
     private void followChanges(long token) {

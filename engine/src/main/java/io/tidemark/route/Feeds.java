@@ -44,6 +44,14 @@ public interface Feeds {
   /** Whether, at some time since opening, all that could be reached had been delivered. */
   boolean caughtUp();
 
+  /**
+   * Whether each lane had been delivered at some time since opening, as far as a holder had it.
+   * Feeds also count as caught up without a lane that no holder gives.
+   */
+  default boolean hasHadEveryLane() {
+    return caughtUp();
+  }
+
   /** The lanes that are well behind the clock, or silent. */
   int[] heldBackBy();
 

@@ -44,6 +44,8 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
   private enum Shown {
     /** Its relay had sent all that it had. */
     CURRENT,
+    /** It had, and had read each of its lanes. */
+    WHOLE,
     /** It had, and was hearing from all its lanes. */
     SOUND,
     /** It had, and this node had been in touch with most of the cluster for a while. */
@@ -206,6 +208,11 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
             || (rowsThatHave(Shown.CURRENT) == rows.size()
                 && 2 * rowsThatHave(Shown.SOUND) >= rows.size());
     return caughtUp;
+  }
+
+  @Override
+  public boolean hasHadEveryLane() {
+    return rowsThatHave(Shown.WHOLE) == rows.size();
   }
 
   private long rowsThatHave(Shown sign) {
@@ -413,6 +420,9 @@ final class RowFeeds implements Feeds, StreamConsumer.FlowControl {
 
     private void noteCurrent(StreamMark mark) {
       shown.add(Shown.CURRENT);
+      if (mark.frontier().isKnown()) {
+        shown.add(Shown.WHOLE);
+      }
       if (!mark.stale()) {
         shown.add(Shown.SOUND);
       }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.query.Answer;
-import io.tidemark.testkit.KnownBug;
+import io.tidemark.query.Query;
 import io.tidemark.testkit.world.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
@@ -28,15 +28,24 @@ class ProvisionalAfterRestartTest extends LossStories {
     world.machines().stream().filter(one -> one.node() != down).forEach(SimulatedMachine::start);
     world.runFor(20 * SECOND);
 
-    List<Long> sums =
-        IntStream.of(ownersOfKey())
-            .filter(owner -> owner != down)
-            .mapToObj(owner -> result(owner, window))
-            .filter(Answer.OneResult.class::isInstance)
-            .map(answer -> ((Answer.OneResult) answer).result().totals().sum())
-            .toList();
+    int[] owners = IntStream.of(ownersOfKey()).filter(owner -> owner != down).toArray();
+    for (int owner : owners) {
+      assertThat(result(owner, window)).isInstanceOf(Answer.Unavailable.class);
+      assertThat(ask(owner, totals(window, false))).isEqualTo(Query.RecentTotals.STALE);
+      assertThat(ask(owner, totals(window, true))).isInstanceOf(Answer.Blocks.class);
+    }
 
-    KnownBug.expectFailure(
-        "provisional-lacks-waiting-lanes", () -> assertThat(sums).isSubsetOf(1200L));
+    world.machine(down).start();
+    world.runFor(5 * SECOND);
+    for (int owner : owners) {
+      assertThat(((Answer.OneResult) result(owner, window)).result().totals().sum())
+          .isEqualTo(1200);
+      assertThat(result(owner, window + 20 * SECOND)).isInstanceOf(Answer.OneResult.class);
+    }
+  }
+
+  private Query totals(long window, boolean allowsStale) {
+    int partition = world.layout().partitionOf(KEY);
+    return new Query.RecentTotals(partition, List.of(KEY), window, 1, allowsStale);
   }
 }
