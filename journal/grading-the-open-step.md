@@ -19,7 +19,7 @@ Fresh reads are the one exception, on purpose. They always come from the newest 
 ## Wrong first guesses
 
 - **Giving a version its cut window afterwards.** A `HAVING` with a new aggregate ends the old view at its last whole window. If a second statement came in the same second, it seemed simplest to cut that old view after all. But readers may have left it by then, so a last end may only ever move back. The second statement begins a second later instead.
-- **Letting a view of events run one window longer,** for the stamps that cross the switch. Then its rule would go on firing after `sql` had answered. The next view's `since` moves back by half of `max_uncertainty` instead. With `TUMBLE` and an edge at the switch, such a payment is only in the bounds, and so at most `possible`.
+- **Letting a view of events run one window longer,** for the stamps that cross the switch. Then its rule would go on firing after `sql` had answered. The next view's `since` moved back by half of `max_uncertainty` instead. With `TUMBLE` and an edge at the switch, such a payment was only in the bounds. So that was undone, and [the old view's last window judges them](bugs/stamp-across-a-switch-is-only-possible.md).
 
 ## Left as it was
 

@@ -21,4 +21,4 @@ Two further gaps came out of reading the same code, and are closed too:
 
 An independent tester ran three real nodes with random views, and judged them by brute force: 15 cut windows, 7 of them with `EXISTS`, through kills of all nodes, pauses, cuts, `keep` and a `window` of 2 s. Alerts, reads of cut windows, lists, fresh reads and the audit agreed.
 So they did with three statements for one name within a second, and in a folder of 0.4.0 whose replacements were under way, before and after a kill.
-[A client of 0.4.0 could still skip a window](old-client-skips-a-put-off-window.md), and [one kind of stamp is only `possible`](stamp-across-a-switch-is-only-possible.md).
+[A client of 0.4.0 could still skip a window](old-client-skips-a-put-off-window.md), and [one kind of stamp was only `possible`](stamp-across-a-switch-is-only-possible.md).

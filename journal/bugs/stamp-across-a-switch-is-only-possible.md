@@ -1,19 +1,22 @@
-# A stamp that crosses the switch from a view of events may be only `possible` (open)
+# A stamp that crossed the switch from a view of events was only `possible`
 
 **Found by** the author of [the fix for ungraded payments](shorter-step-leaves-payments-ungraded.md). An independent tester showed it on a real node.
 
-**How it shows.** A view of events is replaced by one whose first window starts at the switch, such as a `TUMBLE` of one `window`. A payment of 900 has its midpoint 5 ms before the switch, and its `latest` 10 ms after.
-Against a limit of 100 in both versions, its only alert is `possible`. With a `HOP` of two steps it is `certain`.
+**How it showed.** A view of events was replaced by one whose first window starts at the switch, such as a `TUMBLE` of one `window`. A payment of 900 had its midpoint 5 ms before the switch, and its `latest` 10 ms after.
+Against a limit of 100 in both versions, its only alert was `possible`. With a `HOP` of two steps it was `certain`.
 
-**Cause.** A view of events has the events whose `latest` is before the switch. The next view counts by midpoints, and has no window that holds this one. So the payment is in its bounds, and in no value.
+**Cause.** A view of events had the events whose `latest` is before the switch. The next view counts by midpoints, and had no window that holds this one. So the payment was in its bounds, and in no value.
 
-**Options.** These were weighed by reading, and none was built.
+**Fix.** The two versions now divide events by one rule, the midpoint. The old view's last step already stores every event that begins before the switch. It now judges those whose midpoints do too, and their alerts have its last end (`Ending.JUDGES_CROSSING`).
+Owners, the audit and the simulation's model do so alike. The next view's `since` no longer moves back, which had only helped if its first window reached that far. Statements of earlier releases keep their alerts.
 
-| Option | Against |
+| Other options, weighed by reading | Against |
 |---|---|
 | Move the switch by one `window` | If the step is one `window`, every place is an edge |
-| Let the old view judge those stamps too | Their alerts would have the end of the new view's first window, and streams rest on each end having one version |
-| Give the new view a window that ends at the switch | The same, for the old view's last end |
+| Let the old view run one window longer | Its ends would be those of the new view's first windows, and streams rest on each end having one version |
+| End the old view 1 µs early, so that the new one has a window that ends at the switch | Clients of 0.4.0 would skip that window, and a stamp of more than two steps would still be in no value |
 | Start the new view's first window at `since` | Owners, fresh reads, the audit and each client all take a window's start from its end and the view's size |
 
-**Test.** `ViewVersionsTest.aStampThatCrossesTheSwitchFromAViewOfEventsToTumblingWindowsCountsInOne`, which is expected to fail. `ViewShapePairsTest` lets `possible` pass for a grade only in this case.
+**Cost.** Such an alert comes with the window before the one that holds its `latest`. Its frame lacks events that begin after the switch, which could only have been in its bounds.
+
+**Tests.** `ViewVersionsTest.aStampThatCrossesTheSwitchFromAViewOfEventsToTumblingWindowsCountsInOne`; `ViewShapePairsTest`, which no longer lets `possible` pass; `ViewAuditTest.theLogsGiveTheAlertsOfStampsThatCrossTheSwitchToAViewOfWindows`.

@@ -53,6 +53,7 @@ final class EventGrader implements StepGrader {
   private long keptBytes;
   private long openStep;
   private boolean hasOldestLeft;
+  private boolean judgesCrossing;
 
   /** Takes over with what the store has of that step, and all before it. */
   EventGrader(
@@ -123,6 +124,16 @@ final class EventGrader implements StepGrader {
     hasOldestLeft = false;
   }
 
+  @Override
+  public void judgeCrossing() {
+    judgesCrossing = true;
+  }
+
+  private boolean isDue(EventRecord event) {
+    return plan.stepOf(event.latest()) == openStep
+        || (judgesCrossing && plan.stepOf(event.midpoint()) <= openStep);
+  }
+
   private long oldestStep() {
     return openStep - plan.stepsInWindow();
   }
@@ -176,7 +187,7 @@ final class EventGrader implements StepGrader {
         return;
       }
       EventRecord event = Entry.event(entry, offset, length);
-      if (plan.stepOf(event.latest()) != openStep) {
+      if (!isDue(event)) {
         return;
       } else if (!plan.view.hasFrame()) {
         judge(event, null);
@@ -222,7 +233,7 @@ final class EventGrader implements StepGrader {
     private void readMembers(
         ViewKey key, long fromMicros, long toMicros, Consumer<EventRecord> sink)
         throws IOException {
-      readerOf(plan.stepOf(fromMicros), plan.stepOf(toMicros))
+      readerOf(plan.stepOf(fromMicros), Math.min(openStep, plan.stepOf(toMicros)))
           .read(
               batchHash,
               (hash, step, entry, offset, length) -> {
@@ -265,7 +276,7 @@ final class EventGrader implements StepGrader {
       EventRecord.Judged judged = event.in(plan.view, frame);
       AlertGrade grade = rule.grade(judged);
       if (grade != AlertGrade.NONE) {
-        alerts.add(judged.result(grade, AlertLog.UNSTORED));
+        alerts.add(judged.result(grade, AlertLog.UNSTORED).cutAt(plan.startOf(openStep + 1)));
       }
     }
   }

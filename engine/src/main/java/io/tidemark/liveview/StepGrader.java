@@ -22,4 +22,7 @@ interface StepGrader {
 
   /** Grades the open step, which must be whole, and opens the next. */
   void closeStep(AlertLog.Window alerts) throws IOException;
+
+  /** The open step is the last, and has the stamps that cross its end too, by their midpoints. */
+  default void judgeCrossing() {}
 }

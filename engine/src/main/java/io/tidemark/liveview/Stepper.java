@@ -198,6 +198,9 @@ final class Stepper {
     StepGrader current = graderFor(plan);
     if (current != null) {
       try (AlertLog.Window window = alerts.new Window(endMicros, context.memory.jobBytes())) {
+        if (plan.ended != null && plan.ended.crossingMicros() == plan.startOf(openStep + 1)) {
+          current.judgeCrossing();
+        }
         current.closeStep(window);
         context.host.counters().add(Counter.VIEW_ALERTS, window.finish());
       }

@@ -31,10 +31,11 @@ public final class AlertReplay {
    * A view, and the ends of the windows whose alerts are wanted.
    *
    * @param lastEndMicros its last window ends there, even within a step
+   * @param crossingMicros as {@link io.tidemark.cluster.Schema.EndedView#crossingMicros}
    * @param heir another target, or this one, whose wanted alerts follow from its raised keys
    */
   public record Target(
-      LiveView view, long fromMicros, long untilMicros, long lastEndMicros, @Nullable Heir heir) {
+      LiveView view, long fromMicros, long untilMicros, long lastEndMicros, long crossingMicros, @Nullable Heir heir) {
     /** Whether it wants the window of the step with that end. */
     boolean has(long edgeMicros) {
       long endMicros = Math.min(edgeMicros, lastEndMicros);
@@ -152,6 +153,13 @@ public final class AlertReplay {
             @Override
             public long endOf(int view, long edgeMicros) {
               return Math.min(edgeMicros, targets.get(view).lastEndMicros());
+            }
+
+            @Override
+            public long endOfEvent(int view, long midpointMicros, long edgeMicros) {
+              return midpointMicros < targets.get(view).crossingMicros()
+                  ? endOf(view, edgeMicros)
+                  : edgeMicros;
             }
           };
       sorted =

@@ -84,12 +84,13 @@ final class EventSweep implements ViewSweep {
   }
 
   private void judge(EventRecord event, @Nullable ViewTotals frame) throws IOException {
-    long endMicros = view.hop().stepOf(event.latest()) + view.hop().stepMicros();
+    long edgeMicros = view.hop().stepOf(event.latest()) + view.hop().stepMicros();
+    long endMicros = wanted.endOfEvent(index, event.midpoint(), edgeMicros);
     EventRecord.Judged judged = event.in(view, frame);
     AlertGrade grade = rules.ruleAt(endMicros).grade(judged);
     tally.countEvent(grade);
     if (wanted.test(index, endMicros, true, grade != AlertGrade.NONE)) {
-      results.add(ResultRows.encode(index, judged.result(grade, origin), out));
+      results.add(ResultRows.encode(index, judged.result(grade, origin).cutAt(endMicros), out));
     }
   }
 

@@ -25,6 +25,11 @@ final class KeySweep implements ViewSweep {
     default long endOf(int view, long edgeMicros) {
       return edgeMicros;
     }
+
+    /** The end of the window that judges a single event, given that of its {@code latest}. */
+    default long endOfEvent(int view, long midpointMicros, long edgeMicros) {
+      return edgeMicros;
+    }
   }
 
   /** {@code results} has {@link ResultRows}. */

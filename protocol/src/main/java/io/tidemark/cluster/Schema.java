@@ -4,6 +4,7 @@ import io.tidemark.event.AddedField;
 import io.tidemark.event.AddedFields;
 import io.tidemark.event.Event;
 import io.tidemark.event.Field;
+import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -101,7 +102,13 @@ public record Schema(
     /** Only under {@link MemberChange.Define.Rules#CUT_SHORT}. */
     LEAVES_RAISED,
     /** It judged single events, so it has raised no key. */
-    RAISES_NONE
+    RAISES_NONE,
+
+    /**
+     * The same, and a view of windows takes over. That one goes by midpoints, so this one's last
+     * window also judges the later stamps whose midpoints lie before its end.
+     */
+    JUDGES_CROSSING
   }
 
   /**
@@ -119,6 +126,15 @@ public record Schema(
       MemberChange.Define.Rules rules) {
     EndedView endingAt(long until, long lastEnd) {
       return new EndedView(view, until, lastEnd, ending, rules);
+    }
+
+    EndedView ending(Ending other) {
+      return new EndedView(view, untilMicros, lastEndMicros, other, rules);
+    }
+
+    /** As {@link Ending#JUDGES_CROSSING}: its last end, or else {@link Micros#BEGINNING}. */
+    public long crossingMicros() {
+      return ending == Ending.JUDGES_CROSSING && hasWindows() ? lastEndMicros : Micros.BEGINNING;
     }
 
     public boolean hasWindows() {

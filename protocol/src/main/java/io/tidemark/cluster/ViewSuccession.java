@@ -109,7 +109,7 @@ final class ViewSuccession {
       boolean isJustRecounted = old.beginMicros() == begin && old.sinceMicros() < begin;
       begin = isJustRecounted ? settings.statementBeginMicros(begin) : begin;
       from = switchMicros(old, next, begin);
-      since = sinceOf(old, next, begin, from);
+      since = begin;
     }
     var revision = new Revision(lastVersionOf(view.name()) + 1, begin, view);
     views.add(new SavedView(lastId, since, from, List.of(revision)));
@@ -134,23 +134,6 @@ final class ViewSuccession {
     return LongStream.of(old.fromMicros(), shape(old).endFrom(begin))
         .filter(edge -> edge <= latestMicros)
         .reduce(begin, Math::max);
-  }
-
-  /**
-   * A view of events leaves the next one each event whose stamp reaches the switch. A view of
-   * windows goes by midpoints, so it must begin early enough to have those.
-   */
-  private long sinceOf(SavedView old, ViewShape next, long begin, long switchMicros) {
-    List<EndedView> earlier = ended.named(old.name());
-    SavedView last = old;
-    for (int i = earlier.size() - 1; i >= 0 && last.fromMicros() >= switchMicros; i--) {
-      last = earlier.get(i).view();
-    }
-    return shape(last).perEvent() != null
-            && last.fromMicros() < switchMicros
-            && next.perEvent() == null
-        ? Math.min(begin, switchMicros - (settings.maxUncertaintyMicros() + 1) / 2)
-        : begin;
   }
 
   /** Clocks differ, but a name's statements begin in their order. */
@@ -190,6 +173,19 @@ final class ViewSuccession {
         ViewShape view = shape(one.view());
         long lastEnd = view.endFrom(untilMicros + 1) - view.stepMicros();
         ended = ended.with(one.endingAt(untilMicros, cutsShort ? untilMicros : lastEnd));
+      }
+    }
+    if (change.rules() == Define.Rules.VERSIONS) {
+      chooseWhoJudgesCrossing(old.name(), untilMicros, next);
+    }
+  }
+
+  /** The last statement before a switch decides, since the views between have no windows. */
+  private void chooseWhoJudgesCrossing(String name, long switchMicros, @Nullable SavedView next) {
+    boolean goesByMidpoints = next != null && shape(next).perEvent() == null;
+    for (EndedView one : ended.named(name)) {
+      if (one.untilMicros() == switchMicros && shape(one.view()).perEvent() != null) {
+        ended = ended.with(one.ending(goesByMidpoints ? Ending.JUDGES_CROSSING : Ending.RAISES_NONE));
       }
     }
   }

@@ -108,26 +108,23 @@ class ViewShapePairsTest {
 
     for (String name : names) {
       List<ViewResult> got = alerts.get(name);
-      assertThat(got.stream().filter(one -> countsAsGraded(name, one)))
+      assertThat(got.stream().filter(ViewShapePairsTest::countsAsGraded))
           .as(name)
           .map(one -> one.ownKey().get(0))
           .containsAll(shops);
       assertThat(got).as(name).map(AlertPosition::behind).isSorted().doesNotHaveDuplicates();
+      assertThat(got.stream().filter(one -> one.event() != null))
+          .as(name)
+          .map(ViewResult::ownKey)
+          .doesNotHaveDuplicates();
       assertEachAlertIsAChangeAndNoKeyStaysRaised(name, got);
       assertWindowsThatWereCutShortCanBeRead(name, got);
     }
   }
 
-  /**
-   * Each payment is in some value, and not only in bounds. The exception is
-   * journal/bugs/stamp-across-a-switch-is-only-possible.md.
-   */
-  private boolean countsAsGraded(String name, ViewResult alert) {
-    if (alert.grade() != AlertGrade.POSSIBLE) {
-      return alert.grade() != AlertGrade.NONE;
-    }
-    ViewOutline view = ViewOutline.find(schema(), name, alert.endMicros()).orElseThrow();
-    return view.startMicros(alert) == view.fromMicros() && view.sinceMicros() % SECOND != 0;
+  /** Each payment is in some value, and not only in bounds. */
+  private static boolean countsAsGraded(ViewResult alert) {
+    return alert.grade() == AlertGrade.LIKELY || alert.grade() == AlertGrade.CERTAIN;
   }
 
   private void defineAll(int leastAmount, IntUnaryOperator shapeOfPair) {

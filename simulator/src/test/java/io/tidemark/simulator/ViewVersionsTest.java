@@ -3,6 +3,7 @@ package io.tidemark.simulator;
 import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
@@ -209,7 +210,6 @@ class ViewVersionsTest {
         () -> assertThat(reader.alerts).map(ViewResult::version).containsExactly(1, 1));
   }
 
-  /** See journal/bugs/stamp-across-a-switch-is-only-possible.md. */
   @Test
   void aStampThatCrossesTheSwitchFromAViewOfEventsToTumblingWindowsCountsInOne() {
     run("CREATE VIEW v AS SELECT amount AS total FROM events WHERE amount > 100");
@@ -225,14 +225,10 @@ class ViewVersionsTest {
             .withSent(world.nowMicros()));
     cluster.on(1, node -> node.submit(batch.batch(), receipts -> {}));
     world.runFor(4 * SECOND);
-    assertThat(reader.alerts).as("it is at least in the bounds").isNotEmpty();
 
-    KnownBug.expectFailure(
-        "stamp-across-a-switch-is-only-possible",
-        () ->
-            assertThat(reader.alerts)
-                .map(ViewResult::grade)
-                .containsAnyOf(AlertGrade.LIKELY, AlertGrade.CERTAIN));
+    assertThat(reader.alerts)
+        .extracting(ViewResult::version, ViewResult::endMicros, ViewResult::grade)
+        .containsExactly(tuple(1, switchMicros, AlertGrade.CERTAIN));
   }
 
   @Test

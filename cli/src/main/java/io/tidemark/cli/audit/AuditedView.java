@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * A view that a cluster has, or once had.
  *
  * @param lastEndMicros where its last window ends, or never
+ * @param crossingMicros as {@link Schema.EndedView#crossingMicros}
  * @param closingMicros the end of its closing alerts, or never
  * @param closingOrigin that of those alerts, if it has any
  * @param droppedMicros when a DROP by a release before 0.4.0 cut its streams short, or never
@@ -37,6 +38,7 @@ record AuditedView(
     LiveView live,
     ViewOutline outline,
     long lastEndMicros,
+    long crossingMicros,
     long closingMicros,
     ViewResult.@Nullable Origin closingOrigin,
     long droppedMicros,
@@ -74,6 +76,7 @@ record AuditedView(
         new LiveViews().decode(view),
         ViewOutline.of(schema, view),
         lastEnd,
+        schema.ended(view.id()).map(Schema.EndedView::crossingMicros).orElse(Micros.BEGINNING),
         closing == null ? Micros.NEVER : closing.endMicros(),
         closingAs == null ? null : new LiveViews().decode(closingAs).closingOrigin(),
         dropped,

@@ -119,10 +119,7 @@ final class ReceivedAlerts {
 
   private void add(JsonNode json, List<AuditedView> all, ExternalSorter sorter) throws IOException {
     String name = json.required("view").asText();
-    long endMicros =
-        json.has("id")
-            ? settings.windowOf(whole(json, "latest")) + settings.windowMicros()
-            : whole(json, "window_end");
+    long endMicros = json.has("id") ? endOfEvent(json, name, all) : whole(json, "window_end");
     List<AuditedView> alive =
         all.stream()
             .filter(one -> one.isNamed(name) && one.life().contains(endMicros))
@@ -165,6 +162,16 @@ final class ReceivedAlerts {
       result.writeTo(result.origin().writeTo(row.tail().varint(result.status().ordinal())));
       sorter.add(row);
     }
+  }
+
+  /** That of the window with its {@code latest}, unless its version has ended within its stamp. */
+  private long endOfEvent(JsonNode json, String name, List<AuditedView> all) {
+    long midpoint = new Stamp(whole(json, "earliest"), whole(json, "latest")).midpoint();
+    return all.stream()
+        .filter(one -> one.isNamed(name) && midpoint < one.crossingMicros())
+        .filter(one -> one.originAt(one.crossingMicros()).version() == json.path("version").asInt())
+        .mapToLong(AuditedView::crossingMicros)
+        .reduce(settings.windowOf(whole(json, "latest")) + settings.windowMicros(), Math::min);
   }
 
   private static long whole(JsonNode json, String name) {

@@ -189,6 +189,40 @@ class ViewAuditTest {
   }
 
   @Test
+  void theLogsGiveTheAlertsOfStampsThatCrossTheSwitchToAViewOfWindows() throws IOException {
+    hasSignals = true;
+    cluster.run(
+        """
+        CREATE OR REPLACE VIEW spend AS SELECT * FROM (
+          SELECT card, COUNT(*) OVER w AS n FROM events
+          WINDOW w AS (PARTITION BY key ORDER BY event_time RANGE INTERVAL '4' SECONDS PRECEDING))
+        WHERE n > 0""");
+    pay(6);
+    cluster.world.runFor(SECOND - cluster.world.nowMicros() % SECOND + 100 * MILLI);
+    cluster.run(SPEND.formatted("total > 0"));
+    long switchMicros =
+        ViewOutline.find(cluster.world.layout().schema(), "spend").orElseThrow().fromMicros();
+    EventWriter batch = new EventWriter(64);
+    for (int i = 0; i < 20; i++) {
+      long earliest = switchMicros - (200 - 10 * i) * MILLI;
+      batch.add(
+          Event.authorization("x" + i, "m" + i % 2, 500)
+              .withFields(List.of("c" + i))
+              .withStamp(new Stamp(earliest, earliest + 210 * MILLI))
+              .withSent(cluster.world.nowMicros()));
+    }
+    cluster.save(batch);
+    pay(3);
+    cluster.world.runFor(30 * SECOND);
+    List<String> got = receivedLines();
+    AuditSource source = folders();
+
+    assertThat(got.stream().filter(line -> line.contains("\"id\":\"x"))).hasSize(10);
+    assertThat(exported(source, WindowSpan.ALL, 2)).containsExactlyInAnyOrderElementsOf(got);
+    assertThat(audit(source, WindowSpan.ALL, AuditPart.WHOLE, got).findings()).isEmpty();
+  }
+
+  @Test
   void aMissingRepeatedAlteredOrInventedAlertIsADifference() throws IOException {
     cluster.world.runFor(10 * SECOND);
     List<String> got = receivedLines();

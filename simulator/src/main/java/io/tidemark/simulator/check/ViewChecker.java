@@ -545,6 +545,9 @@ public final class ViewChecker {
       if (last != null) {
         truth.takeOver(last);
       }
+      if (ended != null && ended.ending() == Schema.Ending.JUDGES_CROSSING) {
+        truth.judgeCrossing(ended.lastEndMicros());
+      }
       if (ended != null && view.fromMicros() < ended.lastEndMicros()) {
         last = new LastWindow(truth, ended.lastEndMicros());
       }

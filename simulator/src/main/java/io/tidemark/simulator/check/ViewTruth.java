@@ -60,6 +60,8 @@ final class ViewTruth {
   /** By the same ends. If a loss undoes that statement, the view may get later versions. */
   private final Map<Long, Version> closingVersions = new TreeMap<>();
 
+  private final Set<Long> crossedEnds = new TreeSet<>();
+
   ViewTruth(long id, NavigableMap<Long, Version> versions, long sinceMicros, List<Event> counted) {
     this.id = id;
     this.versions = versions;
@@ -79,12 +81,7 @@ final class ViewTruth {
     }
     events.forEach(isPerEvent() ? this::judgeEach : this::findAlerts);
     if (isPerEvent()) {
-      alerts
-          .values()
-          .forEach(
-              ofStep ->
-                  ofStep.sort(
-                      Comparator.comparing(one -> one.key().values(), ViewTruth::compareKeys)));
+      sortEventsAlerts();
     }
   }
 
@@ -106,17 +103,42 @@ final class ViewTruth {
 
   private void judgeEach(List<Object> key, List<Event> own) {
     for (Event event : own) {
-      long end = first().endFrom(event.savedStamp().latest() + 1);
-      if (end >= firstEnd()) {
-        Version version = requireNonNull(versions.lowerEntry(end)).getValue();
-        ViewResult result =
-            new ModelEventView(version.model(), requireNonNull(first().rangeMicros()))
-                .result(event, own, passes(event), version.number());
-        if (result.grade() != AlertGrade.NONE) {
-          alerts.computeIfAbsent(end, unused -> new ArrayList<>()).add(result);
-          keysOfEvents.put(result.key(), ViewKey.of(key));
-        }
+      judge(key, event, own, first().endFrom(event.savedStamp().latest() + 1));
+    }
+  }
+
+  /** A view of windows takes over at that end, and would not have those stamps in any value. */
+  void judgeCrossing(long end) {
+    if (!crossedEnds.add(end)) {
+      return;
+    }
+    events.forEach(
+        (key, own) -> {
+          List<Event> begun = own.stream().filter(one -> one.savedStamp().earliest() < end).toList();
+          begun.stream()
+              .filter(one -> one.savedStamp().midpoint() < end && end <= one.savedStamp().latest())
+              .forEach(event -> judge(key, event, begun, end));
+        });
+    sortEventsAlerts();
+  }
+
+  private void judge(List<Object> key, Event event, List<Event> own, long end) {
+    if (end >= firstEnd()) {
+      Version version = requireNonNull(versions.lowerEntry(end)).getValue();
+      ViewResult result =
+          new ModelEventView(version.model(), requireNonNull(first().rangeMicros()))
+              .result(event, own, passes(event), version.number())
+              .cutAt(end);
+      if (result.grade() != AlertGrade.NONE) {
+        alerts.computeIfAbsent(end, unused -> new ArrayList<>()).add(result);
+        keysOfEvents.put(result.key(), ViewKey.of(key));
       }
+    }
+  }
+
+  private void sortEventsAlerts() {
+    for (List<ViewResult> ofStep : alerts.values()) {
+      ofStep.sort(Comparator.comparing(one -> one.key().values(), ViewTruth::compareKeys));
     }
   }
 
