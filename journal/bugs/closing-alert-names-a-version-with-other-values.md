@@ -1,16 +1,15 @@
-# A closing alert may still name a version that never had a window (open)
+# A closing alert named a version with other values that never had a window
 
 **Found by** the author of [the fix for the other cases](closing-alert-names-a-version-without-windows.md). An independent tester showed it on a real node.
 
-**How it shows.** Version 1 raises a key. Version 2 selects other values, and is dropped before its first window. The closing alert says version 2, and has that one's values, all empty. Its key, grade and place are right.
+**How it showed.** Version 1 raised a key. Version 2 selected other values, and was dropped before its first window. The closing alert said version 2, and had that one's values, all empty. Its key, grade and place were right.
 
-**Cause.** A reader takes the columns from the view that it has come to, and a closing alert is given by the view that ended last.
+**Cause.** A reader took the columns from the view that it had come to, and a closing alert is given by the view that ended last. So `Heir` made an exception for this case.
 
-**Options.**
+**Fix.** The exception is gone. `AlertSubscription` says with each batch whose columns its alerts have, so a Java listener gets `onView` for that version, and the Kafka source builds its records from that. Positions stay in the view that gives the alerts. JSON and the audit take the names of values from the alert itself.
 
-| Option | Against |
-|---|---|
-| Give version 1 and its values | This was tried. A Kafka source builds its records from the view that it has come to, and could not write them. One of 0.4.0 can't be taught to |
-| Give version 1 with the values of version 2 | A reader that chooses its columns by `version` would miss them |
+Letting version 1 give the alerts itself would need no change to readers. But they may have left it long before the drop, and would never get them.
 
-**Test.** `ViewVersionsTest.aClosingAlertNamesTheVersionOfTheLastWindowThoughTheNextSelectsOtherValues`, which is expected to fail.
+**Cost.** A Java client or Kafka source of 0.4.0 can't learn this, so it is told to upgrade when it comes to such alerts. Statements of 0.4.0 keep the alerts that they gave.
+
+**Tests.** `ViewVersionsTest.aClosingAlertNamesTheVersionOfTheLastWindowThoughTheNextSelectsOtherValues`; `ViewAuditTest.theLogsGiveClosingAlertsWithTheValuesOfTheLastWindowThoughTheNextHasOthers`; `OldViewReadersTest`.

@@ -35,7 +35,12 @@ public final class AlertReplay {
    * @param heir another target, or this one, whose wanted alerts follow from its raised keys
    */
   public record Target(
-      LiveView view, long fromMicros, long untilMicros, long lastEndMicros, long crossingMicros, @Nullable Heir heir) {
+      LiveView view,
+      long fromMicros,
+      long untilMicros,
+      long lastEndMicros,
+      long crossingMicros,
+      @Nullable Heir heir) {
     /** Whether it wants the window of the step with that end. */
     boolean has(long edgeMicros) {
       long endMicros = Math.min(edgeMicros, lastEndMicros);

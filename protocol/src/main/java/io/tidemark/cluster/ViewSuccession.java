@@ -185,7 +185,8 @@ final class ViewSuccession {
     boolean goesByMidpoints = next != null && shape(next).perEvent() == null;
     for (EndedView one : ended.named(name)) {
       if (one.untilMicros() == switchMicros && shape(one.view()).perEvent() != null) {
-        ended = ended.with(one.ending(goesByMidpoints ? Ending.JUDGES_CROSSING : Ending.RAISES_NONE));
+        ended =
+            ended.with(one.ending(goesByMidpoints ? Ending.JUDGES_CROSSING : Ending.RAISES_NONE));
       }
     }
   }

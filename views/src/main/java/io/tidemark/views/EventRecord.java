@@ -99,15 +99,11 @@ public final class EventRecord {
     return LittleEndian.getLong(bytes, offset + length - STAMP_BYTES);
   }
 
-  public long midpoint() {
-    return new Stamp(earliest(), latest()).midpoint();
-  }
-
   public long latest() {
     return LittleEndian.getLong(bytes, offset + length - Long.BYTES);
   }
 
-  long midpoint() {
+  public long midpoint() {
     return Stamp.midpoint(earliest(), latest());
   }
 

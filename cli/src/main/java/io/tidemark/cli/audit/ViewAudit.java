@@ -157,7 +157,12 @@ final class ViewAudit {
       long until = ends.isEmpty() ? from : ends.get(ends.size() - 1).until();
       targets.add(
           new AlertReplay.Target(
-              view.live(), from, until, view.lastEndMicros(), view.crossingMicros(), wantedHeirOf(view)));
+              view.live(),
+              from,
+              until,
+              view.lastEndMicros(),
+              view.crossingMicros(),
+              wantedHeirOf(view)));
     }
     long shareBytes = ParallelJobs.BUDGET_BYTES;
     var resources =

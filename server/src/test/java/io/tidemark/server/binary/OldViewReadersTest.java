@@ -79,6 +79,32 @@ class OldViewReadersTest {
     }
   }
 
+  @Test
+  void oneThatWouldMistakeTheColumnsOfClosingAlertsIsToldToUpgrade(@TempDir Path dir)
+      throws Exception {
+    try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady()) {
+      var node = new HttpTestClient(cluster.address(0), null);
+      String sql =
+          """
+          CREATE OR REPLACE VIEW v AS SELECT COUNT(*) AS %s
+          FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '%d' SECOND, INTERVAL '%d' SECOND))
+          GROUP BY key, window_start, window_end HAVING COUNT(*) > 0""";
+      long farEdgeSeconds = (SharedClusters.now() / Micros.SECOND + 1_800) % 3_600;
+      SavedEventsFixture.runSql(node, sql.formatted("a", 1, 0));
+      SavedEventsFixture.runSql(node, sql.formatted("b", 3_600, farEdgeSeconds));
+      long view;
+      String later = "/v1/views/v/alerts?from=" + (SharedClusters.now() + 60 * Micros.SECOND);
+      try (Stream<String> ids = node.ids(later)) {
+        view = AlertPosition.parse(ids.findFirst().orElseThrow()).view();
+      }
+      assertThat(alerts(cluster, 4, null, view)).asString().doesNotContain("closing alerts");
+
+      SavedEventsFixture.runSql(node, "DROP VIEW v");
+      assertThat(alerts(cluster, 4, null, view)).asString().contains("Upgrade", "closing alerts");
+      assertThat(alerts(cluster, Frame.VERSION, null, view)).asString().doesNotContain("Upgrade");
+    }
+  }
+
   private static Answer alerts(LocalCluster cluster, long version) throws IOException {
     return alerts(cluster, version, new Credentials(cluster.dir()).token(Permission.READ), 1);
   }

@@ -114,7 +114,8 @@ final class ViewTruth {
     }
     events.forEach(
         (key, own) -> {
-          List<Event> begun = own.stream().filter(one -> one.savedStamp().earliest() < end).toList();
+          List<Event> begun =
+              own.stream().filter(one -> one.savedStamp().earliest() < end).toList();
           begun.stream()
               .filter(one -> one.savedStamp().midpoint() < end && end <= one.savedStamp().latest())
               .forEach(event -> judge(key, event, begun, end));
