@@ -16,6 +16,6 @@ The same mistake was in two more places:
 - A pause counted only if the next round of gossip ran before the peers' old messages were read. Now a gap of 2 s between rounds counts by itself.
 - A mirror answered from the changes of an owner that was catching up. It now sends the read on if its copy is 2 s behind the cluster's frontier.
 
-**Cost.** One barrier for each node and cut. No barrier passes a stalled lane, so an owner that was cut off, paused or started refuses until that stall ends. The failures that `survive` names stall no lane.
+**Cost.** One barrier for each node and cut. No barrier passes a stalled lane, so an owner that was cut off or paused refuses until that stall ends. The failures that `survive` names stall no lane.
 
 **Tests.** `SlowCatchUpTest`, `FreshReadStoriesTest.norDoesItGiveThemHoweverLongItsFeedsTakeToReturn`, and for the first fix `StaleTotalsTest.itGoesOnRefusingUntilWhatWasSavedInTheCutHasArrived`. The case on real processes then gave no short answer in two runs, of about 1,000 answers each.

@@ -9,10 +9,11 @@ No final was affected.
 **Cause.** The lane's other holders have the entry, but may not vote until they have heard the third, and feed nobody until then. An owner counts as caught up without such a lane, so that it can give the finals that it has. It then gave provisional results too.
 
 **Fix.** A relay's frontier is unknown until it has read each lane of its row. So an owner can tell whether it has been given every lane since it started, and `Feeds.hasHadEveryLane` records that.
-Until it has, `MissingLaneGuard` refuses provisional totals, lists and changes, and `LaneSilence` refuses reads of the present that do not allow stale results. An owner that had every lane before a stall goes on as it did.
+Until it has, `MissingLaneGuard` withholds the provisional totals, lists and changes of the windows from before its start, and fresh reads are refused, unless stale results are allowed. An owner that had every lane before a stall goes on as it did.
 
+The first try refused all provisional totals. That broke the promise that events which are saved in such a stall have provisional results, and `HonestAnswersTest` showed it.
 Feeding what a holder has before it has caught up would keep those reads answered. But its last entries are not known to be committed, and its disk may be an old one, so the sum could still be low.
 
-**Cost.** In that state there are no provisional totals until the node is back, or declared gone. Finals are stalled then too.
+**Cost.** In that state those windows have no provisional totals, and there are no fresh reads, until the node is back, or declared gone. Finals are stalled then too.
 
 **Test.** `ProvisionalAfterRestartTest`.

@@ -118,7 +118,8 @@ final class TailSource {
         inHand.addAll(one.want().inHand());
         fromMicros = Math.min(fromMicros, one.want().fromMicros());
       }
-      LongPredicate mayHideEvents = isCutOff.apply(number);
+      boolean lacksALane = fromMicros < owner.lacksALaneBeforeMicros(number);
+      LongPredicate mayHideEvents = isCutOff.apply(number).or(frontier -> lacksALane);
       owner.read(
           number,
           new OpenEvents.Request<List<TailMessages.Outcome>>(

@@ -280,9 +280,12 @@ public final class Owner {
     return groupOf(partition).map(group -> group.shard(partition).takenBarrier()).orElse(0L);
   }
 
-  /** Whether it computes the partition, and no holder has given it some lane since it began. */
-  public boolean lacksALane(int partition) {
-    return groupOf(partition).filter(group -> !group.hasHadEveryLane()).isPresent();
+  /**
+   * If no holder has given a partition some lane since it began here, the windows before this may
+   * lack that lane's events. Otherwise it is {@link Micros#BEGINNING}.
+   */
+  public long lacksALaneBeforeMicros(int partition) {
+    return groupOf(partition).map(PartitionGroup::lacksALaneBeforeMicros).orElse(Micros.BEGINNING);
   }
 
   /** Whether it answers. A partition that it has taken on since it started does not count. */

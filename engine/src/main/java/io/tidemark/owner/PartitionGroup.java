@@ -114,6 +114,18 @@ final class PartitionGroup extends ShardGroup {
         partitions().stream().mapToLong(context.others()::frontier).max().orElseThrow());
   }
 
+  /** A lane that no holder gives has saved nothing within reach since the group began. */
+  long lacksALaneBeforeMicros() {
+    if (hasHadEveryLane()) {
+      return Micros.BEGINNING;
+    }
+    long passedMicros = clock.passedMicros();
+    long agoMicros = host.loop().nowMicros() - startedAtMicros;
+    return passedMicros == Micros.BEGINNING
+        ? Micros.NEVER
+        : passedMicros - agoMicros + settings.maxUncertaintyMicros();
+  }
+
   /** Comes before a query, so that shards which have just opened know of {@code removed_before}. */
   void heedRemoval() {
     long removedBeforeMicros = context.progress().removedBeforeMicros();

@@ -37,6 +37,7 @@ public final class LaneSilence {
   private long barrier;
 
   private long reviewedAtMicros = Micros.NEVER;
+  private boolean hasStarted;
 
   public LaneSilence(
       Host host,
@@ -55,7 +56,9 @@ public final class LaneSilence {
 
   /** Call it several times a second, since no read may come until a cut has ended. */
   public void review() {
-    if (isCutOff()) {
+    // Until then all peers are silent, and an owner has its own rule for when it has caught up.
+    hasStarted = hasStarted || owner.caughtUp() || !owner.caughtUpPartitions().isEmpty();
+    if (hasStarted && isCutOff()) {
       outOfReachAtMicros = host.loop().nowMicros();
       barrier = NOT_RAISED;
     } else {
@@ -75,11 +78,10 @@ public final class LaneSilence {
    * whether those may lack events that were saved out of reach.
    */
   public LongPredicate mayHideEvents(int partition) {
-    boolean lacksALane = owner.lacksALane(partition);
     long takenBarrier = owner.takenBarrier(partition);
     return frontier ->
         clock.mayHaveSlept()
-            || (frontier != Micros.NEVER && (lacksALane || wasPaused()))
+            || (frontier != Micros.NEVER && wasPaused())
             || isSomeLaneOutOfReach(frontier)
             || (takenBarrier < barrier && !hasPassedCut(frontier));
   }

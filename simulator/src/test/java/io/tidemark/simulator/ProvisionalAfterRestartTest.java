@@ -7,6 +7,7 @@ import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.store.Journal;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.result.KeyFilter;
 import io.tidemark.testkit.world.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,11 @@ class ProvisionalAfterRestartTest extends LossStories {
     int[] owners = IntStream.of(ownersOfKey()).filter(owner -> owner != down).toArray();
     for (int owner : owners) {
       assertThat(result(owner, window)).isInstanceOf(Answer.Unavailable.class);
-      assertThat(ask(owner, totals(window, false))).isEqualTo(Query.RecentTotals.STALE);
+      assertThat(ask(owner, totals(window, false))).isInstanceOf(Answer.Unavailable.class);
+      assertThat(ask(owner, totals(window + 20 * SECOND, false))).isInstanceOf(Answer.Blocks.class);
       assertThat(ask(owner, totals(window, true))).isInstanceOf(Answer.Blocks.class);
+      var changes = new Query.Changes(world.layout().partitionOf(KEY), 0, KeyFilter.ALL, false);
+      assertThat(((Answer.Changes) ask(owner, changes)).fromMicros()).isGreaterThan(window);
     }
 
     world.machine(down).start();
@@ -40,7 +44,6 @@ class ProvisionalAfterRestartTest extends LossStories {
     for (int owner : owners) {
       assertThat(((Answer.OneResult) result(owner, window)).result().totals().sum())
           .isEqualTo(1200);
-      assertThat(result(owner, window + 20 * SECOND)).isInstanceOf(Answer.OneResult.class);
     }
   }
 
