@@ -190,7 +190,6 @@ class ViewAuditTest {
 
   @Test
   void theLogsGiveTheAlertsOfStampsThatCrossTheSwitchToAViewOfWindows() throws IOException {
-    hasSignals = true;
     cluster.run(
         """
         CREATE OR REPLACE VIEW spend AS SELECT * FROM (
@@ -202,6 +201,7 @@ class ViewAuditTest {
     cluster.run(SPEND.formatted("total > 0"));
     long switchMicros =
         ViewOutline.find(cluster.world.layout().schema(), "spend").orElseThrow().fromMicros();
+    cluster.world.runFor(switchMicros - cluster.world.nowMicros());
     EventWriter batch = new EventWriter(64);
     for (int i = 0; i < 20; i++) {
       long earliest = switchMicros - (200 - 10 * i) * MILLI;
