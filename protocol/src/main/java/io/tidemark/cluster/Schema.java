@@ -194,11 +194,7 @@ public record Schema(
     if (one.ending() != Ending.CLEARS) {
       return Optional.empty();
     }
-    return endedOf(one.view().name()).stream()
-        .filter(old -> one.rules() == MemberChange.Define.Rules.VERSIONS)
-        .filter(old -> old.ending() == Ending.LEAVES_RAISED && old.hasWindows())
-        .findFirst()
-        .or(() -> one.hasWindows() ? Optional.of(one) : handingOverTo(one.view()));
+    return one.hasWindows() ? Optional.of(one) : handingOverTo(one.view());
   }
 
   /** The field that was added under exactly that name. */

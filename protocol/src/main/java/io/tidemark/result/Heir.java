@@ -22,13 +22,6 @@ public record Heir(long view, long endMicros, Schema.@Nullable SavedView closing
     }
     List<Schema.SavedView> line =
         schema.readable(old.view().name()).filter(one -> one.id() >= old.view().id()).toList();
-    if (old.ending() == Schema.Ending.LEAVES_RAISED) {
-      return line.stream()
-          .flatMap(one -> schema.ended(one.id()).stream())
-          .filter(one -> schema.clearedBy(one).equals(Optional.of(old)))
-          .findFirst()
-          .map(one -> new Heir(one.view().id(), one.closingMicros(), old.view()));
-    }
     for (Schema.SavedView one : line) {
       Schema.EndedView ended = schema.ended(one.id()).orElse(null);
       if (ended == null || (one.id() != old.view().id() && ended.hasWindows())) {
