@@ -6,12 +6,24 @@
 
 **Cause.** Those statements cleared no keys, and stored history keeps the alerts that it gave.
 
-**Options.** These were weighed by reading, and none was built.
+**What was tried.** The name's next `DROP` gave closing alerts for the old version's last window, which owners computed again. That is in the history, and was undone. On three simulated nodes, 300 s after the old statement and after a restart:
+
+| `keep` | Outcome |
+|---|---|
+| `1h` | The key got its `none`, and the test below passed |
+| `20s` | It got none, and the stream of a reader in the present ended with `removed`. Today that reader gets the drop's closing alerts |
+
+Skipping a removed window would not do: two readers of one id would get different alerts, by when they ask. And it helps no view that stays.
+
+**Once `keep` has passed the old version, no fix is possible.** Take two clusters in which 0.3.0 left one key raised, `a` in one and `b` in the other. Alerts are computed from events, and never stored.
+When `keep` has removed that payment and its window's totals, neither cluster has the key's name, and the two differ in nothing that names it. Yet one must send `none` for `a`, and the other for `b`.
+
+**While the events are kept, a fix is possible, and is not built.**
 
 | Clear the keys | Against |
 |---|---|
-| Where the old version ended | Readers that have passed that place never get the alerts, and an id that they hold would give another rest than it did |
-| At the upgrade, or at the name's next statement | The old last window must be computed again, and `keep` may have removed its events. A key that a later version has raised since must be left alone, so every alert since is needed too. A name that 0.3.0 dropped has no stream |
+| Where the old version ended | The readers that were told of the key have passed that place, so they never get the alert. An id that they hold would give another rest than it did |
+| By a statement of its own, at the upgrade | It needs a new kind of saved change, which records what was kept. A key that a later version has raised since must be left alone, and the old key may have other columns and other owners. Every stream of the name would wait while old windows are computed again. A name that 0.3.0 dropped has no stream |
 
 Only a reader knows what it was told. [It can forget those keys](../../docs/reference/older-releases.md#views) when `version` rises, or take the list of raised keys anew.
 
