@@ -58,6 +58,8 @@ final class PartitionGroup extends ShardGroup {
    */
   private boolean hadAllFinals;
 
+  private long madeAtMicros;
+
   /** When the shards were made, or if they had a catch-up, when that opened the feeds. */
   private long startedAtMicros;
 
@@ -93,7 +95,8 @@ final class PartitionGroup extends ShardGroup {
   private void start(List<ShardContext> contexts) {
     owedBeforeMicros = neededForReady ? Micros.NEVER : Micros.BEGINNING;
     hadAllFinals = false;
-    startedAtMicros = host.loop().nowMicros();
+    madeAtMicros = host.loop().nowMicros();
+    startedAtMicros = madeAtMicros;
     if (!mayTakeSnapshot()) {
       open(contexts, this::openFromArchive);
     } else {
@@ -120,10 +123,10 @@ final class PartitionGroup extends ShardGroup {
       return Micros.BEGINNING;
     }
     long passedMicros = clock.passedMicros();
-    long agoMicros = host.loop().nowMicros() - startedAtMicros;
+    long agoMicros = host.loop().nowMicros() - madeAtMicros;
     return passedMicros == Micros.BEGINNING
         ? Micros.NEVER
-        : passedMicros - agoMicros + settings.maxUncertaintyMicros();
+        : passedMicros - agoMicros + settings.maxUncertaintyMicros() / 2;
   }
 
   /** Comes before a query, so that shards which have just opened know of {@code removed_before}. */
