@@ -91,7 +91,7 @@ public final class IndexedResults {
     WireWriter out = new WireWriter(size);
     for (int n = 0; n < kept; n++) {
       int i = candidates[n];
-      out.raw(bytes, starts[i], starts[i + 1] - starts[i]);
+      out.rawShort(bytes, starts[i], starts[i + 1] - starts[i]);
     }
     return out.array();
   }

@@ -10,6 +10,8 @@ import java.util.Arrays;
 public final class HashRanges {
   static final int MAX_RANGES = 1 << 13;
 
+  private static final int FEW_BOUNDS = 8;
+
   static final long END = 1L << Integer.SIZE;
   static final HashRanges NONE = new HashRanges();
 
@@ -58,6 +60,18 @@ public final class HashRanges {
 
   boolean contains(long hash) {
     return covers(lowerHalf(hash), lowerHalf(hash) + 1);
+  }
+
+  /** For a loop over many hashes, where a search's branches would be guessed wrongly. */
+  int oneIfContains(long hash) {
+    if (bounds.length > FEW_BOUNDS) {
+      return contains(hash) ? 1 : 0;
+    }
+    int passed = 0;
+    for (long bound : bounds) {
+      passed += (int) ((bound - 1 - lowerHalf(hash)) >>> 63);
+    }
+    return passed & 1;
   }
 
   boolean covers(HashRanges other) {

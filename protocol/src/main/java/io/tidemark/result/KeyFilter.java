@@ -113,12 +113,12 @@ public final class KeyFilter {
   }
 
   /**
-   * 0 if it accepts no key whose hash has this lower half, and otherwise 1. For one share, no
-   * branch depends on the hash.
+   * 0 if it accepts no key whose hash has this lower half, and otherwise 1. For one share or a few
+   * ranges, no branch depends on the hash.
    */
   public int mayAccept(int hash) {
     int isInShare =
-        shares > 1 ? ((shareOf(hash, shares) ^ share) - 1) >>> 31 : ranges.contains(hash) ? 1 : 0;
+        shares > 1 ? ((shareOf(hash, shares) ^ share) - 1) >>> 31 : ranges.oneIfContains(hash);
     return isInShare | ((int) (bitFilter[bitFilterWord(hash)] >>> hash) & 1);
   }
 

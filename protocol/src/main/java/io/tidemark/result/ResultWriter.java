@@ -23,7 +23,7 @@ public final class ResultWriter {
       long sumHigh,
       long signals) {
     out.varint(keyLength)
-        .raw(key, keyOffset, keyLength)
+        .rawShort(key, keyOffset, keyLength)
         .varint(count)
         .zigzag(sum)
         .zigzag(sum - sumLow)
@@ -64,7 +64,7 @@ public final class ResultWriter {
 
   /** Copies one result's bytes, from a block without pairs. */
   public void totals(byte[] block, int offset, int length) {
-    out.raw(block, offset, length);
+    out.rawShort(block, offset, length);
   }
 
   /** Copies the totals at which a cursor stands. */

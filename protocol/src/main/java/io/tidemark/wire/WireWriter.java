@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends little-endian numbers, varints and strings to a growing array. */
 public final class WireWriter {
+  private static final int SHORT_BYTES = 32;
+
   private byte[] bytes;
   private int size;
 
@@ -71,6 +73,20 @@ public final class WireWriter {
   public WireWriter raw(byte[] source, int offset, int length) {
     reserve(length);
     System.arraycopy(source, offset, bytes, size, length);
+    size += length;
+    return this;
+  }
+
+  /** The same, and quicker if there are mostly no more than 32. */
+  public WireWriter rawShort(byte[] source, int offset, int length) {
+    if (length > SHORT_BYTES
+        || offset > source.length - SHORT_BYTES
+        || size > bytes.length - SHORT_BYTES) {
+      return raw(source, offset, length);
+    }
+    for (int at = 0; at < SHORT_BYTES; at += Long.BYTES) {
+      LittleEndian.setLong(bytes, size + at, LittleEndian.getLong(source, offset + at));
+    }
     size += length;
     return this;
   }

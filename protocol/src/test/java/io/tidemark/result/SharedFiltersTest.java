@@ -11,6 +11,7 @@ import io.tidemark.wire.WireWriter;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,20 @@ class SharedFiltersTest {
     for (KeyFilter filter : filters) {
       assertThat(union.covers(filter)).isTrue();
       assertThat(keysOf(index.filter(filter))).isEqualTo(keysOf(window.filter(filter)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3, 4, 5, 20})
+  void theQuickTestOfAHashAgreesWithTheRangesAtTheirBorders(int count) {
+    long[] bounds =
+        LongStream.range(0, 2L * count).map(n -> n * HashRanges.END / (2 * count - 1)).toArray();
+    HashRanges ranges = new HashRanges(bounds);
+
+    for (long bound : LongStream.concat(LongStream.of(7), LongStream.of(bounds)).toArray()) {
+      for (int hash : new int[] {(int) bound - 1, (int) bound, (int) bound + 1}) {
+        assertThat(ranges.oneIfContains(hash)).isEqualTo(ranges.contains(hash) ? 1 : 0);
+      }
     }
   }
 
