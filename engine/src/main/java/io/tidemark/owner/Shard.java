@@ -239,8 +239,11 @@ final class Shard {
     PartitionState state = open.state();
     long totalsFinalBefore = state.totalsFinalBeforeMicros();
     state.settleBefore(Math.min(fedBeforeMicros, open.deduplicator().settledBeforeMicros()));
-    open.finalizer().advance();
+    open.finalizer().count();
     open.queries().wake();
+    // Streams come first, since all that follows can wait.
+    open.queries().serveStreamsNow();
+    open.finalizer().store();
     open.finalEvents().wake();
     open.evictor().makeRoom();
     tellWhatIsOwed(open);

@@ -92,12 +92,15 @@ public final class WindowFinals {
 
   private final List<Part> parts;
 
-  private final long digest;
+  /** Null until it is asked for, since readers wait for new finals. Any thread may work it out. */
+  private volatile @Nullable Long digest;
 
   /** Set if the block was counted from running totals, or is kept for more readers. */
   private final @Nullable IndexedResults index;
 
-  WindowFinals(ResultBlock whole, @Nullable IndexedResults index, List<Part> parts, long digest) {
+  /** {@code digest} may be null only with an index. */
+  WindowFinals(
+      ResultBlock whole, @Nullable IndexedResults index, List<Part> parts, @Nullable Long digest) {
     this.whole = whole;
     this.index = index;
     this.parts = List.copyOf(parts);
@@ -110,7 +113,7 @@ public final class WindowFinals {
 
   public static WindowFinals of(int partition, long window, IndexedResults results) {
     ResultBlock block = new ResultBlock(partition, window, Stage.FINAL, true, results.bytes());
-    return new WindowFinals(block, results, List.of(), results.digest(window));
+    return new WindowFinals(block, results, List.of(), null);
   }
 
   public static WindowFinals none(int partition, long window) {
@@ -134,7 +137,12 @@ public final class WindowFinals {
 
   /** The checksum that owners compare. That of several windows is the sum of those of each. */
   public long digest() {
-    return digest;
+    Long known = digest;
+    if (known == null) {
+      known = requireNonNull(index).digest(window());
+      digest = known;
+    }
+    return known;
   }
 
   /** As {@link IndexedResults#places}, or empty. */

@@ -100,10 +100,15 @@ public final class WindowFinalizer {
     this.storeByMicros = storeByMicros;
   }
 
-  public void advance() {
+  /** Goes on with the next window that is not final. */
+  public void count() {
     if (!counting) {
       countNext();
     }
+  }
+
+  /** Goes on with the next window that is not stored. */
+  public void store() {
     if (!storing && context.loop.nowMicros() >= retryAtMicros) {
       storeNext();
     }
@@ -123,7 +128,8 @@ public final class WindowFinalizer {
       hurriedBeforeMicros = marks.finalBeforeMicros();
     }
     awaitingStore.add(done);
-    advance();
+    count();
+    store();
   }
 
   private void countNext() {
