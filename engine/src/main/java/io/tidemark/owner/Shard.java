@@ -177,6 +177,13 @@ final class Shard {
     return stage instanceof Open ? List.copyOf(batches.subList(taken, batches.size())) : List.of();
   }
 
+  /** The next frontier that would bring a final, beyond that of all deliveries so far. */
+  long awaitedMicros() {
+    return stage instanceof Open open
+        ? open.finalizer().awaitedAfter(fedBeforeMicros)
+        : Micros.NEVER;
+  }
+
   /** Returns how many it took in full. */
   private int take(List<SavedBatch> batches, Open open) {
     // Threads cost CPU, so they are only for a partition that has much to do, or is behind.

@@ -1,11 +1,10 @@
 package io.tidemark.owner;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.batch.SavedBatch;
 import io.tidemark.history.Range;
 import io.tidemark.host.Host;
 import io.tidemark.host.SizeLimit;
+import io.tidemark.owner.QueuedDelivery.Progress;
 import io.tidemark.owner.answers.FinalEvents;
 import io.tidemark.owner.answers.OpenEvents;
 import io.tidemark.owner.answers.PendingQuery;
@@ -21,21 +20,24 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Shard} as the node's loop sees it: the way to the shard's loop, and its last report. */
 final class ShardHandle {
-  /** What comes with a delivery, besides events. */
-  private record Progress(long frontier, boolean current) {}
+  /** Forks gain little on one slice, so what finals wait for is taken up to so many at a time. */
+  private static final int MOST_JOINED_SLICES = 4;
+
+  /** So far into its queue does a shard look for those. */
+  private static final int MOST_SEARCHED_TASKS = 256;
 
   final ShardContext context;
 
@@ -57,8 +59,8 @@ final class ShardHandle {
   /** Whether those tasks wait for the shard. Used only on the shard's loop. */
   private boolean paused;
 
-  /** Set if the last task is a delivery. The shard's loop empties it when it begins that. */
-  private @Nullable AtomicReference<@Nullable Progress> lastDelivery;
+  /** Set if the last task is a delivery. */
+  private @Nullable QueuedDelivery lastDelivery;
 
   /** Work that the shard must get through before it is given more. It sets this itself too. */
   private volatile long checkBytes;
@@ -167,15 +169,15 @@ final class ShardHandle {
       bytes += runs.get(i).sizeBytes();
       if (bytes >= sliceBytes) {
         List<SavedBatch> slice = runs.subList(first, i + 1);
-        post(() -> hand(slice, new Progress(Micros.BEGINNING, current)), true);
+        post(new QueuedDelivery(slice, new Progress(Micros.BEGINNING, current), this::hand), true);
         first = i + 1;
         bytes = 0;
       }
     }
-    List<SavedBatch> rest = runs.subList(first, runs.size());
-    AtomicReference<@Nullable Progress> untaken = new AtomicReference<>(progress);
-    post(() -> hand(rest, requireNonNull(untaken.getAndSet(null))), yields);
-    lastDelivery = untaken;
+    QueuedDelivery rest =
+        new QueuedDelivery(runs.subList(first, runs.size()), progress, this::hand);
+    post(rest, yields);
+    lastDelivery = rest;
   }
 
   /**
@@ -183,10 +185,7 @@ final class ShardHandle {
    * thread would fall ever further behind, and their tasks would fill the heap.
    */
   private boolean amendLastDelivery(Progress newer) {
-    Progress older = lastDelivery == null ? null : lastDelivery.get();
-    return older != null
-        && older.frontier() <= newer.frontier()
-        && requireNonNull(lastDelivery).compareAndSet(older, newer);
+    return lastDelivery != null && lastDelivery.amend(newer);
   }
 
   /** What the shard can't take yet waits, with all later tasks, until it calls {@link #resume}. */
@@ -366,10 +365,56 @@ final class ShardHandle {
   }
 
   private void runQueued() {
-    queued.remove().run();
+    if (!handAwaited()) {
+      queued.remove().run();
+    }
     if (!queued.isEmpty() && !paused) {
       context.loop.execute(this::runQueued);
     }
+  }
+
+  /**
+   * Hands over some of the queued batches that the next final waits for, and says whether there
+   * were any. Near lanes are up to 100 ms ahead of the frontier, so at a window's end much of a
+   * backlog can wait. See journal/the-owners-last-steps.md.
+   */
+  private boolean handAwaited() {
+    if (queued.size() < 2 || !(queued.getFirst() instanceof QueuedDelivery)) {
+      return false;
+    }
+    long awaitedMicros = shard.awaitedMicros();
+    if (awaitedMicros >= Micros.NEVER) {
+      return false;
+    }
+    long roomBytes =
+        (long) host.tuning().get(SizeLimit.CATCH_UP_SLICE_BYTES)
+            * Math.min(MOST_JOINED_SLICES, host.forkJoin().threads());
+    List<SavedBatch> runs = new ArrayList<>();
+    long frontier = Micros.BEGINNING;
+    Iterator<Runnable> tasks = queued.iterator();
+    for (int left = MOST_SEARCHED_TASKS; left > 0 && tasks.hasNext(); left--) {
+      Runnable task = tasks.next();
+      if (task instanceof QueuedAsks) {
+        continue;
+      }
+      // Any other task may change what later events or frontiers mean. And a frontier that leaps
+      // must not be followed window by window.
+      if (!(task instanceof QueuedDelivery delivery)
+          || !delivery.progress().current()
+          || delivery.progress().frontier() > awaitedMicros + context.settings.windowMicros()) {
+        break;
+      }
+      roomBytes -= delivery.moveBefore(awaitedMicros, runs);
+      frontier = Math.max(frontier, Math.min(awaitedMicros, delivery.progress().frontier()));
+      if (roomBytes <= 0 || frontier == awaitedMicros) {
+        break;
+      }
+    }
+    if (runs.isEmpty() && frontier < awaitedMicros) {
+      return false;
+    }
+    hand(runs, new Progress(frontier, true));
+    return true;
   }
 
   private void onNodeLoop(Runnable task) {

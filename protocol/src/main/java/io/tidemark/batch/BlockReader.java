@@ -57,6 +57,30 @@ public final class BlockReader {
     return events;
   }
 
+  /**
+   * The lowest {@code earliest} in one partition's batch, or {@code NEVER}. It reads no further
+   * than the first block with one before {@code enoughMicros}, and then returns that.
+   */
+  public long firstStart(SavedBatch batch, long enoughMicros) {
+    long first = Micros.NEVER;
+    EventColumns room = null;
+    for (WireReader in = batch.blocks(); in.remaining() > 0; ) {
+      int start = in.position();
+      int stamps = in.below(in.below(in.below(BlockWriter.MAX_EVENTS + 1) + 1) + 1);
+      in.varint();
+      IntColumn earliest = IntColumn.read(in, stamps);
+      for (int stamp = 0; stamp < stamps; stamp++) {
+        first = Math.min(first, earliest.get(stamp));
+      }
+      if (first < enoughMicros) {
+        break;
+      }
+      room = room == null ? new EventColumns() : room;
+      skip(in.at(start), room);
+    }
+    return first;
+  }
+
   /** Adds the events of the wanted partitions, from the next block of a section. */
   public void read(
       WireReader in, PartitionRange section, PartitionRange wanted, EventColumns into) {

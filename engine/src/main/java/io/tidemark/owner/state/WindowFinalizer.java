@@ -457,6 +457,17 @@ public final class WindowFinalizer {
     return Math.min(marks.frontier(), due);
   }
 
+  /** The first frontier after that one which would end a window, or let its pairs be counted. */
+  public long awaitedAfter(long frontier) {
+    long endMicros = settings.windowOf(frontier) + settings.windowMicros();
+    WindowState last = state.windows.all.get(settings.windowOf(frontier) - settings.windowMicros());
+    if (last == null || !last.hasTotals()) {
+      return endMicros;
+    }
+    long reach = last.totals().lastLatest() + settings.withinMicros();
+    return reach < frontier ? endMicros : Math.min(endMicros, reach + 1);
+  }
+
   /** Whether the disk has refused the last write. */
   public boolean isDiskFull() {
     return diskFull;
