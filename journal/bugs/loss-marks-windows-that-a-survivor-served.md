@@ -1,6 +1,6 @@
 # An accepted loss marked a few windows that a survivor still served as final
 
-**Fixed** for a survivor that runs. For one that was restarted it is [a limit](../../docs/reference/guarantees.md).
+**Fixed** for a survivor that runs, or that outlives the others by 2 s. It is open for one that dies with them.
 
 **How it shows.** One of four nodes is cut off during a change of placement. The other three are emptied, and the loss is accepted. Two windows of 100 ms become incomplete before the time up to which the survivor had shown its finals, less the usual margin.
 
@@ -35,6 +35,14 @@ That case no longer compares the owners before the word. All four cases now comp
 **Tests.** `UnstoredFinalsInLossTest`. One node is emptied 300 ms before the other two, so that it hears their gossip.
 With a horizon of 10 s, totals had been marked from 7 s earlier than if all three are emptied at once.
 
-**The killed survivor, read again.** Its disk is the same whether the lost lane's feed had reached it with no event, or had stopped before one. So a loss can keep such a final only if something was written before it was served.
-That puts a sync between each idle window and its readers, to keep a few empty windows from being called `incomplete` after a loss, and was not built. No two finals differ through it.
-`UnstoredFinalsInLossTest.theyAreLostIfTheSurvivorIsKilledBeforeTheWord` shows it, and is expected to fail.
+**A survivor that is restarted.** Since the guess about the revert was wrong, nothing spoke against the first try any more. An owner now also stores its finals once its frontier has stood still for 1 to 2 s. That costs one sync for each partition and stall.
+`theyStayFinalIfTheSurvivorIsRestartedBeforeTheWord` shows it, with a kill and with a power cut.
+
+**What is still open.** A survivor that dies at once with the others has had no stall. Its disk is the same whether the lost lane's feed had reached it with no event, or had stopped before one. So a loss can keep such a final only if something was written before it was served.
+
+| Not built | Why |
+|---|---|
+| A sync before each final is served | It puts the disk between every window and its readers. Windows with events would need it too, since a power cut takes their unsynced finals |
+| A write without a sync for each idle window | It helps only against a kill, and an idle node would write ten times a second |
+
+No two finals differ through it, and no event is lost. `theyAreLostIfTheSurvivorDiesAtOnceWithTheOthers` shows it, and is expected to fail.

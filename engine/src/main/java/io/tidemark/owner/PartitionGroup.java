@@ -285,6 +285,13 @@ final class PartitionGroup extends ShardGroup {
     }
   }
 
+  /** A stall may end with a restart and a loss, after which only archives keep windows final. */
+  private void storeFinals() {
+    if (feeds().isPresent()) {
+      shards().forEach(shard -> shard.storeFinals(() -> {}));
+    }
+  }
+
   /** Shards that have left the group meanwhile don't count. */
   private boolean isStoringFinals() {
     storingFinals.retainAll(shards());
@@ -350,6 +357,9 @@ final class PartitionGroup extends ShardGroup {
     noteWhatIsOwed();
     stoodStill = frontier().equals(frontierLastSecond);
     frontierLastSecond = frontier();
+    if (stoodStill) {
+      storeFinals();
+    }
     if (feeds().isPresent() && backlogBytes() >= Feeds.queueLimitBytes(host)) {
       trailingSeconds++;
     } else if (!caughtUp()

@@ -19,6 +19,8 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The only survivor of a loss was cut off, and has final windows that it has not yet stored. */
 @Tag("slow")
@@ -65,14 +67,32 @@ class UnstoredFinalsInLossTest {
     assertThat(statusesAfterTheLoss(window)).containsOnly(Status.FINAL);
   }
 
-  @Test
-  void theyAreLostIfTheSurvivorIsKilledBeforeTheWord() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theyStayFinalIfTheSurvivorIsRestartedBeforeTheWord(boolean losesPower) {
     long window = cutOff();
+    assertThat(statusAt(survivor, window)).isEqualTo(Status.FINAL);
+    if (losesPower) {
+      world.machine(survivor).crash();
+    } else {
+      world.machine(survivor).kill();
+    }
+    cluster.empty(Set.copyOf(others));
+    world.machine(survivor).start();
+    world.network().heal();
+    world.runFor(4 * SECOND);
+
+    assertThat(acceptTheLossAndAskAll(window)).containsOnly(Status.FINAL);
+  }
+
+  @Test
+  void theyAreLostIfTheSurvivorDiesAtOnceWithTheOthers() {
+    world.runFor(4 * SECOND);
+    long window = world.layout().settings().windowOf(world.nowMicros() - 4 * SECOND);
     assertThat(statusAt(survivor, window)).isEqualTo(Status.FINAL);
     world.machine(survivor).kill();
     cluster.empty(Set.copyOf(others));
     world.machine(survivor).start();
-    world.network().heal();
     world.runFor(4 * SECOND);
 
     List<Status> statuses = acceptTheLossAndAskAll(window);
