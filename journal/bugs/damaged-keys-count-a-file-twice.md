@@ -11,6 +11,6 @@ A second copy of each table was considered. It doubles the uploads, and leaves t
 
 **Cost.** Until the operator acts, files and scripts are refused, and `keep` deletes no lanes. Other events, and all reads, go on.
 
-**What is left.** A table that is missing leaves no trace, since no manifest names it.
+A table that is missing left no trace, which was [a further bug](missing-keys-count-a-file-twice.md). Since its fix, a deleted table must also be given up.
 
-**Test.** `NewIdentityTest.aDamagedTableOfKeysDeniesNoFileUntilItIsPutBackOrDeleted`.
+**Test.** `NewIdentityTest.aDamagedTableOfKeysDeniesNoFileUntilItIsPutBackOrGivenUp`.

@@ -10,7 +10,7 @@ A node asked its peers for 5 s, and then took its empty table for whole.
 **Fix.** [The table is in the store](../keys-in-the-cold-store.md), before any manifest whose mark passes its newest use. A node that starts from a record reads it, and its ancestors' up to each fork. Until it has, or a peer has sent the keys, it answers that it can't tell.
 An upload now takes the mark as it begins. It had been noted once a second, so a stored window could be ahead of it.
 
-**What is left.** A store that 0.4.0 wrote last has no table, and looks like one of a cluster that never got a file. So does one that has lost its tables.
+**What is left.** A store that 0.4.0 wrote last has no table, and looks like one of a cluster that never got a file.
 
 **Cost.** While the table has entries, each manifest costs one more listing, and an upload of the table if it has changed.
 
@@ -18,4 +18,4 @@ An upload now takes the mark as it begins. It had been noted once a second, so a
 
 ## A second reading
 
-With one bit of the table flipped, [the file counted twice again](damaged-keys-count-a-file-twice.md). Restores from backups of different ages were not tried.
+With one bit of the table flipped, [the file counted twice again](damaged-keys-count-a-file-twice.md). So it could with [deleted tables, or backups of different ages](missing-keys-count-a-file-twice.md).

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -103,6 +104,9 @@ public final class ChangeLog {
   /** By the loop's clock: when they became wanted, or a peer last showed that it has some. */
   private long keysOfferedAtMicros;
 
+  /** The newest use that a record knows to exist. Silence is no proof that it does not. */
+  private long neededKeyMicros = Micros.BEGINNING;
+
   private boolean awaitsStoredKeys;
   private boolean isSaving = true;
   private Runnable onAdoption = () -> {};
@@ -181,13 +185,23 @@ public final class ChangeLog {
 
   /**
    * Whether {@link #keys} lacks some that a peer or the cold store may yet give. After a restore no
-   * peer has them, so the wait for peers ends.
+   * peer has them, so the wait for peers ends, unless there is a {@link #missingKeyMicros}.
    */
   public boolean awaitsKeys() {
     return keysWantedFromMicros != Micros.NEVER
         && (awaitsStoredKeys
+            || missingKeyMicros().isPresent()
             || host.loop().nowMicros() - keysOfferedAtMicros
                 < host.layout().settings().paced(Timing.EXPIRY_MICROS));
+  }
+
+  /** The time of a use that a record names, that has not expired, and that has not come. */
+  public OptionalLong missingKeyMicros() {
+    return neededKeyMicros > Micros.BEGINNING
+            && neededKeyMicros >= keysWantedFromMicros
+            && neededKeyMicros >= knownBeforeMicros - OperationKeys.LIFETIME_MICROS
+        ? OptionalLong.of(neededKeyMicros)
+        : OptionalLong.empty();
   }
 
   /** Unless a peer sends the keys, they are awaited until {@link #takeStoredKeys}. */
@@ -195,9 +209,18 @@ public final class ChangeLog {
     awaitsStoredKeys = true;
   }
 
+  /** A table that has a use has all earlier ones. */
   public void takeStoredKeys(List<Proposal> uses) {
     uses.forEach(keys::add);
     awaitsStoredKeys = false;
+    if (uses.stream().anyMatch(use -> use.timeMicros() >= neededKeyMicros)) {
+      stopMissingKey();
+    }
+  }
+
+  /** It has come, or an operator has given it up. */
+  public void stopMissingKey() {
+    missingKeyMicros().ifPresent(micros -> keysWantedFromMicros = micros + 1);
   }
 
   /** As {@link #knownBeforeMicros}, but not beyond the keys that are still awaited. */
@@ -301,7 +324,11 @@ public final class ChangeLog {
 
   /** For the record of a loss. */
   public KnownChanges known() {
-    return new KnownChanges(host.layout().history(), knownBeforeMicros, List.copyOf(undecided));
+    return new KnownChanges(
+        host.layout().history(),
+        knownBeforeMicros,
+        List.copyOf(undecided),
+        keys.newestBefore(savedBeforeMicros()));
   }
 
   /** Takes what the record of a loss has. A disk that took no part in it may not fit. */
@@ -312,6 +339,7 @@ public final class ChangeLog {
         keysWantedUntilMicros = recorded.knownBeforeMicros();
         keysOfferedAtMicros = host.loop().nowMicros();
       }
+      neededKeyMicros = Math.max(neededKeyMicros, recorded.newestKeyMicros());
       learn(recorded.accepted(), recorded.knownBeforeMicros());
       recorded.undecided().forEach(this::add);
     }

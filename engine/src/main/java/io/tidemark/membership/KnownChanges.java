@@ -2,6 +2,7 @@ package io.tidemark.membership;
 
 import io.tidemark.cluster.ChangeLists;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.history.OptionalTime;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -13,18 +14,29 @@ import java.util.stream.Stream;
  * have lost a proposal that only some nodes had seen.
  *
  * @param accepted every accepted change that is earlier than {@code knownBeforeMicros}
+ * @param newestKeyMicros a disk or the cold store has the {@link OperationKeys} up to a use from
+ *     this time, or it is {@code BEGINNING}
  */
 public record KnownChanges(
-    List<Proposal> accepted, long knownBeforeMicros, List<Proposal> undecided) {
+    List<Proposal> accepted,
+    long knownBeforeMicros,
+    List<Proposal> undecided,
+    long newestKeyMicros) {
   public static final KnownChanges NONE = new KnownChanges(List.of(), Micros.BEGINNING, List.of());
 
+  public KnownChanges(List<Proposal> accepted, long knownBeforeMicros, List<Proposal> undecided) {
+    this(accepted, knownBeforeMicros, undecided, Micros.BEGINNING);
+  }
+
   public static KnownChanges read(WireReader in, ChangeLists lists) {
-    return new KnownChanges(lists.read(in), ChangeLog.timeMicros(in), in.list(Proposal::read));
+    List<Proposal> accepted = lists.read(in);
+    long newestKeyMicros = OptionalTime.read(in);
+    return new KnownChanges(
+        accepted, ChangeLog.timeMicros(in), in.list(Proposal::read), newestKeyMicros);
   }
 
   public WireWriter writeTo(WireWriter out, ChangeLists lists) {
-    return lists
-        .write(out, accepted)
+    return OptionalTime.write(lists.write(out, accepted), newestKeyMicros)
         .int64(knownBeforeMicros)
         .list(undecided, (to, one) -> one.writeTo(to));
   }
@@ -34,6 +46,7 @@ public record KnownChanges(
     return new KnownChanges(
         other.accepted.size() > accepted.size() ? other.accepted : accepted,
         Math.max(knownBeforeMicros, other.knownBeforeMicros),
-        Stream.concat(undecided.stream(), other.undecided.stream()).distinct().toList());
+        Stream.concat(undecided.stream(), other.undecided.stream()).distinct().toList(),
+        Math.max(newestKeyMicros, other.newestKeyMicros));
   }
 }

@@ -319,7 +319,7 @@ class NewIdentityTest extends LossStories {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aDamagedTableOfKeysDeniesNoFileUntilItIsPutBackOrDeleted(boolean isPutBack) {
+  void aDamagedTableOfKeysDeniesNoFileUntilItIsPutBackOrGivenUp(boolean isPutBack) {
     found(Map.of());
     for (int file = 1; file <= 2; file++) {
       noteFile(file);
@@ -344,8 +344,77 @@ class NewIdentityTest extends LossStories {
       store.objects().get(newest)[9] ^= 1;
     } else {
       store.delete(newest);
+      assertThat(readFile(0)).isInstanceOf(KeyOutcome.Refused.class);
+      giveUp(newest);
     }
     assertThat(filesKnown(0)).isEqualTo(isPutBack ? List.of(1L, 2L) : List.of(1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletedTablesOfKeysDenyNoFileUntilTheyArePutBackOrGivenUp(boolean arePutBack) {
+    found(Map.of());
+    noteFile(1);
+    pay(20);
+    uploadAll();
+    int parent = identity();
+    stop();
+    Map<String, ByteBuffer> tables = objectsOf(parent);
+    tables.keySet().removeIf(name -> !name.contains("/keys/"));
+    tables.keySet().forEach(store::delete);
+
+    restore(parent, Map.of());
+    pay(20);
+    uploadAll();
+    int child = identity();
+    assertThat(readFile(0)).isInstanceOf(KeyOutcome.Refused.class);
+    stop();
+    restore(child, Map.of());
+    world.runFor(20 * SECOND);
+    assertThat(readFile(0)).isInstanceOf(KeyOutcome.Refused.class);
+
+    if (arePutBack) {
+      tables.forEach((name, bytes) -> store.create(name, bytes.array(), bytes.remaining()));
+    } else {
+      tables.keySet().forEach(this::giveUp);
+    }
+    world.runFor(10 * SECOND);
+    empty(1);
+    awaitWhole();
+    assertThat(List.of(0, 1, 2))
+        .map(this::filesKnown)
+        .containsOnly(arePutBack ? List.of(1L) : List.of());
+  }
+
+  private void giveUp(String table) {
+    String countdown = table.substring(table.lastIndexOf('/') + 1, table.lastIndexOf('.'));
+    store.create(ColdStore.folderOf(identity()) + "given-up/keys." + countdown, new byte[0], 0);
+    world.runFor(10 * SECOND);
+  }
+
+  /** The node with the newest backup takes part in the restore, and is then away for a while. */
+  @Test
+  void withoutAStoreOlderBackupsDenyNoFileThatTheNewestKnows() {
+    boot(3, 4 << 10, SMALL, Map.of("horizon", "1s"));
+    pay(5);
+    List<SimulatedDisk> backups = new ArrayList<>(snapshots());
+    noteFile(1);
+    pay(5);
+    backups.set(2, snapshots().get(2));
+    world
+        .network()
+        .drop((from, to, message) -> from == 2 && message[0] == MessageTopic.CHANGES.code());
+    startOnCopiesOf(backups);
+    runTheCommand(Set.of(), ++runs);
+    awaitWhole();
+    world.machine(2).crash();
+    world.runFor(20 * SECOND);
+
+    assertThat(readFile(0)).isInstanceOf(KeyOutcome.Refused.class);
+    world.network().heal();
+    world.machine(2).start();
+    awaitWhole();
+    assertThat(List.of(0, 1, 2)).map(this::filesKnown).containsOnly(List.of(1L));
   }
 
   private ObjectStore failingForKeys(AtomicBoolean fails) {

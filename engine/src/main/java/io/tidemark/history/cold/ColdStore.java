@@ -40,6 +40,7 @@ import java.util.stream.IntStream;
  * IDENTITY/cluster/RANK.EPOCH.HASH                                   a {@link Description}
  * IDENTITY/ended                                                     its {@link #heir}
  * IDENTITY/given-up/RANK...                                          see {@link DescriptionChooser}
+ * IDENTITY/given-up/keys.COUNTDOWN                                   see {@link KeyTableObjects#isGivenUp}
  * IDENTITY/keys/COUNTDOWN.HASH                                       one of the {@link KeyTableObjects}
  * IDENTITY/nodes/NUMBER.MOMENT                                       one of the {@link SharingNodes}
  * IDENTITY/lane-3/manifests/COUNTDOWN                                a {@link Manifest}

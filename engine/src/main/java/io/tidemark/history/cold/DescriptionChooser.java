@@ -31,7 +31,7 @@ import java.util.function.Predicate;
  */
 public final class DescriptionChooser {
   static final String FOLDER = "cluster/";
-  private static final String GIVEN_UP = "given-up/";
+  static final String GIVEN_UP = "given-up/";
   private static final long NO_RANK = -1;
 
   /** Room for so many changes and records is left below each cut's rank. */

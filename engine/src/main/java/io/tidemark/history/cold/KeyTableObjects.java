@@ -59,8 +59,23 @@ public final class KeyTableObjects {
       return found.get();
     }
     throw new ColdStoreException(
-        "The cold store's object %s is damaged. Put it back. Or delete it, and look up each file and script from before the restore before you send it again."
+        "The cold store's object %s is damaged. Put it back. If it is lost for good, delete it, and read this log again."
             .formatted(store.fullName(newestName().orElse(FOLDER))));
+  }
+
+  /** Whether an operator has said that the table with that use is lost for good. */
+  public boolean isGivenUp(long useMicros) {
+    return !store.list(wordOn(useMicros), 1).isEmpty();
+  }
+
+  /** What an operator can do if no table has that use. */
+  public String describeLackOf(long useMicros) {
+    return "Neither a running node nor the cold store has the table %s%s.* of this identity or an earlier one. Start all nodes, or put it back. If it is lost for good, create the empty object %s, and look up each file and script from before the restore before you send it again."
+        .formatted(FOLDER, ColdStore.countdown(useMicros), store.fullName(wordOn(useMicros)));
+  }
+
+  private static String wordOn(long useMicros) {
+    return DescriptionChooser.GIVEN_UP + "keys." + ColdStore.countdown(useMicros);
   }
 
   private Optional<String> newestName() {

@@ -139,7 +139,10 @@ final class ColdReportBuilder {
         List.copyOf(lanes.values()),
         new ColdWindows(new PartitionTimes(windows), times.startedMicros()),
         changes
-            .map(accepted -> new KnownChanges(accepted, describedBeforeMicros, List.of()))
+            .map(
+                accepted ->
+                    new KnownChanges(
+                        accepted, describedBeforeMicros, List.of(), times.newestKeyMicros()))
             .orElse(KnownChanges.NONE));
   }
 

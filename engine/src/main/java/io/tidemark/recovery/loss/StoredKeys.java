@@ -14,8 +14,10 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class StoredKeys {
   private static final Logger LOG = LoggerFactory.getLogger(StoredKeys.class);
+
+  private record Found(List<Proposal> uses, boolean isGivenUp) {}
 
   private final Host host;
   private final ChangeLog changes;
@@ -70,8 +74,8 @@ public final class StoredKeys {
 
   private ClusterNews news(long startedMicros) {
     long beforeMicros = changes.knownWithKeysBeforeMicros();
-    var times = new ClusterTimes(startedMicros, beforeMicros);
     long newestMicros = changes.keys().newestBefore(beforeMicros);
+    var times = new ClusterTimes(startedMicros, beforeMicros, newestMicros);
     if (newestMicros == Micros.BEGINNING) {
       return ClusterNews.withoutKeys(times);
     }
@@ -86,18 +90,49 @@ public final class StoredKeys {
     return new WireWriter().list(uses, (to, one) -> one.writeTo(to)).toBytes();
   }
 
-  /** Tries until the store answers, or a peer has sent the keys. */
+  /** Tries until the store or a peer has given the keys, or an operator has given them up. */
   private void fetch(Worker worker, IntSupplier identity) {
     int ownIdentity = identity.getAsInt();
+    OptionalLong missing = changes.missingKeyMicros();
     worker.attempt(
-        () -> readAll(ownIdentity),
-        changes::takeStoredKeys,
+        () -> new Found(readAll(ownIdentity), isGivenUp(ownIdentity, missing)),
+        found -> {
+          changes.takeStoredKeys(found.uses);
+          if (found.isGivenUp) {
+            changes.stopMissingKey();
+          }
+          if (changes.missingKeyMicros().isPresent()) {
+            host.loop().schedule(Timing.EXPIRY_MICROS, () -> fetchIfStillMissing(worker, identity));
+          }
+        },
         failure -> {
           if (changes.awaitsKeys()) {
             warn(failure.getMessage());
             host.loop().schedule(Timing.REFRESH_MICROS, () -> fetch(worker, identity));
           }
         });
+  }
+
+  /** A peer's backup may have been newer than the store. */
+  private void fetchIfStillMissing(Worker worker, IntSupplier identity) {
+    changes
+        .missingKeyMicros()
+        .ifPresent(
+            micros -> {
+              warn(tablesOf(identity.getAsInt()).describeLackOf(micros));
+              fetch(worker, identity);
+            });
+  }
+
+  /** It blocks. An operator's word lasts through later restores. */
+  private boolean isGivenUp(int identity, OptionalLong useMicros) {
+    return useMicros.isPresent()
+        && Stream.concat(Stream.of(identity), records.forks().stream().map(Fork::parent))
+            .anyMatch(one -> tablesOf(one).isGivenUp(useMicros.getAsLong()));
+  }
+
+  private KeyTableObjects tablesOf(int identity) {
+    return new KeyTableObjects(store.of(identity));
   }
 
   private void warn(@Nullable String why) {
@@ -116,9 +151,8 @@ public final class StoredKeys {
   }
 
   private List<Proposal> read(int identity, long beforeMicros) {
-    return new KeyTableObjects(store.of(identity))
-        .newest(in -> in.list(Proposal::read)).orElse(List.of()).stream()
-            .filter(use -> use.timeMicros() < beforeMicros)
-            .toList();
+    return tablesOf(identity).newest(in -> in.list(Proposal::read)).orElse(List.of()).stream()
+        .filter(use -> use.timeMicros() < beforeMicros)
+        .toList();
   }
 }
