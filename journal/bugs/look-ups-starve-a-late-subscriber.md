@@ -1,13 +1,17 @@
-# Look-ups starve a subscriber of the same token that is behind
+# Look-ups starved a subscriber of the same token that was behind
 
-**Open.** No answer is wrong.
+No answer was wrong.
 
 **Found by.** An independent tester of limits, at a7b1cbc49.
 
-**How it shows.** Reading the last 60 windows took 2.4 s at most. Beside 4,096 open look-ups of a busy key's older events, nothing came in 25 s. With another token it took 7.4 s.
+**How it showed.** Reading the last 60 windows took 2.4 s at most. Beside 4,096 open look-ups of a busy key's older events, nothing came in 25 s. With another token it took 7.4 s.
 
-**Cause.** Such a look-up takes its turn among the searches. `EventAnswers.found` then starts the count of its pairs as a query, without a turn among those. The token's eight places for queries stay taken, so the stream's question never begins.
+**Cause.** Such a look-up takes its turn among the searches. It then started the count of its pairs as a query, without a turn among those. The token's eight places for queries stayed taken, so the stream's question never began.
 
-**What to try.** Let the count wait for a turn among the queries. No fix has been tried.
+**Fix.** The count waits for a turn among the queries. That alone would leave each of the stream's questions behind thousands of counts, so a token's late streams also have a queue of their own. They wait only for the few jobs that are with the worker.
 
-**Test.** `SharedSearchTest.aLateStreamTakesTurnsWithLookUpsOfTheSameToken`, expected to fail. All of 100 look-ups are answered before the stream, where turns would let 16 pass at most.
+Beside 4,096 look-ups, the 60 windows then took 1.6 and 0.4 s, against 1.2 s alone.
+
+**Cost.** A token may have 16 short jobs with a partition's worker, in place of 8.
+
+**Test.** `SharedSearchTest.aLateStreamTakesTurnsWithLookUpsOfTheSameToken`.

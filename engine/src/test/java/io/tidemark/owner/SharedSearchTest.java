@@ -14,7 +14,7 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Stage;
-import io.tidemark.testkit.KnownBug;
+import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -70,6 +70,8 @@ class SharedSearchTest {
   void aFewSavedEventsAreFoundNoSlowerTogetherThanOneAfterAnother() {
     fixture.settle(ms(300_000));
     List<Query> queries = List.of(find("a200", 100_000), find("a260", 130_000));
+    // The first read of a file also loads its index.
+    queries.forEach(query -> fixture.ask(query, Answer.Found.class));
     reads = 0;
     assertThat(askTogether(queries)).hasSize(2).hasOnlyElementsOfType(Answer.Found.class);
     int readsTogether = reads;
@@ -77,8 +79,7 @@ class SharedSearchTest {
     reads = 0;
     queries.forEach(query -> fixture.ask(query, Answer.Found.class));
 
-    KnownBug.expectFailure(
-        "old-look-ups-fail-together", () -> assertThat(readsTogether).isLessThanOrEqualTo(reads));
+    assertThat(readsTogether).isLessThanOrEqualTo(reads);
   }
 
   /** Counting their pairs takes so long that all have been found before the first is answered. */
@@ -100,9 +101,38 @@ class SharedSearchTest {
 
     assertThat(answers).hasSize(101).filteredOn(Answer.Found.class::isInstance).hasSize(100);
     long ahead = answers.stream().takeWhile(Answer.Found.class::isInstance).count();
-    KnownBug.expectFailure(
-        "look-ups-starve-a-late-subscriber",
-        () -> assertThat(ahead).isLessThanOrEqualTo(2 * SizeLimit.QUERY_JOBS_BY_TOKEN.usual()));
+    assertThat(ahead).isLessThanOrEqualTo(2 * SizeLimit.QUERY_JOBS_BY_TOKEN.usual());
+  }
+
+  @Test
+  void aSavedEventCostsAFewWindowsAndNotTwoHorizons() {
+    fixture.settle(ms(300_000));
+    reads = 0;
+    fixture.ask(find("absent", 100_000), Answer.NotFound.class);
+    int readsForAll = reads;
+
+    reads = 0;
+    fixture.ask(find("a200", 100_000), Answer.Found.class);
+
+    assertThat(reads).isLessThan(readsForAll / 5);
+  }
+
+  @Test
+  void aLookUpThatIsAskedAgainGoesOnWhereItWasWithdrawn() {
+    fixture.settle(ms(300_000));
+    reads = 0;
+    fixture.ask(find("absent", 100_000), Answer.NotFound.class);
+    int readsForAll = reads;
+    // Its first job has read all but the last window when the reader leaves.
+    List<Answer> first = fixture.askLater(find("other", 99_000), 0);
+    Cancellable asked = fixture.owner.ask(find("late", 100_000), "reader", 0, answer -> {});
+    fixture.world.runUntil(() -> !first.isEmpty(), Micros.SECOND);
+    asked.cancel();
+
+    reads = 0;
+    fixture.ask(find("late", 100_000), Answer.NotFound.class);
+
+    assertThat(reads).isLessThan(readsForAll / 5);
   }
 
   private Query find(String id, long sentMillis) {

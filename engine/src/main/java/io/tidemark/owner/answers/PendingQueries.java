@@ -67,7 +67,7 @@ public final class PendingQueries {
     tables = new FinalTables(context, state);
     keys = new KeyAnswers(turns, waits, jobs, limits, state, tables, context.loop, self);
     totals = new TotalsAnswers(turns, jobs, state, tables, self);
-    events = new EventAnswers(turns, waits, jobs, state);
+    events = new EventAnswers(turns, waits, jobs, state, context.loop);
     lists = new EventLists(waits, jobs, limits, state, context.loop);
   }
 
@@ -127,10 +127,14 @@ public final class PendingQueries {
 
   private void takeTurn(PendingQuery pending) {
     Runnable recheck = pending.recheck;
+    Runnable count = pending.count;
     pending.recheck = null;
+    pending.count = null;
     try {
       if (pending.longRead != null) {
         jobs.beginLongTurn(pending, pending.longRead);
+      } else if (count != null) {
+        count.run();
       } else if (recheck != null && !pending.waitIsOver) {
         recheck.run();
       } else {
@@ -192,8 +196,7 @@ public final class PendingQueries {
         || (query instanceof Query.Changes since && !since.withPairs())) {
       return null;
     }
-    return query instanceof Query.FindEvent find
-            && (pending.searchesArchive || events.searches(find))
+    return query instanceof Query.FindEvent find && events.isSearching(pending, find)
         ? ShardJobs.Line.SEARCH
         : ShardJobs.Line.QUERY;
   }

@@ -68,8 +68,11 @@ public final class PendingQuery {
   /** Where it last took its turn, or waits for it. */
   @Nullable JobQueue queue;
 
-  /** What a search that it shared with other look-ups has shown. Null until it has been in one. */
-  @Nullable SharedSearch searched;
+  /** Null until the archive has been searched for it. */
+  @Nullable EventSearch search;
+
+  /** What a look-up does in its next turn, having found its copy in a search. */
+  @Nullable Runnable count;
 
   /** What a count that it shared has come to, until its next turn. */
   SharedCounts.@Nullable Counted counted;
@@ -101,6 +104,12 @@ public final class PendingQuery {
     this.ownerIsCurrent = ownerIsCurrent;
     this.reply = reply;
     this.waitIsOver = waitMicros <= 0;
+  }
+
+  boolean isOfStream() {
+    return query instanceof Query.Finals
+        || query instanceof Query.Page
+        || query instanceof Query.Vanished;
   }
 
   JobQueue queue() {

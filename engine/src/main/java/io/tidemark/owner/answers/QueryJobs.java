@@ -232,8 +232,7 @@ final class QueryJobs {
     long claimedBytes = isLong || pending.claim != null ? pending.finalsBytes : 0;
     long roomBytes = Math.max(claimedBytes, joinBytes(pending));
     StepLimit steps =
-        new StepLimit(
-            context.host, List.of(pending), isLong ? StepLimit.NONE : SHORT_JOB_EVENTS, roomBytes);
+        new StepLimit(context.host, pending, isLong ? StepLimit.NONE : SHORT_JOB_EVENTS, roomBytes);
     Runnable ifStopped =
         () -> {
           noteNeed(pending, steps);
@@ -307,46 +306,6 @@ final class QueryJobs {
         : context.memory.claimForFinals(pending.token, pending.finalsBytes, granted);
   }
 
-  /** One search for several look-ups of one queue. They are queued again even if it fails. */
-  <T> void prepare(List<PendingQuery> sharing, ShardJobs.Reading<T> reading, Consumer<T> done) {
-    PendingQuery first = sharing.get(0);
-    JobQueue queue = first.queue();
-    queue.running++;
-    queue.gathering = true;
-    sharing.forEach(queue.waiting::remove);
-    Runnable again =
-        () -> sharing.stream().filter(each -> !each.hasEnded()).forEach(turns::enqueue);
-    StepLimit steps = stepsOfSearch(sharing);
-    Cancellable claim = first.takeClaim();
-    jobs.tryToRead(
-        first.readsCold ? ShardJobs.Line.COLD : ShardJobs.Line.SEARCH,
-        steps.around(reading, done, () -> {}),
-        turns.ending(
-            queue,
-            claim::cancel,
-            outcome -> {
-              outcome.run();
-              if (steps.neededBytes() == 0) {
-                again.run();
-              } else {
-                noteNeed(first, steps);
-                withClaim(first, () -> prepare(sharing, reading, done));
-              }
-            }),
-        turns.ending(queue, claim::cancel, damage -> again.run()),
-        turns.ending(
-            queue,
-            claim::cancel,
-            error -> {
-              if (error instanceof ContainedFailure) {
-                // Another search would fail alike.
-                sharing.forEach(
-                    each -> each.answer(new Answer.Unavailable(ContainedFailure.describe(error))));
-              }
-              again.run();
-            }));
-  }
-
   /** For a job that holds little beside finals, and is either a search or sure to be short. */
   <T> void compute(
       PendingQuery pending, ShardJobs.Line line, ShardJobs.Reading<T> reading, Consumer<T> done) {
@@ -359,7 +318,7 @@ final class QueryJobs {
       Runnable again,
       ShardJobs.Reading<T> reading,
       Consumer<T> done) {
-    StepLimit steps = stepsOfSearch(List.of(pending));
+    StepLimit steps = stepsOfSearch(pending);
     Runnable ifStopped =
         () -> {
           if (steps.neededBytes() > 0) {
@@ -379,13 +338,12 @@ final class QueryJobs {
     compute(pending, ShardJobs.Line.SEARCH, again, reading, done);
   }
 
-  /** The first reader claims for all. A partition makes only one search of its disk at a time. */
-  private StepLimit stepsOfSearch(List<PendingQuery> readers) {
-    PendingQuery first = readers.get(0);
-    long claimedBytes = first.claim == null ? 0 : first.finalsBytes;
+  /** A partition makes only one search of its disk at a time, so that needs no claim. */
+  private StepLimit stepsOfSearch(PendingQuery pending) {
+    long claimedBytes = pending.claim == null ? 0 : pending.finalsBytes;
     long roomBytes =
-        first.readsCold ? Math.max(claimedBytes, limits.shortJobsRoomBytes()) : StepLimit.NONE;
-    return new StepLimit(context.host, readers, StepLimit.NONE, roomBytes);
+        pending.readsCold ? Math.max(claimedBytes, limits.shortJobsRoomBytes()) : StepLimit.NONE;
+    return new StepLimit(context.host, pending, StepLimit.NONE, roomBytes);
   }
 
   /** {@code over} is called last, however the job has ended. */
@@ -461,7 +419,6 @@ final class QueryJobs {
     } else if (!pending.hasEnded()) {
       pending.readsCold = true;
       pending.isLive = false;
-      pending.searched = null;
       turns.enqueue(pending);
     }
   }

@@ -36,13 +36,15 @@ final class QueryTurns {
 
   /**
    * Reads of totals have queues of their own, so that no stream waits behind a flood of them. So
-   * have reads of the cold store, which may hang, and each kind of live read.
+   * have reads of the cold store, which may hang, each kind of live read, and streams that are
+   * behind.
    */
   private record QueueKey(
       String token,
       ShardJobs.@Nullable Line line,
       boolean ofTotals,
       boolean readsCold,
+      boolean ofLateStream,
       @Nullable Class<?> liveKind) {}
 
   private final ShardContext context;
@@ -79,10 +81,14 @@ final class QueryTurns {
     offerTurn(pending.queue);
   }
 
+  boolean isAmongSearches(PendingQuery pending) {
+    return pending.queue == queueOf(pending, ShardJobs.Line.SEARCH);
+  }
+
   /** Returns true, having queued it with its token's searches, if its turn was not among those. */
   boolean putOffToSearch(PendingQuery pending) {
     pending.searchesArchive = true;
-    boolean moves = !pending.readsCold && pending.queue != queueOf(pending, ShardJobs.Line.SEARCH);
+    boolean moves = !pending.readsCold && !isAmongSearches(pending);
     if (moves) {
       enqueue(pending);
     }
@@ -106,6 +112,7 @@ final class QueryTurns {
             line,
             pending.query instanceof Query.RecentTotals,
             pending.readsCold,
+            line == ShardJobs.Line.QUERY && pending.isOfStream(),
             pending.isLive ? pending.query.getClass() : null),
         key -> new JobQueue());
   }

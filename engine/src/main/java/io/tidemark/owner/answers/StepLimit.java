@@ -2,27 +2,26 @@ package io.tidemark.owner.answers;
 
 import io.tidemark.host.Host;
 import io.tidemark.owner.state.ShardJobs;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Paces a job between two pages, and stops it there once its readers have gone, it has read too
- * many events, or it has come to finals for which it has no room.
+ * Paces a job between two pages, and stops it there once its reader has gone, it has read too many
+ * events, or it has come to finals for which it has no room.
  */
 final class StepLimit {
   static final long NONE = Long.MAX_VALUE;
 
   private final Host host;
-  private final List<PendingQuery> readers;
+  private final PendingQuery reader;
   private long eventsLeft;
   private volatile boolean stopped;
   private final long roomBytes;
   private volatile long neededBytes;
 
-  StepLimit(Host host, List<PendingQuery> readers, long events, long roomBytes) {
+  StepLimit(Host host, PendingQuery reader, long events, long roomBytes) {
     this.roomBytes = roomBytes;
     this.host = host;
-    this.readers = readers;
+    this.reader = reader;
     this.eventsLeft = events;
   }
 
@@ -68,7 +67,7 @@ final class StepLimit {
 
   private void step(int events) {
     eventsLeft -= events;
-    if (stopped || eventsLeft < 0 || readers.stream().allMatch(PendingQuery::hasEnded)) {
+    if (stopped || eventsLeft < 0 || reader.hasEnded()) {
       throw new StoppedException();
     }
   }
