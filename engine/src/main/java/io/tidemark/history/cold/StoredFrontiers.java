@@ -50,6 +50,8 @@ public final class StoredFrontiers {
   }
 
   /**
+   * Asks how far a lane has come.
+   *
    * @param onFrontier takes each frontier that the lane has reached since its last accepted loss,
    *     under this identity or an heir's
    * @param done is told last whether the store has answered
