@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.host.Counter;
+import io.tidemark.host.MemoryBudget;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.query.Answer;
@@ -187,6 +188,49 @@ class GapCopyTest {
     assertSameFinals(standIn, first);
     world.machine(victim).start();
     end(victim, first);
+  }
+
+  @Test
+  void aBusyNodeDoesNotStandInForARestart() {
+    long first = crashBesideBusyNodes();
+    assertThat(world.runUntil(this::hasStandIn, 12 * SECOND)).isFalse();
+    world.machine(victim).start();
+    assertThat(world.runUntil(this::hasStandIn, 20 * SECOND)).isFalse();
+    end(victim, first);
+  }
+
+  @Test
+  void aBusyNodeStandsInOnceTheOwnerHasBeenAwayForTwoHorizons() {
+    long first = crashBesideBusyNodes();
+    assertThat(world.runUntil(this::hasStandIn, 19 * SECOND)).isFalse();
+    assertThat(world.runUntil(this::hasStandIn, 5 * SECOND)).isTrue();
+    world.machine(victim).start();
+    end(victim, first);
+  }
+
+  @Test
+  void aBusyNodeStandsInAtOnceForASecondOwner() {
+    long first = crashBesideBusyNodes();
+    world.machine(owners.get(1)).crash();
+    long awayAfterMicros = world.layout().settings().awayAfterMicros();
+    assertThat(world.runUntil(this::hasStandIn, awayAfterMicros + 2 * SECOND)).isTrue();
+    world.machine(owners.get(1)).start();
+    world.machine(victim).start();
+    end(victim, first);
+  }
+
+  private long crashBesideBusyNodes() {
+    world.runFor(3 * SECOND);
+    for (var machine : world.machines()) {
+      machine.setMemory(16L << 30, 8L << 30);
+      machine.host().memory().open(MemoryBudget.Use.STATE).add(1L << 30);
+    }
+    world.machine(victim).crash();
+    return world.layout().settings().windowOf(world.nowMicros());
+  }
+
+  private boolean hasStandIn() {
+    return IntStream.of(nodes.computing(partition)).anyMatch(node -> !owners.contains(node));
   }
 
   @ParameterizedTest
