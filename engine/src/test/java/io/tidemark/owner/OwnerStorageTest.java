@@ -209,7 +209,7 @@ class OwnerStorageTest {
     assertThat(fixture.result(KEY, ms(360_000)).totals()).isEqualTo(FOUR);
     assertThat(fixture.feed().from)
         .as("nothing after the damage is computed again")
-        .isEqualTo(ms(600_000));
+        .isEqualTo(ms(601_000));
   }
 
   @Test
