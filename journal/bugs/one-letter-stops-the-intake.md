@@ -10,7 +10,7 @@
 The same now holds for a topic that can't be made, for a missing right on it, and for a letter that is too large, which used to end the intake. Such a letter holds up only its own partition's offset.
 A new topic gets three replicas, if there are as many brokers.
 
-**Cost.** A letter that is too large no longer fails the task, so it shows only in the log and in the group's lag. A task that gives a partition up waits up to 5 s for letters that can't be written. [Too many waiting letters](refused-records-fill-the-intake.md) still stop a task.
+**Cost.** A letter that is too large no longer fails the task, so it shows only in the log and in the group's lag. A task that gives a partition up waits up to 5 s for letters that can't be written. [Too many waiting letters](refused-records-fill-the-intake.md) still stopped a task.
 
 **Tests.** `WaitingLettersTest`, and with three real brokers `IntakeFaultsTest.finalsGoOnWhileTheOnlyBrokerOfTheLettersIsStoppedAndANewTopicGetsThree`.
 `KafkaCommandTest` required the command to end at a letter that is too large. It now requires that the offset stays before the record, that later records count, and that the letter comes once.

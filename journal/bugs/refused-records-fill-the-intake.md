@@ -1,4 +1,4 @@
-# An intake stops reading once too many refused records wait
+# An intake stopped reading once too many refused records waited
 
 **How it shows.** The letters' topic is down, or earlier copies can't be ruled out yet, and a task has 100,000 refused records that also fill its share of the heap. It reads no more. Finals wait, and good records that are a horizon old by the time it goes on are letters too.
 
@@ -6,7 +6,19 @@
 
 **Cause.** A refused record stays in memory until its letter is committed.
 
-**What was tried.** [Letters no longer block the task](one-letter-stops-the-intake.md), so this is the only way left in which they stop it.
-Keeping only offsets and reasons would raise the limit, but needs a second consumer to fetch the records again, and is still a limit. Keeping nothing, and reading all again from the committed offset once letters can be written, needs a look-up for each good record of the outage. Neither was built.
+**Fix.** Once they fill 128 MB, or a smaller share of the heap, letters and undecided records go to temporary files (`Overflow`). They come back in the order of their offsets, as those before them leave.
+No offset is committed beyond one, so the files need no sync and go with the process. A chunk that can't be read back has its partition read from Kafka again.
+The limit goes by bytes, so large records no longer exhaust the heap before there are 100,000.
 
-**Test.** `WaitingLettersTest.recordsCountHoweverManyLettersWait`, which is expected to fail.
+| Other way | Why not |
+|---|---|
+| Keep only offsets and reasons | It needs a second consumer, and is still a limit in memory. Retention may delete a record before its letter is written |
+| Keep nothing, and read again from the committed offset | A look-up for each good record of the outage, and the first reasons are gone |
+
+**Measured.** On a real broker, with a heap of 256 MB, the letters' topic took nothing while 300,000 bad records came among 1,500 good ones. Finals trailed by up to 11 s, and all 1,500 counted.
+Once the topic was mended, each bad record had one letter within 12 s, and in another run all offsets were committed within 18 s.
+
+**Cost.** Refused records lie on the local disk, in files that have no name. With under 256 MB free there, the task still stops as before, and says why.
+An undecided record on disk is not looked up until its turn comes. If `keep` has removed its time by then, its letter says that it may have counted.
+
+**Tests.** `OverflowTest`, `LateBacklogTest.aBacklogStillCountsBehindAnyNumberOfRecordsThatCannotBeRuledOutYet` and `WaitingLettersTest.recordsCountHoweverManyLettersWait`.

@@ -220,6 +220,11 @@ final class Committer {
     }
   }
 
+  /** The letters before these are being written. */
+  Map<TopicPartition, Long> offsetsOnTheirWay() {
+    return shipment == null ? Map.of() : shipment.offsets();
+  }
+
   /** The task has dropped records of those partitions, so no letter on its way may pass them. */
   void forget(Set<TopicPartition> partitions) {
     if (shipment != null && !Collections.disjoint(shipment.offsets().keySet(), partitions)) {

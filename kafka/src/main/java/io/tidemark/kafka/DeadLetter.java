@@ -5,7 +5,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 
 /** A record that does not count. Its {@code reason} is a code, a colon and a detail. */
-record DeadLetter(ConsumerRecord<byte[], byte[]> record, String reason) {
+record DeadLetter(ConsumerRecord<byte[], byte[]> record, String reason) implements RefusedRecord {
   TopicPartition partition() {
     return IntakeTask.partitionOf(record);
   }

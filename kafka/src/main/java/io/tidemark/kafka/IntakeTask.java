@@ -7,6 +7,7 @@ import io.tidemark.event.Event;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.time.Micros;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -73,7 +74,7 @@ final class IntakeTask {
   /** Null until Kafka and a node have answered, and for good in an intake without a hold. */
   private @Nullable MovingHold hold;
 
-  IntakeTask(IntakeOptions options, KafkaOffsets kafka, long heapBytes) {
+  IntakeTask(IntakeOptions options, KafkaOffsets kafka, long heapBytes, Path scratch) {
     this.options = options;
     this.kafka = kafka;
     events = new EventRecords(options);
@@ -88,7 +89,8 @@ final class IntakeTask {
             this::lookUp,
             MovingHold::monotonicMicros,
             () -> client().layout().settings().horizonMicros(),
-            () -> heapBytes / 2 / Math.max(1, RUNNING.size()));
+            () -> heapBytes / 2 / Math.max(1, RUNNING.size()),
+            new Overflow(scratch));
     committer = new Committer(kafka, bookmarks, late, options.hasLetterTopic(), this::forget);
   }
 
@@ -222,6 +224,10 @@ final class IntakeTask {
     if (slackMicros > 0 && hold == null && !tryToNameHolds()) {
       return "No Kafka broker has given its cluster's id yet.";
     }
+    Set<TopicPartition> unreadable = late.balance(committer.offsetsOnTheirWay());
+    if (!unreadable.isEmpty()) {
+      forget(unreadable);
+    }
     if (late.isFull()) {
       late.awaitRound();
       moveHold();
@@ -236,7 +242,7 @@ final class IntakeTask {
       }
     }
     if (late.keepsTooMany()) {
-      return "Late records fill the task's share of the heap. If this lasts, give it a larger one.";
+      return "Late records fill the task's share of the heap, and its temporary folder takes no more.";
     }
     return late.isFull() ? "Too many late records are waiting to be looked up." : null;
   }
@@ -271,6 +277,8 @@ final class IntakeTask {
       return false;
     }
     var named = new MovingHold(client(), cluster + "/" + options.text(IntakeOptions.NAME));
+    named.coverTopics(
+        Set.copyOf(options.getList(IntakeOptions.TOPICS)), options.topics().pattern());
     hold = named;
     assigned.forEach(named::assigned);
     requireNonNull(sender).sendUnder(named);
@@ -347,6 +355,10 @@ final class IntakeTask {
 
   void close() {
     RUNNING.remove(this);
+    late.revoked(assigned);
+    if (hold != null) {
+      hold.close();
+    }
     if (client != null) {
       client.close();
     }

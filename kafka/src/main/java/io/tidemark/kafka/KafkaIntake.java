@@ -1,6 +1,7 @@
 package io.tidemark.kafka;
 
 import io.tidemark.time.Micros;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -38,7 +39,12 @@ public final class KafkaIntake implements AutoCloseable {
     this.options = options;
     this.kafka = kafka;
     membership = new Membership(kafka::countMembers);
-    intake = new IntakeTask(options, kafka, Runtime.getRuntime().maxMemory());
+    intake =
+        new IntakeTask(
+            options,
+            kafka,
+            Runtime.getRuntime().maxMemory(),
+            Path.of(System.getProperty("java.io.tmpdir")));
   }
 
   /** It throws for wrong settings, but not for brokers or nodes that do not answer. */

@@ -6,10 +6,16 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.query.Answer;
 import io.tidemark.time.Micros;
+import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -35,8 +41,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A record that waits only for the frontier may be waiting for this task's own hold, which moves
  * only if the task reads on. So it takes up no room, until it has waited longer than a hold lasts.
- * Only if there are too many to keep does the task stop for them, and its hold then gives way. That
- * must be a last resort, since the records behind them grow late meanwhile.
+ *
+ * <p>What memory has no room for waits in the {@link Overflow}, until the records before it are
+ * dealt with. Only if the disk fails too does the task stop, and its hold then gives way. That must
+ * be a last resort, since the records behind them grow late meanwhile.
  */
 final class LateRecords {
   private static final Logger LOG = LoggerFactory.getLogger(LateRecords.class);
@@ -47,6 +55,12 @@ final class LateRecords {
   /** Of all kinds together, however small the heap. A small record takes about 1.5 KB. */
   static final int ALWAYS_KEPT = 100_000;
 
+  /** The task's share of the heap, within these bounds, is what it keeps while the disk works. */
+  private static final long LEAST_MEMORY_BYTES = 16 << 20;
+
+  private static final long MOST_MEMORY_BYTES = 128 << 20;
+  private static final long DISK_RETRY_MICROS = 10 * Micros.SECOND;
+
   /** Of the objects around a record's bytes. */
   private static final int OVERHEAD_BYTES = 1_000;
 
@@ -55,7 +69,8 @@ final class LateRecords {
       ConsumerRecord<byte[], byte[]> record,
       Event event,
       boolean mayBeOnItsWay,
-      Receipt.Refused why) {}
+      Receipt.Refused why)
+      implements RefusedRecord {}
 
   private record Kept(Late late, TopicPartition partition, long overdueAtMicros, long sizeBytes) {}
 
@@ -75,6 +90,8 @@ final class LateRecords {
   /** By offset. Each waits for the undecided records before it. */
   private final Map<TopicPartition, NavigableMap<Long, DeadLetter>> letters = new HashMap<>();
 
+  private final Overflow overflow;
+  private long storeAtMicros = Micros.BEGINNING;
   private int letterCount;
   private long letterBytes;
 
@@ -82,7 +99,9 @@ final class LateRecords {
       Function<Event, CompletableFuture<Answer>> find,
       LongSupplier monotonicMicros,
       LongSupplier horizonMicros,
-      LongSupplier roomBytes) {
+      LongSupplier roomBytes,
+      Overflow overflow) {
+    this.overflow = overflow;
     this.find = find;
     this.monotonicMicros = monotonicMicros;
     this.horizonMicros = horizonMicros;
@@ -90,9 +109,13 @@ final class LateRecords {
   }
 
   void add(Late late) {
+    waiting.add(keep(late));
+  }
+
+  private Kept keep(Late late) {
     long overdueAtMicros = monotonicMicros.getAsLong() + 2 * horizonMicros.getAsLong();
     long sizeBytes = OVERHEAD_BYTES + 2 * DeadLetter.sizeBytes(late.record());
-    waiting.add(new Kept(late, IntakeTask.partitionOf(late.record()), overdueAtMicros, sizeBytes));
+    return new Kept(late, IntakeTask.partitionOf(late.record()), overdueAtMicros, sizeBytes);
   }
 
   boolean hasUndecided(Set<TopicPartition> partitions) {
@@ -105,10 +128,107 @@ final class LateRecords {
 
   boolean keepsTooMany() {
     return waiting.size() + undecided.size() + round.size() + letterCount >= ALWAYS_KEPT
-        && all().mapToLong(Kept::sizeBytes).sum()
-                + letterBytes
-                + (long) OVERHEAD_BYTES * letterCount
-            >= roomBytes.getAsLong();
+        && sizeBytes() >= roomBytes.getAsLong();
+  }
+
+  private long sizeBytes() {
+    return all().mapToLong(Kept::sizeBytes).sum()
+        + letterBytes
+        + (long) OVERHEAD_BYTES * letterCount;
+  }
+
+  /**
+   * Moves records to the disk if memory is full, and brings back those whose turn has come. Returns
+   * the partitions whose records the disk has lost, and which must be read from Kafka again.
+   *
+   * @param onTheirWay the letters before these offsets are being written, and stay
+   */
+  Set<TopicPartition> balance(Map<TopicPartition, Long> onTheirWay) {
+    long mostBytes =
+        Math.max(LEAST_MEMORY_BYTES, Math.min(MOST_MEMORY_BYTES, roomBytes.getAsLong()));
+    if (monotonicMicros.getAsLong() >= storeAtMicros && sizeBytes() >= mostBytes) {
+      storeAll(onTheirWay);
+    }
+    return overflow.partitions().isEmpty() ? Set.of() : bringBack(mostBytes / 2);
+  }
+
+  private void storeAll(Map<TopicPartition, Long> onTheirWay) {
+    Map<TopicPartition, List<RefusedRecord>> resting = new HashMap<>();
+    letters.forEach(
+        (partition, all) ->
+            resting.put(
+                partition,
+                new ArrayList<>(all.tailMap(onTheirWay.getOrDefault(partition, 0L)).values())));
+    for (Kept kept : undecided) {
+      resting.computeIfAbsent(kept.partition(), any -> new ArrayList<>()).add(kept.late());
+    }
+    Set<RefusedRecord> stored = Collections.newSetFromMap(new IdentityHashMap<>());
+    try {
+      for (var each : resting.entrySet()) {
+        List<RefusedRecord> left = each.getValue();
+        left.sort(Comparator.comparingLong(one -> one.record().offset()));
+        for (int from = 0; from < left.size(); ) {
+          int until = from + overflow.store(each.getKey(), left.subList(from, left.size()));
+          stored.addAll(left.subList(from, until));
+          from = until;
+        }
+      }
+    } catch (IOException e) {
+      storeAtMicros = monotonicMicros.getAsLong() + DISK_RETRY_MICROS;
+      LOG.warn("Refused records stay in memory. Give java.io.tmpdir room. {}", e.toString());
+    }
+    undecided.removeIf(kept -> stored.contains(kept.late()));
+    written(
+        stored.stream().filter(DeadLetter.class::isInstance).map(DeadLetter.class::cast).toList());
+  }
+
+  /**
+   * Only the records before a partition's first on disk can leave, so only those count. A partition
+   * whose letters are stuck gets no more back than one transaction takes.
+   */
+  private Set<TopicPartition> bringBack(long mostBytes) {
+    Map<TopicPartition, Integer> ahead = new HashMap<>();
+    long aheadBytes = 0;
+    for (TopicPartition partition : overflow.partitions()) {
+      Collection<DeadLetter> due = lettersBefore(partition, overflow.firstOffset(partition));
+      ahead.put(partition, due.size());
+      aheadBytes += due.stream().mapToLong(LateRecords::sizeBytes).sum();
+    }
+    for (Kept kept : all().toList()) {
+      if (ahead.containsKey(kept.partition())
+          && kept.late().record().offset() < overflow.firstOffset(kept.partition())) {
+        ahead.merge(kept.partition(), 1, Integer::sum);
+        aheadBytes += kept.sizeBytes();
+      }
+    }
+    Set<TopicPartition> unreadable = new HashSet<>();
+    for (var each : ahead.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList()) {
+      if (aheadBytes >= mostBytes || each.getValue() >= Committer.MAX_LETTERS) {
+        break;
+      }
+      try {
+        aheadBytes += overflow.takeFirst(each.getKey()).stream().mapToLong(this::takeBack).sum();
+      } catch (IOException e) {
+        LOG.warn("{} is read again from its offset. {}", each.getKey(), e.toString());
+        unreadable.add(each.getKey());
+      }
+    }
+    return unreadable;
+  }
+
+  /** Returns the room that it takes. */
+  private long takeBack(RefusedRecord record) {
+    if (record instanceof DeadLetter letter) {
+      decided(letter);
+      return sizeBytes(letter);
+    }
+    Kept kept = keep((Late) record);
+    undecided.add(kept);
+    return kept.sizeBytes();
+  }
+
+  private static long sizeBytes(DeadLetter letter) {
+    return OVERHEAD_BYTES + letter.sizeBytes();
   }
 
   private Stream<Kept> all() {
@@ -247,15 +367,17 @@ final class LateRecords {
   }
 
   private void dropLettersFrom(TopicPartition partition, long offset) {
+    overflow.dropFrom(partition, offset);
     NavigableMap<Long, DeadLetter> all = letters.get(partition);
     if (all != null) {
       written(List.copyOf(all.tailMap(offset).values()));
     }
   }
 
-  /** The same offsets, but none beyond a record that is undecided. */
+  /** The same offsets, but none beyond a record that is undecided, or on disk. */
   Map<TopicPartition, Long> limit(Map<TopicPartition, Long> offsets) {
     Map<TopicPartition, Long> limited = new HashMap<>(offsets);
+    limited.replaceAll((partition, next) -> Math.min(next, overflow.firstOffset(partition)));
     all()
         .forEach(
             kept ->

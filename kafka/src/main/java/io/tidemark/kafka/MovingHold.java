@@ -12,6 +12,8 @@ import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.event.Event;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +41,8 @@ import org.slf4j.LoggerFactory;
  * All other nodes have the same holds, as {@link SpareHolds}.
  *
  * <p>One more hold has the same name in all of a connector's tasks. It covers the partitions that
- * are yet to come, also where a task has none so far.
+ * are yet to come, also where a task has none so far. Tasks with other topics move it too, so there
+ * may also be a {@link TopicsHold}.
  */
 final class MovingHold {
   private static final Logger LOG = LoggerFactory.getLogger(MovingHold.class);
@@ -60,6 +65,8 @@ final class MovingHold {
   private final Set<Lift> unanswered = ConcurrentHashMap.newKeySet();
   private CompletableFuture<Void> lifting = CompletableFuture.completedFuture(null);
   private final HeldPartitions heldPartitions;
+  private @Nullable TopicsHold topics;
+  private boolean holdsTopics;
   private volatile int node;
   private long fromMicros = Micros.NEVER;
   private long triedAtMicros = Micros.BEGINNING;
@@ -91,6 +98,54 @@ final class MovingHold {
     spares.add(client.layout().holders(node));
   }
 
+  /**
+   * For a task that reads the {@code listed} topics, or if there are none, those of the pattern.
+   */
+  void coverTopics(Set<String> listed, String pattern) {
+    String which = listed.isEmpty() ? "~" + pattern : String.join(",", new TreeSet<>(listed));
+    String name = "kafka/" + Long.toHexString(KeyHash.hash(connector + "/" + which)) + "-topics";
+    topics = new TopicsHold(name, listed);
+  }
+
+  /** The next task may have other topics. Until it starts, the shared hold covers these. */
+  void close() {
+    if (topics != null) {
+      liftEverywhere(topics.name());
+      sendLifts();
+      lifting.join();
+    }
+  }
+
+  private void liftEverywhere(String name) {
+    for (int each : client.layout().nodes(MemberState.ACTIVE)) {
+      unanswered.add(new Lift(each, name));
+    }
+  }
+
+  /** Decides whether this round of moves has the hold for the topics. */
+  private void reviewTopics(long nowMicros) {
+    TopicsHold hold = topics;
+    if (hold == null) {
+      return;
+    }
+    holdsTopics = hold.isNeeded();
+    if (holdsTopics) {
+      unanswered.removeIf(lift -> lift.name().equals(hold.name()));
+    }
+    if (hold.isToBeLifted(nowMicros) && !holdsTopics) {
+      liftEverywhere(hold.name());
+    }
+  }
+
+  /** A search goes only by {@link #names}, since the one for the topics comes and goes. */
+  private List<String> moved() {
+    List<String> all = new ArrayList<>(names);
+    if (holdsTopics) {
+      all.add(requireNonNull(topics).name());
+    }
+    return all;
+  }
+
   void assigned(TopicPartition partition) {
     names.add(nameOf(partition));
     unanswered.removeIf(lift -> lift.name().equals(nameOf(partition)));
@@ -105,11 +160,7 @@ final class MovingHold {
 
   /** For revoked partitions that no task will get. A node that misses this is told again. */
   void lift(Set<TopicPartition> deleted) {
-    for (TopicPartition partition : deleted) {
-      for (int each : client.layout().nodes(MemberState.ACTIVE)) {
-        unanswered.add(new Lift(each, nameOf(partition)));
-      }
-    }
+    deleted.forEach(partition -> liftEverywhere(nameOf(partition)));
     if (!deleted.isEmpty()) {
       sendLifts();
       lifting.join();
@@ -132,7 +183,11 @@ final class MovingHold {
 
   /** Fails unless each of those partitions has a hold, of whichever task. For any thread. */
   CompletableFuture<Void> requireFor(Set<TopicPartition> all) {
-    return heldPartitions.require(all, node);
+    TopicsHold hold = topics;
+    CompletableFuture<Void> held = heldPartitions.require(all, node);
+    return hold == null
+        ? held
+        : held.whenComplete((done, failure) -> hold.update(all, failure == null));
   }
 
   String nameOf(TopicPartition partition) {
@@ -222,6 +277,7 @@ final class MovingHold {
       return;
     }
     triedAtMicros = nowMicros;
+    reviewTopics(nowMicros);
     if (!unanswered.isEmpty() && lifting.isDone()) {
       sendLifts();
     }
@@ -251,7 +307,7 @@ final class MovingHold {
     }
     passedOnAtMicros = nowMicros;
     for (int spare : spares.unmoved()) {
-      client.advanceHolds(node, spare, List.copyOf(names), wantedMicros);
+      client.advanceHolds(node, spare, moved(), wantedMicros);
     }
     unanswered.stream()
         .collect(groupingBy(Lift::node, mapping(Lift::name, toList())))
@@ -349,7 +405,7 @@ final class MovingHold {
   private Map<Integer, Found> ask(int... nodes) {
     Map<Integer, CompletableFuture<List<OptionalLong>>> calls = new HashMap<>();
     IntStream.of(nodes)
-        .forEach(each -> calls.put(each, forAll(name -> client.findHold(each, name))));
+        .forEach(each -> calls.put(each, forAll(names, name -> client.findHold(each, name))));
     Map<Integer, Found> answers = new HashMap<>();
     calls.forEach(
         (each, call) -> {
@@ -392,8 +448,9 @@ final class MovingHold {
     }
   }
 
-  private <T> CompletableFuture<List<T>> forAll(Function<String, CompletableFuture<T>> call) {
-    List<CompletableFuture<T>> calls = names.stream().map(call).toList();
+  private static <T> CompletableFuture<List<T>> forAll(
+      Collection<String> holds, Function<String, CompletableFuture<T>> call) {
+    List<CompletableFuture<T>> calls = holds.stream().map(call).toList();
     return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
         .orTimeout(1, TimeUnit.SECONDS)
         .thenApply(all -> calls.stream().map(CompletableFuture::join).toList());
@@ -406,6 +463,6 @@ final class MovingHold {
   private CompletableFuture<List<Held>> holdAll(int at, long wantedMicros) {
     // A record may be dated 1970, which the client takes for another unit. Any frontier is later.
     long fromMicros = Micros.mistakenUnit(wantedMicros).isPresent() ? 0 : wantedMicros;
-    return forAll(name -> client.holdAsFarAs(at, name, fromMicros));
+    return forAll(moved(), name -> client.holdAsFarAs(at, name, fromMicros));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.TidemarkClient;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -62,8 +63,10 @@ class HoldFailoverTest extends TaskFixture {
   @Test
   void aBacklogOutlivesANodeThatHasLostItsHoldsUnnoticed() throws Exception {
     startCluster(3);
+    subscribed = Set.of(partition(0));
     Task sink = sink(holdNear(0), 0);
     long start = beginABacklog(sink);
+    awaitHoldOfTopics(sink, false);
 
     var hold = new MovingHold(client(), "kafka/test");
     assertThat(client().liftHold(0, hold.nameOf(partition(0))).get()).isTrue();

@@ -20,6 +20,7 @@ class LateBacklogTest extends TaskFixture {
    */
   @Test
   void aTaskThatKeepsTooManyLateRecordsDoesNotWaitForItsOwnHold() throws Exception {
+    hasNoDisk = true;
     startCluster(1);
     Task sink = sink(HOLD, 0);
     long sent = beginABacklog(sink) - client().layout().settings().horizonMicros();
@@ -31,6 +32,28 @@ class LateBacklogTest extends TaskFixture {
     }
 
     assertThat(deadLetters).isNotEmpty().allMatch(letter -> letter.startsWith("past-horizon"));
+  }
+
+  @Test
+  void aBacklogStillCountsBehindAnyNumberOfRecordsThatCannotBeRuledOutYet() throws Exception {
+    startCluster(1);
+    Task sink = sink(HOLD, 0);
+    long start = beginABacklog(sink);
+    long sent = start - client().layout().settings().horizonMicros();
+    Thread.sleep(1_000);
+
+    int late = LateRecords.ALWAYS_KEPT + 4_000;
+    for (int count = 0; count < late; count += 2_000) {
+      put(sink, Stream.generate(() -> plain(0, sent)).limit(2_000).toList());
+    }
+    var punctual = stamped(0, start);
+    put(sink, punctual);
+
+    assertThat(isSaved(eventOf(punctual, List.of()))).isTrue();
+    unread.clear();
+    assertThat(deadLettersOnceCommitted(sink))
+        .hasSize(late)
+        .allMatch(letter -> letter.startsWith("past-horizon"));
   }
 
   /** Another's hold stands for longer than this test may take, and the task has no room. */

@@ -8,6 +8,7 @@ import io.tidemark.event.Refusal;
 import io.tidemark.query.Answer;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ class LateRecordsTest {
   private static final Answer NEVER_SAVED = new Answer.NotFound(0, 100, true);
   private static final long DELIVERED = 1_000_000;
   private static final long HORIZON = 30;
+  private static final Overflow NO_DISK = new Overflow(Path.of("missing"));
 
   private final List<CompletableFuture<Answer>> asked = new ArrayList<>();
   private long nowMicros;
@@ -36,7 +38,8 @@ class LateRecordsTest {
           },
           () -> this.nowMicros,
           () -> HORIZON,
-          () -> this.roomBytes);
+          () -> this.roomBytes,
+          NO_DISK);
 
   @Test
   void onlyUnansweredLookUpsAreRepeatedAndTheirOffsetsWait() {
@@ -233,7 +236,8 @@ class LateRecordsTest {
             },
             () -> nowMicros,
             () -> horizon,
-            () -> bytes);
+            () -> bytes,
+            NO_DISK);
     var record = Records.of(0, 0, 0, "m42", "{'kind': 'signal'}");
     long sent = -105 * Micros.SECOND;
     for (; nowMicros < 180 * Micros.SECOND; nowMicros += Micros.SECOND) {

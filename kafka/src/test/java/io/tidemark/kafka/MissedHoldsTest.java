@@ -7,6 +7,7 @@ import io.tidemark.client.Held;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.testkit.KnownBug;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -119,6 +120,18 @@ class MissedHoldsTest extends TaskFixture {
   /** The second process knows of a new topic, and has not been given its partition yet. */
   @Test
   void aProcessOfTheSameNameWithOtherTopicsLeavesANewTopicCovered() throws Exception {
+    assertThat(frontierPastANewTopicMicros(false)).isNotPositive();
+  }
+
+  @Test
+  void aProcessThatHasStoppedInOrderLeavesANewTopicCovered() throws Exception {
+    long pastMicros = frontierPastANewTopicMicros(true);
+
+    KnownBug.expectFailure(
+        "stopped-intake-leaves-its-topics-uncovered", () -> assertThat(pastMicros).isNotPositive());
+  }
+
+  private long frontierPastANewTopicMicros(boolean secondStops) throws Exception {
     startCluster(1);
     Task first = sink(HOLD, 0);
     var ofTheNewTopic =
@@ -128,25 +141,53 @@ class MissedHoldsTest extends TaskFixture {
             return Set.of(partition(1));
           }
         };
-    var second = new IntakeTask(Records.options(settings(HOLD)), ofTheNewTopic, 0);
-    stops.add(second::close);
+    var otherTopics =
+        Records.options(settings(Map.of("tidemark.hold.ms", "500", "topics", "events,new")));
+    var second = new IntakeTask(otherTopics, ofTheNewTopic, 0, scratch());
     second.start();
+    if (secondStops) {
+      second.close();
+    } else {
+      stops.add(second::close);
+    }
     long written = now();
 
     TidemarkClient client = client();
     String name = new MovingHold(client, "kafka/test").nameOf(partition(0));
     while (client.findHold(0, name).get().orElse(0) < written + 3 * SECOND) {
       Thread.sleep(100);
-      second.work();
+      if (!secondStops) {
+        second.work();
+      }
       put(first);
       // The frontier follows whichever has moved the hold last.
       Thread.sleep(100);
     }
-    long frontier = ((Held.At) client.holdAsFarAs(0, "probe", 0).get()).from();
+    return ((Held.At) client.holdAsFarAs(0, "probe", 0).get()).from() - written;
+  }
 
-    KnownBug.expectFailure(
-        "intakes-of-one-name-share-a-hold",
-        () -> assertThat(frontier).isLessThanOrEqualTo(written));
+  @Test
+  void aListHasAHoldOnlyWhileATopicHasNoneAndItsTaskRuns() throws Exception {
+    startCluster(1);
+    subscribed = Set.of(partition(0));
+    Task sink = sink(HOLD, 0);
+    awaitHoldOfTopics(sink, false);
+
+    subscribed = Set.of();
+    awaitHoldOfTopics(sink, true);
+    subscribed = Set.of(partition(0));
+    awaitHoldOfTopics(sink, false);
+
+    var ofAPattern = Map.of("tidemark.hold.ms", "500", "topics", "", "topics.regex", "ev.*");
+    var other = new IntakeTask(Records.options(settings(ofAPattern)), kafka, 0, scratch());
+    other.start();
+    for (int poll = 0; poll < 30; poll++) {
+      Thread.sleep(100);
+      other.work();
+    }
+    awaitHoldOfTopics(sink, true);
+    other.close();
+    awaitHoldOfTopics(sink, false);
   }
 
   /** A node that does not answer yet is taken to have a hold at the beginning of time. */

@@ -65,6 +65,7 @@ abstract class TaskFixture {
   boolean isThrownOut;
 
   boolean hasUnassignedPartition;
+  boolean hasNoDisk;
 
   /** The partitions of all tasks, for a test that has one without a hold. */
   volatile Set<TopicPartition> subscribed = Set.of();
@@ -219,6 +220,13 @@ abstract class TaskFixture {
     }
   }
 
+  void awaitHoldOfTopics(Task sink, boolean stands) throws Exception {
+    do {
+      Thread.sleep(100);
+      put(sink);
+    } while (call("GET", "/v1/status").contains("-topics") != stands);
+  }
+
   TidemarkClient client() {
     var client = Records.options(settings(HOLD)).tryToConnect();
     stops.add(client::close);
@@ -335,12 +343,17 @@ abstract class TaskFixture {
 
   Task sink(Map<String, String> more, int... partitions) {
     // It has no room for more late records than every task keeps.
-    var intake = new IntakeTask(Records.options(settings(more)), kafka, 0);
+    var intake = new IntakeTask(Records.options(settings(more)), kafka, 0, scratch());
     stops.add(intake::close);
     intake.start();
     var task = new Task(intake);
     task.open(Arrays.stream(partitions).mapToObj(TaskFixture::partition).toList());
     return task;
+  }
+
+  /** It is missing if the task has no disk. */
+  Path scratch() {
+    return hasNoDisk ? dir.resolve("missing") : dir;
   }
 
   @SafeVarargs

@@ -3,7 +3,6 @@ package io.tidemark.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +91,8 @@ class WaitingLettersTest extends TaskFixture {
   @Test
   void recordsCountHoweverManyLettersWait() throws Exception {
     startCluster(1);
-    kafka.letterTopic = any -> new CompletableFuture<>();
+    var down = new CompletableFuture<Void>();
+    kafka.letterTopic = any -> down;
     Task sink = sink(Map.of(), 0);
     for (int count = 0; count < LateRecords.ALWAYS_KEPT; count += 4_000) {
       put(
@@ -100,8 +100,14 @@ class WaitingLettersTest extends TaskFixture {
           Stream.generate(() -> record(0, now(), Map.of("kind", "neither"))).limit(4_000).toList());
     }
 
-    Throwable stop = catchThrowable(() -> sink.put(List.of(plain(0, now()))));
+    var good = plain(0, now());
+    Throwable stop = catchThrowable(() -> sink.put(List.of(good)));
 
-    KnownBug.expectFailure("refused-records-fill-the-intake", () -> assertThat(stop).isNull());
+    assertThat(stop).isNull();
+    assertThat(isSaved(eventOf(good, List.of()))).isTrue();
+    sink.commit();
+    assertThat(committedOffset(0)).isZero();
+    down.complete(null);
+    assertThat(deadLettersOnceCommitted(sink)).hasSize(LateRecords.ALWAYS_KEPT);
   }
 }
