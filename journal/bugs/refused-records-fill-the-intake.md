@@ -15,7 +15,7 @@ The limit goes by bytes, so large records no longer exhaust the heap before ther
 | Keep only offsets and reasons | It needs a second consumer, and is still a limit in memory. Retention may delete a record before its letter is written |
 | Keep nothing, and read again from the committed offset | A look-up for each good record of the outage, and the first reasons are gone |
 
-**Measured.** On a real broker, with a heap of 256 MB, the letters' topic took nothing while 300,000 bad records came among 1,500 good ones. Finals trailed by up to 11 s, and all 1,500 counted.
+**Measured.** On a real broker, with a heap of 256 MB, the letters' topic took nothing while 300,000 bad records came among 1,500 good ones. Finals trailed by up to 11 s, and all 1,500 counted. With 0.4.0 they trailed by 46 s when the run was ended.
 Once the topic was mended, each bad record had one letter within 12 s, and in another run all offsets were committed within 18 s.
 
 **Cost.** Refused records lie on the local disk, in files that have no name. With under 256 MB free there, the task still stops as before, and says why.

@@ -15,7 +15,7 @@ The notes have a table of their own beside that of files, and last six horizons,
 | A hash of each row in its id | Programs look up the documented ids. Equal rows in the same place would still collide |
 | The run's `sent` in its ids | A repeat may give any time at which the first run had begun, and would then count twice |
 
-**Cost.** Three calls for each run, and one more each half horizon. A job that reuses its prefix within two horizons is refused even if its keys differ. So is a repeat whose first good row has changed.
+**Cost.** Three calls for each run, and one more each half horizon. On one node and three cores, a pipe of one row took 1.8 to 2.0 s where 0.4.0 took 1.1 to 1.2, and one of 300,000 took 3.1 to 3.4 s for 2.2 to 3.3. A job that reuses its prefix within two horizons is refused even if its keys differ. So is a repeat whose first good row has changed.
 
 **What it does not cover.** Rows go out after 3 s without an answer, and stamped rows at once, so that a stall stops no pipe. `send` then reports a clash, or that no node could tell, only afterwards.
 An input with `--sent` and the same first row is believed to be a repeat.
