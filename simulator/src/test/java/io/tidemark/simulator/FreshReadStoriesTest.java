@@ -208,29 +208,30 @@ class FreshReadStoriesTest {
   @Test
   void norDoesItGiveThemHoweverLongItsFeedsTakeToReturn() {
     ViewOutline view = create("late", 1, 60, KEY);
-    int owner = story.owners("m").get(0);
-    nodes.call((owner + 1) % 6, node -> node.hold("batch", node.promisedMicros(), ""));
-    world.runFor(SECOND);
+    int[] holders = world.layout().holders(0);
     Cancellable feeds =
-        world
-            .network()
-            .drop((from, to, message) -> to == owner && message[0] == MessageTopic.ROUTE.code());
-    Cancellable cut = world.network().isolate(owner);
+        world.network().drop((from, to, message) -> message[0] == MessageTopic.ROUTE.code());
+    Cancellable cut = world.network().isolate(holders[0], holders[1]);
     world.runFor(3 * SECOND);
-    nodes.submit((owner + 1) % 6, List.of(payment("m", "d")), receipts -> {});
-    world.runFor(SECOND);
+    nodes.submit(0, List.of(payment("m", "d")), receipts -> {});
+    world.runFor(3 * SECOND);
     cut.cancel();
-    world.runFor(11 * SECOND);
+    world.runFor(13 * SECOND);
+    int owner =
+        story.owners("m").stream()
+            .filter(node -> node != holders[0] && node != holders[1])
+            .findFirst()
+            .orElseThrow();
     Query query =
         new Query.FreshKeys(
             world.layout().partitionOf("m"),
             List.of(new FreshKey(view.id(), ViewKey.of(List.of("m")), null)));
 
-    if (story.ask(owner, query) instanceof Answer.FreshResults answer) {
-      assertThat(count(answer.results().get(0).orElseThrow())).isEqualTo(1);
-    }
+    assertThat(story.ask(owner, query))
+        .isInstanceOf(Answer.Missing.class)
+        .asString()
+        .contains("out of its reach");
     feeds.cancel();
-    nodes.call((owner + 1) % 6, node -> node.liftHold("batch", ""));
     story.awaitWhole();
     assertThat(count(read(owner, null, "m", view).get(0))).isEqualTo(1);
     end(1);
