@@ -87,7 +87,8 @@ split or lost entries. The two marked *long* are part of `model/run --long`.
 | `NOTICES_QUORUM`, `NOTICES_JOINT_QUORUM` | 11 | A follower needs notices from a majority, and during a change from both |
 | `NOTICES_TERM`, `NOTICES_INCARNATION` | 11 | A notice counts only in its term, and only until its sender has started again |
 | `NOTICES_OWN_ENTRY` | 11 | Notices commit inherited entries only under a new one |
-| `LEADERS_NOTICE` | 11 | The leader is in a follower's quorum |
+| `LEADERS_NOTICE` | 11 | The leader is in a follower's quorum, or has sent the entries with the version of its configuration |
+| `APPENDS_CONFIGURATION` | 11 | That version must be the follower's |
 | `SAVED_CONFIGURATION` | 12 | A quorum has saved a configuration before it is left |
 | `BARRIER` | 12 | A quorum of it has all earlier entries |
 | `ONE_QUORUM` and `FENCING` | 12, 19 | Those are the same quorum. Either rule is enough against an emptied learner |

@@ -416,10 +416,17 @@ inline commitAsLeader(p) {
   fi
 }
 
+/* A follower's tally for its own node: how many entries the leader had while it had the follower's configuration. */
+#define vouched(p) P[p].synced[P[p].node]
 #ifdef WITHOUT_LEADERS_NOTICE
 #define hasLeader(p, s) true
 #else
-#define hasLeader(p, s) has(s, owner[P[p].disk.term])
+#define hasLeader(p, s) (has(s, owner[P[p].disk.term]) || vouched(p) >= i)
+#endif
+#ifdef WITHOUT_APPENDS_CONFIGURATION
+#define vouches(q, p) true
+#else
+#define vouches(q, p) (rank(q) == rank(p))
 #endif
 #ifdef WITHOUT_NOTICES_JOINT_QUORUM
 #define noticesSuffice(p, s) (hasLeader(p, s) && (majority(s, P[p].disk.holders) || majority(s, P[p].disk.next)))
@@ -436,7 +443,8 @@ inline commitAsLeader(p) {
 
 /*
  * A follower commits what a quorum has synced, by the notices that it has. Entries may overtake the
- * configuration under which they were appended, but the leader's notice of them can't.
+ * configuration under which they were appended. So it needs the leader's notice of them, which can't,
+ * or the leader's word with them that its configuration is still the follower's.
  */
 inline commitAsFollower(p) {
   n = 0;
@@ -675,6 +683,7 @@ inline takeEntry(p, q) {
   fi;
   P[p].floor = (end(p) >= P[p].floor -> 0 : P[p].floor);
   P[p].disk.blank = P[p].disk.blank && P[p].floor != 0;
+  if :: has(COUNTING, P[p].node) && vouches(q, p) -> vouched(p) = n :: else fi;
   commitAsFollower(p);
   noteWhole(p)
 }

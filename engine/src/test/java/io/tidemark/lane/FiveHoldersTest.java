@@ -44,6 +44,21 @@ class FiveHoldersTest {
   }
 
   @Test
+  void followersCommitWhileTheLeadersSyncIsLate() {
+    world.machine(0).disk().setDelay(4 * SECOND);
+    world.runFor(100 * MILLI);
+    // The leader can't count, so only the followers' notices to each other are left.
+    world.network().drop((from, to, message) -> to == 0 && isReport(message));
+    world.runFor(100 * MILLI);
+    long appended = fixture.lane(0, 0).last();
+
+    world.runFor(400 * MILLI);
+
+    assertThat(fixture.lane(0, 0).committed()).isLessThan(appended);
+    assertThat(fixture.lane(2, 0).committed()).isGreaterThanOrEqualTo(appended);
+  }
+
+  @Test
   void aNoticeLapsesWhenItsSenderStartsAgain() {
     List<byte[]> appends = syncOnNodesZeroAndOneOnly();
     world.machine(1).crash();

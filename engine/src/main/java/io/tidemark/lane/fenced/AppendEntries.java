@@ -16,6 +16,7 @@ import java.util.Optional;
  *
  * @param synced how much of its log the leader has on its own disk
  * @param installed as {@link HolderReport#installed}
+ * @param version that of the leader's configuration, which may not be on its disk yet
  * @param syncWithinMicros how long the follower may put off its write
  * @param after the entry before the first
  * @param skipTo present if the receiver may skip all up to {@code after}
@@ -25,6 +26,7 @@ record AppendEntries(
     long committed,
     long synced,
     long installed,
+    long version,
     long syncWithinMicros,
     LogPosition after,
     Optional<SkipPoint> skipTo,
@@ -40,6 +42,7 @@ record AppendEntries(
     long committed = LogPosition.natural(in);
     long synced = LogPosition.natural(in);
     long installed = LogPosition.natural(in);
+    long version = LogPosition.natural(in);
     long syncWithinMicros = in.below(MAX_SYNC_WAIT_MICROS + 1);
     LogPosition after = LogPosition.read(in);
     Optional<SkipPoint> skipTo = in.bool() ? Optional.of(SkipPoint.read(in)) : Optional.empty();
@@ -53,12 +56,21 @@ record AppendEntries(
       entries.add(entry(in));
     }
     return new AppendEntries(
-        term, committed, synced, installed, syncWithinMicros, after, skipTo, terms, entries);
+        term,
+        committed,
+        synced,
+        installed,
+        version,
+        syncWithinMicros,
+        after,
+        skipTo,
+        terms,
+        entries);
   }
 
   /** The message that begins with {@code out}. It shares the entries' bytes. */
   Slices toMessage(WireWriter out) {
-    Terms.write(out, term).varint(committed).varint(synced).varint(installed);
+    Terms.write(out, term).varint(committed).varint(synced).varint(installed).varint(version);
     after.writeTo(out.varint(syncWithinMicros));
     out.bool(skipTo.isPresent());
     skipTo.ifPresent(point -> point.writeTo(out));
@@ -73,6 +85,11 @@ record AppendEntries(
 
   SyncNotice notice() {
     return new SyncNotice(term, installed, synced);
+  }
+
+  /** Says that no entry so far was appended under a later configuration than the one named. */
+  SyncNotice extent() {
+    return new SyncNotice(term, version, after.number() + entries.size());
   }
 
   int entryBytes() {

@@ -343,6 +343,7 @@ final class FollowerReplicator {
             log.committed(),
             replica.saved().matched(),
             replica.saved().installed(),
+            replica.state().installed(),
             syncWithinMicros,
             new LogPosition(log.termAt(after), after),
             skipTo.filter(point -> point.number() == after),

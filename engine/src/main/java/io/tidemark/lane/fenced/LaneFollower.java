@@ -17,6 +17,9 @@ final class LaneFollower extends LaneRole {
   private final long spentTerm;
   private final long abstainUntilMicros;
 
+  /** From the leader's latest message: see {@link AppendEntries#extent}. */
+  private SyncNotice extent = SyncNotice.NONE;
+
   /** When it reports that it has no leader, unless it hears from one again. */
   private long leaderlessAtMicros;
 
@@ -95,6 +98,7 @@ final class LaneFollower extends LaneRole {
     lane.rollbackCheck.endPoll();
     long before = replica.frontier();
     leader.take(append.notice());
+    extent = append.extent();
     if (lane.declinesEntries()) {
       replica.decline();
     } else {
@@ -125,19 +129,20 @@ final class LaneFollower extends LaneRole {
   }
 
   /**
-   * Commits what a quorum has synced, without waiting for the leader to count it. The leader must
-   * be one of them: its entries may overtake the configuration under which it appended them, but
-   * its notice of them can't.
+   * Commits what a quorum has synced, without waiting for the leader to count it. Entries may
+   * overtake the configuration under which they were appended. So the leader must have named this
+   * configuration: with the entries, or in its own notice of them.
    */
   private void commitByNotices() {
     LaneConfiguration configuration = holders.configuration();
     long term = replica.log.term();
-    long byLeader =
+    long noticed =
         holders
             .owner(term)
             .map(LanePeer::notice)
             .orElse(SyncNotice.NONE)
             .syncedUnder(configuration);
+    long byLeader = Math.max(noticed, extent.syncedUnder(configuration));
     if (configuration.term() == term && byLeader > replica.log.committed()) {
       long byQuorum = configuration.reachedByQuorum(this::syncedOn);
       replica.commitSynced(Math.min(byLeader, byQuorum));
