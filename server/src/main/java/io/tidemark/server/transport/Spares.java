@@ -22,11 +22,6 @@ final class Spares {
 
   static final int MAX_CONNECTIONS = 8;
 
-  /** The frame's header and the offset, and with each 16 KiB a TLS record's own bytes. */
-  private static final int OVERHEAD_BYTES = 64;
-
-  private static final int TLS_RECORD_BYTES = 16 << 10;
-
   /** In a failure or an overload, many links are used briefly. Handshakes would only add load. */
   private static final long STEADY_USE_MICROS = Timing.EXPIRY_MICROS;
 
@@ -106,8 +101,7 @@ final class Spares {
   }
 
   private static long roomBytes(PeerConnection spare) {
-    long bytes = spare.tcpState().roomBytes() - spare.unsentBytes();
-    return bytes - OVERHEAD_BYTES * (1 + bytes / TLS_RECORD_BYTES);
+    return TcpState.contentBytes(spare.tcpState().roomBytes() - spare.unsentBytes());
   }
 
   /** The ring grows to twice the most that was under way, or more, if the budget allows it. */

@@ -85,20 +85,31 @@ final class StripedWriter {
     long sentBytes = 0;
     while (sentBytes < limitBytes && queuedBytes > 0) {
       long roomBytes = roomBytes(connection);
-      if (roomBytes < Math.min(MIN_PIECE_BYTES, queuedBytes)) {
+      if (TcpState.contentBytes(roomBytes) < Math.min(MIN_PIECE_BYTES, queuedBytes)) {
         break;
       }
-      sentBytes += write(connection, Math.min(roomBytes, limitBytes - sentBytes));
+      sentBytes += write(connection, limitBytes - sentBytes, roomBytes);
     }
     return sentBytes;
   }
 
   /** Writes so much of the queue, whether or not there is room. Returns how much it had. */
   long write(PeerConnection connection, long limitBytes) {
+    return write(connection, limitBytes, Long.MAX_VALUE);
+  }
+
+  /**
+   * Headers take room too. One byte beyond it would wait for an acknowledgement, which on a stripe
+   * that was idle takes a whole round trip.
+   */
+  private long write(PeerConnection connection, long limitBytes, long roomBytes) {
     long leftBytes = limitBytes;
-    while (leftBytes > 0 && !queue.isEmpty()) {
+    long roomLeftBytes = roomBytes;
+    while (leftBytes > 0 && TcpState.contentBytes(roomLeftBytes) > 0 && !queue.isEmpty()) {
       ByteBuf frames = queue.element();
-      int sizeBytes = (int) Math.min(leftBytes, Math.min(Piece.MAX_BYTES, frames.readableBytes()));
+      long mostBytes = Math.min(leftBytes, TcpState.contentBytes(roomLeftBytes));
+      int sizeBytes = (int) Math.min(mostBytes, Math.min(Piece.MAX_BYTES, frames.readableBytes()));
+      roomLeftBytes -= TcpState.framedBytes(sizeBytes);
       var piece = new Piece(stream, offset, frames.readRetainedSlice(sizeBytes));
       offset += sizeBytes;
       queuedBytes -= sizeBytes;
@@ -123,7 +134,8 @@ final class StripedWriter {
     }
     long bytes = Math.min(state.roomBytes(), network.sendBuffer().roomBytes(connection.channel()));
     // Only bytes that wait in the socket make TCP ask whether a closed window has opened again.
-    return state.unacknowledgedBytes() == 0 ? Math.max(MIN_PIECE_BYTES, bytes) : bytes;
+    long leastBytes = state.unacknowledgedBytes() == 0 ? TcpState.framedBytes(MIN_PIECE_BYTES) : 0;
+    return Math.max(leastBytes, bytes);
   }
 
   /**

@@ -54,8 +54,23 @@ record TcpState(
   private static final int DSACK_DUPS = 216;
   private static final int SND_WND = 228;
 
+  /** A frame's header and its offset, and with each 16 KiB a TLS record's own bytes. */
+  private static final int OVERHEAD_BYTES = 64;
+
+  private static final int TLS_RECORD_BYTES = 16 << 10;
+
   /** Linux may cut an idle connection's window to this, and does so only at the next write. */
   private static final int RESTART_PACKETS = 10;
+
+  /** The most that a frame can carry if it is to take no more than that room. May be negative. */
+  static long contentBytes(long roomBytes) {
+    return roomBytes - OVERHEAD_BYTES * (1 + roomBytes / TLS_RECORD_BYTES);
+  }
+
+  /** The most room that a frame with such content takes. */
+  static long framedBytes(long contentBytes) {
+    return contentBytes + OVERHEAD_BYTES * (1 + contentBytes / TLS_RECORD_BYTES);
+  }
 
   boolean isFar() {
     return roundTripMicros > NEAR_MICROS;
