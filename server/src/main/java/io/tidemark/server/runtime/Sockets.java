@@ -18,6 +18,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -35,6 +36,9 @@ public final class Sockets {
 
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
+
+  private static final IntegerUnixChannelOption SO_RCVLOWAT =
+      new IntegerUnixChannelOption("so_rcvlowat", /* level= */ 1, /* optname= */ 18);
 
   private Sockets() {}
 
@@ -97,6 +101,22 @@ public final class Sockets {
   public static void giveUpAfter(Channel channel, int millis) {
     if (NATIVE) {
       channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, millis);
+    }
+  }
+
+  /**
+   * Lets the peer send about that much in a round trip, without first proving the need. Linux grows
+   * a receive buffer to hold its low-water mark, and leaves it so. {@code SO_RCVBUF} is often
+   * capped at 208 KiB, and would stop all further growth.
+   */
+  public static void openReceiveWindow(Channel channel, int bytes) {
+    if (NATIVE) {
+      try {
+        channel.config().setOption(SO_RCVLOWAT, bytes);
+        channel.config().setOption(SO_RCVLOWAT, 1);
+      } catch (ChannelException closed) {
+        LOG.debug("Can't open the receive window: {}", closed.getMessage());
+      }
     }
   }
 

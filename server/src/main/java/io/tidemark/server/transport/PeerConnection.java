@@ -407,6 +407,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
     peer = sender;
     socket.takeTurnsIn(network.inbound());
+    if (tcpState().isFar()) {
+      // A failure turns a quiet link into a busy one at once. See journal/rising-links.md.
+      Sockets.openReceiveWindow(channel, (int) SendBuffer.USUAL_LIMIT_BYTES);
+    }
     if (!dialed) {
       ClientConnection.of(channel).exempt();
     }

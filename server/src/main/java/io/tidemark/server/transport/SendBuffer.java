@@ -15,7 +15,7 @@ import java.nio.file.Path;
  */
 record SendBuffer(long limitBytes) {
   private static final Path SETTING = Path.of("/proc/sys/net/ipv4/tcp_wmem");
-  private static final long USUAL_LIMIT_BYTES = 4 << 20;
+  static final long USUAL_LIMIT_BYTES = 4 << 20;
 
   private static final RawUnixChannelOption SO_MEMINFO =
       new RawUnixChannelOption("so_meminfo", /* level= */ 1, /* optname= */ 55, /* length= */ 36);

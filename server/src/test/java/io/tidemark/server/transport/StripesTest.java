@@ -3,11 +3,15 @@ package io.tidemark.server.transport;
 import static io.tidemark.server.transport.PeerFixture.connect;
 import static io.tidemark.server.transport.PeerFixture.until;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.epoll.Epoll;
 import io.netty.util.ReferenceCountUtil;
 import io.tidemark.host.Counter;
 import io.tidemark.server.runtime.ClusterFile;
@@ -127,6 +131,59 @@ class StripesTest {
     }
     assertThat(a.network.connections()).isBetween(3, 1 + StripedWriter.MAX_STRIPES);
     assertThat(lostConnections).hasValue(0);
+  }
+
+  @Test
+  void piecesFitTheRoomWithTheirHeaders() throws Exception {
+    int roomBytes = 14_480;
+    widen();
+    ofStripes = FULL;
+    AtomicInteger mostBytes = new AtomicInteger();
+    var scale =
+        new ChannelOutboundHandlerAdapter() {
+          private int unflushedBytes;
+
+          @Override
+          public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+            unflushedBytes += ((ByteBuf) bytes).readableBytes();
+            context.write(bytes, promise);
+          }
+
+          @Override
+          public void flush(ChannelHandlerContext context) {
+            mostBytes.accumulateAndGet(unflushedBytes, Math::max);
+            unflushedBytes = 0;
+            context.flush();
+          }
+        };
+    on(a, () -> main.pipeline().addLast(scale));
+    ofMain = new TcpState(FAR_MICROS, 0, 100, roomBytes, 0, 0, 0);
+
+    a.send(1, text(0, 1_000_000));
+
+    assertThat(b.next()).isEqualTo("0:" + text(0, 1_000_000));
+    assertThat(mostBytes.get()).isBetween(roomBytes - 200, roomBytes);
+  }
+
+  @Test
+  void aFarPeerMaySendMegabytesAtOnce() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    int nearBytes = receiveBufferBytes(main);
+    on(a, () -> a.network.readTcpStatesBy(channel -> ROOMY));
+    on(a, () -> a.network.link(1).disconnect());
+
+    connect(a, 1, b);
+    connect(b, 0, a);
+
+    Channel far =
+        CompletableFuture.supplyAsync(
+                () -> a.network.link(1).connection().orElseThrow().channel(), a.loop::execute)
+            .join();
+    assertThat(receiveBufferBytes(far)).isGreaterThan(Math.max(nearBytes, 1 << 20));
+  }
+
+  private static int receiveBufferBytes(Channel channel) {
+    return channel.config().getOption(ChannelOption.SO_RCVBUF);
   }
 
   @Test
