@@ -23,8 +23,6 @@ final class WideLink {
   /** Messages that have waited at each of so many checks, a second apart, are no mere burst. */
   private static final int WAITING_SECONDS = 2;
 
-  private static final int BACKLOG_BYTES = 128 << 10;
-
   private static final int LIMITED_SECONDS = 5;
 
   private final PeerNetwork network;
@@ -34,7 +32,6 @@ final class WideLink {
   private boolean polling;
   private int secondsWithoutNeed;
   private int secondsWaiting;
-  private long uncheckedBytes;
   private long nextCheckMicros = Micros.BEGINNING;
 
   WideLink(PeerNetwork network, PeerConnection main) {
@@ -57,7 +54,6 @@ final class WideLink {
     if (wide && main.channel().isActive()) {
       writer.add(frames);
     } else {
-      uncheckedBytes += frames.readableBytes();
       main.writeFrames(frames);
     }
   }
@@ -68,10 +64,8 @@ final class WideLink {
       return;
     }
     main.socket().flush();
-    if ((main.unsentBytes() > 0 || uncheckedBytes >= BACKLOG_BYTES)
-        && network.nowMicros() >= nextCheckMicros) {
+    if (main.unsentBytes() > 0 && network.nowMicros() >= nextCheckMicros) {
       nextCheckMicros = network.nowMicros() + Timing.TICK_MICROS;
-      uncheckedBytes = 0;
       widenIfNeeded(main.tcpState());
     }
   }
@@ -113,9 +107,7 @@ final class WideLink {
   private void widenIfNeeded(TcpState state) {
     if (state.isFar()
         && state.isFlowing()
-        && (isHalfFull(state)
-            || state.waitingBytes() >= BACKLOG_BYTES
-            || secondsWaiting >= WAITING_SECONDS)) {
+        && (isHalfFull(state) || secondsWaiting >= WAITING_SECONDS)) {
       wide = true;
       secondsWithoutNeed = 0;
       main.writeFrames(switchFrame());
