@@ -1,13 +1,15 @@
-# Wide fresh reads keep small nodes from saving events, and delay finals
+# Wide fresh reads kept small nodes from saving events, and delayed finals
 
-**Open.** No sum was wrong, and the cluster recovers when the readers stop.
+No sum was wrong, and the cluster recovered when the readers stopped.
 
 **Found by.** An independent tester of limits, at a7b1cbc49.
 
-**How it shows.** Three nodes with one core each took 10,000 events a second, while 2,000 readers each asked for 256 keys at a time. Only 1,100 to 5,300 events a second were saved, and finals were 8 to 9 s late. With three keys in a call, nearly all were saved.
+**How it showed.** Three nodes with one core each took 10,000 events a second, while 2,000 readers each asked for 256 keys at a time. Only 1,100 to 5,300 events a second were saved, and finals were 8 to 9 s late. With three keys in a call, nearly all were saved.
 
-**Cause.** `CallScheduler` gives clients' calls half a millisecond in each turn of the loop. The messages of fresh reads between nodes take no such turns, so they crowd out the rest.
+**Cause.** `CallScheduler` gives clients' calls half a millisecond in each turn of the loop. The messages and the jobs' ends of fresh reads take no such turns, and nothing but memory bounded them: here half a million keys were under way.
 
-**What to try.** Bound the keys that are under way, and refuse more at once. Give those messages turns. No fix has been tried.
+**Fix.** [Two bounds on the keys that are under way](../fresh-reads-past-capacity.md). In the same case 9,997 events a second were saved, no final was over 0.4 s late, and one read in twenty was answered.
 
-**Test.** `ReadFloodsTest.wideFreshReadsDelayNoFinal`, expected to fail. Simulated nodes pay for the messages but not for the counting, so they are made eight times slower. With 210 readers, totals come over 2 s late within six seconds, against about 0.2 s without readers.
+**Cost.** A burst of more keys than a reader may have under way is partly refused, where it used to be answered late.
+
+**Test.** `ReadFloodsTest.wideFreshReadsDelayNoFinal`. With 210 readers on nodes that are eight times slower, totals came over 2 s late, and now 0.6 s at most.

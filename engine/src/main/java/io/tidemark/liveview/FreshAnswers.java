@@ -30,8 +30,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers {@link Query.FreshKeys}. The keys that one token wants of one shard are gathered for a
- * moment, and then share their {@link Tails} and a {@link FreshCount}. Used on the node's loop.
+ * Answers {@link Query.FreshKeys}. In their {@linkplain FreshTurns turns}, the keys that one token
+ * wants of one shard are gathered for a moment, and then share their {@link Tails} and a {@link
+ * FreshCount}. Used on the node's loop.
  */
 final class FreshAnswers {
   /** The longest that a key waits for company. It does not wait while no tails are on their way. */
@@ -57,6 +58,7 @@ final class FreshAnswers {
     final List<Optional<FreshResult>> results;
     @Nullable Answer failure;
     int left;
+    final FreshTurns.Turn turn;
 
     /** Its jobs read this, and leave its keys out. */
     volatile boolean isOver;
@@ -67,10 +69,21 @@ final class FreshAnswers {
       this.reply = reply;
       left = query.keys().size();
       results = new ArrayList<>(Collections.nCopies(left, Optional.empty()));
+      turn = turns.take(token, left, this::begin);
+    }
+
+    private void begin() {
+      for (int index = 0; index < query.keys().size(); index++) {
+        gather(new Part(this, index, 0));
+      }
     }
 
     void countDown() {
-      if (--left == 0 && !isOver) {
+      if (--left > 0) {
+        return;
+      }
+      turn.end();
+      if (!isOver) {
         if (failure == null || results.stream().anyMatch(Optional::isPresent)) {
           reply.accept(new Answer.FreshResults(results));
         } else if (failure instanceof Answer.Missing missing) {
@@ -86,6 +99,7 @@ final class FreshAnswers {
     @Override
     public void cancel() {
       isOver = true;
+      turn.withdraw();
     }
   }
 
@@ -121,6 +135,7 @@ final class FreshAnswers {
   private final ViewPlans plans;
   private final LongSupplier clockMicros;
   private final TailFetcher fetcher;
+  private final FreshTurns turns;
 
   private final Map<Group, List<Part>> gathered = new LinkedHashMap<>();
 
@@ -139,6 +154,7 @@ final class FreshAnswers {
     this.plans = plans;
     this.clockMicros = clockMicros;
     fetcher = new TailFetcher(context);
+    turns = new FreshTurns(host, fetcher);
   }
 
   /** The node is well, so readers must not hold this against it. */
@@ -148,15 +164,14 @@ final class FreshAnswers {
 
   /** Replies once, in a later turn, unless it is cancelled first. */
   Cancellable ask(Query.FreshKeys query, String token, Consumer<Answer> reply) {
-    Pending pending = new Pending(query, token, reply);
-    for (int index = 0; index < query.keys().size(); index++) {
-      gather(new Part(pending, index, 0));
-    }
-    return pending;
+    return turns.isFull(token)
+        ? host.loop().schedule(0, () -> reply.accept(Query.FreshKeys.BUSY))
+        : new Pending(query, token, reply);
   }
 
   void take(int node, List<TailMessages.Outcome> outcomes) {
     fetcher.take(node, outcomes);
+    turns.goOn();
   }
 
   /** Frees the kept keys of the shards that nobody has lately read. */
@@ -384,14 +399,16 @@ final class FreshAnswers {
     if (count.isEmpty()) {
       return () -> batch.parts().forEach(one -> fetchAgain(one.part()));
     }
-    List<Placed> parts = new ArrayList<>(batch.parts());
-    parts.removeIf(one -> one.part().pending().isOver);
+    List<Placed> parts = new ArrayList<>();
+    List<Placed> withdrawn = new ArrayList<>();
+    batch.parts().forEach(one -> (one.part().pending().isOver ? withdrawn : parts).add(one));
     parts.sort(Comparator.comparingInt(Placed::hash));
     List<Optional<ViewResult>> results = new ArrayList<>(parts.size());
     for (Placed one : parts) {
       results.add(count.get().result(one.part().wanted(), one.place()));
     }
     return () -> {
+      withdrawn.forEach(one -> one.part().pending().countDown());
       long frontier = batch.tails().frontier();
       for (int i = 0; i < parts.size(); i++) {
         Part part = parts.get(i).part();

@@ -9,11 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fills {@link Tails}. It asks each partition's nearest owner, and the next too if that refuses or
- * is late. Used on the node's loop.
+ * is late alone. If all are late, asking more would only add to the cause. Used on the node's loop.
  */
 final class TailFetcher {
   private record Route(int node, int partition) {}
@@ -29,6 +30,14 @@ final class TailFetcher {
 
     final int[] refusals;
     final long[] lateAtMicros;
+
+    /** How many replies this node had had when it began. */
+    long repliesBefore;
+
+    /** How many sources have given their tails before they were late. */
+    int timely;
+
+    long longestTripMicros;
 
     Fetch(long id, Tails tails, boolean allowsStale, Consumer<@Nullable String> done) {
       this.id = id;
@@ -53,6 +62,7 @@ final class TailFetcher {
 
   private boolean isWatching;
   private long nextId;
+  private long replies;
 
   TailFetcher(ViewContext context) {
     this.context = context;
@@ -65,9 +75,26 @@ final class TailFetcher {
     return open.isEmpty();
   }
 
+  /** To the farthest owner that the oldest fetch has asked, or 0. */
+  long longestTripMicros() {
+    return open.isEmpty() ? 0 : open.values().iterator().next().longestTripMicros;
+  }
+
+  /** Whether the oldest fetch is late, and no owner has replied to any since it began. */
+  boolean isStalled() {
+    if (open.isEmpty()) {
+      return false;
+    }
+    Fetch oldest = open.values().iterator().next();
+    long now = host.loop().nowMicros();
+    return oldest.repliesBefore == replies
+        && LongStream.of(oldest.lateAtMicros).anyMatch(micros -> micros <= now);
+  }
+
   /** Calls back once, in a later turn: with null, or with the reason why it has failed. */
   void fetch(Tails tails, boolean allowsStale, Consumer<@Nullable String> done) {
     Fetch fetch = new Fetch(nextId++, tails, allowsStale, done);
+    fetch.repliesBefore = replies;
     open.put(fetch.id, fetch);
     for (int source = 0; source < tails.from.count(); source++) {
       askNext(fetch, source);
@@ -93,10 +120,10 @@ final class TailFetcher {
       return false;
     }
     fetch.asked.get(source).add(next);
+    long tripMicros = host.layout().cluster().roundTripMicros(host.self(), next);
+    fetch.longestTripMicros = Math.max(fetch.longestTripMicros, tripMicros);
     fetch.lateAtMicros[source] =
-        now
-            + host.layout().cluster().roundTripMicros(host.self(), next)
-            + host.layout().settings().paced(Timing.HEARTBEAT_MICROS);
+        now + tripMicros + host.layout().settings().paced(Timing.HEARTBEAT_MICROS);
     if (outbox.isEmpty()) {
       host.loop().execute(this::send);
     }
@@ -118,6 +145,7 @@ final class TailFetcher {
   }
 
   void take(int node, List<TailMessages.Outcome> outcomes) {
+    replies++;
     for (TailMessages.Outcome outcome : outcomes) {
       if (!suspects.isEmpty()) {
         suspects.remove(new Route(node, outcome.partition()));
@@ -129,6 +157,7 @@ final class TailFetcher {
       }
       if (outcome.refusal() == null) {
         fetch.tails.take(source, outcome);
+        fetch.timely += host.loop().nowMicros() < fetch.lateAtMicros[source] ? 1 : 0;
         if (fetch.tails.isWhole()) {
           end(fetch, null);
         }
@@ -172,8 +201,12 @@ final class TailFetcher {
         }
         List<Integer> asked = fetch.asked.get(source);
         int partition = fetch.tails.from.partition(source);
+        boolean isOverdue = now > fetch.lateAtMicros[source] + lastMicros;
+        if (fetch.timely == 0 && !isOverdue) {
+          continue;
+        }
         suspects.put(new Route(asked.get(asked.size() - 1), partition), now + Timing.EXPIRY_MICROS);
-        if (!askNext(fetch, source) && now > fetch.lateAtMicros[source] + lastMicros) {
+        if ((fetch.timely == 0 || !askNext(fetch, source)) && isOverdue) {
           end(fetch, lacks(partition) + ", whose owners do not answer.");
           break;
         }

@@ -9,6 +9,7 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The two messages by which an owner of views' keys gets their {@linkplain TailIndex tails}. */
@@ -43,22 +44,28 @@ final class TailMessages {
       return new Outcome(fetch, partition, why, 0, List.of(), List.of());
     }
 
-    private void writeTo(WireWriter out) {
+    /** A fetch wants the same keys of each partition, so its later wants leave them out. */
+    private void writeTo(WireWriter out, boolean repeatsKeys) {
       out.int64(fetch).varint(partition).int64(view).varint(variant).int64(fromMicros);
-      out.list(keys, (to, key) -> to.bytes(key.bytes())).list(inHand, AnswerCodec::writeEvent);
-      out.bool(allowsStale);
+      out.list(repeatsKeys ? List.<ViewKey>of() : keys, (to, key) -> to.bytes(key.bytes()));
+      out.list(inHand, AnswerCodec::writeEvent).bool(allowsStale);
     }
 
-    private static Want read(WireReader in, int partitions) {
+    private static Want read(WireReader in, int partitions, List<ViewKey> lastKeys) {
       return new Want(
           in.int64(),
           in.below(partitions),
           in.int64(),
           in.varint(),
           Micros.read(in),
-          in.list(one -> ViewKey.parse(one.bytes())),
+          readKeys(in, lastKeys),
           in.list(AnswerCodec::readEvent),
           in.bool());
+    }
+
+    private static List<ViewKey> readKeys(WireReader in, List<ViewKey> lastKeys) {
+      List<ViewKey> keys = in.list(one -> ViewKey.parse(one.bytes()));
+      return keys.isEmpty() ? lastKeys : keys;
     }
   }
 
@@ -108,11 +115,21 @@ final class TailMessages {
   }
 
   static WireWriter ask(List<Want> wants) {
-    return MessageTopic.VIEWS.message().int8(ASK).list(wants, (to, want) -> want.writeTo(to));
+    return MessageTopic.VIEWS
+        .message()
+        .int8(ASK)
+        .list(
+            IntStream.range(0, wants.size()).boxed().toList(),
+            (to, i) ->
+                wants
+                    .get(i)
+                    .writeTo(to, i > 0 && wants.get(i - 1).fetch() == wants.get(i).fetch()));
   }
 
   static List<Want> readAsk(WireReader in, int partitions) {
-    return in.list(one -> Want.read(one, partitions));
+    Want[] last = {null};
+    return in.list(
+        one -> last[0] = Want.read(one, partitions, last[0] == null ? List.of() : last[0].keys()));
   }
 
   static WireWriter reply(List<Outcome> outcomes) {

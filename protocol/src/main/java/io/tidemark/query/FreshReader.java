@@ -5,14 +5,17 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gets {@link FreshRead}s answered. Reads that come while others are under way share one query for
- * each partition, and none fails for another's fault. Use it only on its loop.
+ * each partition, and none fails for another's fault. A read that comes while too many keys are
+ * under way is refused whole, before any owner has worked on a part of it. Use it only on its loop.
  */
 public final class FreshReader {
   /** The longest that a read waits for company. It does not wait if no query is open. */
@@ -23,6 +26,12 @@ public final class FreshReader {
 
   /** For so long it asks again if all owners decline, as they do while a statement reaches them. */
   private static final long PATIENCE_MICROS = 500 * Micros.MILLI;
+
+  /** Enough for 100,000 keys a second over the longest round trip. */
+  private static final int MOST_KEYS = 32_768;
+
+  /** Once owners have refused a query, no read begins until fewer keys than this are under way. */
+  private static final int FEW_KEYS = 1_024;
 
   private static final long ANY_VIEW = Long.MIN_VALUE;
 
@@ -40,20 +49,45 @@ public final class FreshReader {
   private static final class Batch {
     final List<Part> parts = new ArrayList<>();
     long bytes;
+    Cancellable asking = Cancellable.NOTHING;
   }
 
   private final HedgedReads reads;
   private final Map<Target, Batch> gathered = new LinkedHashMap<>();
   private @Nullable Cancellable nextSend;
-  private int openQueries;
+  private final int mostKeys;
+  private final Answer full;
+  private final Set<Batch> open = new LinkedHashSet<>();
 
+  /** Those that are gathered or asked for. */
+  private int openKeys;
+
+  private boolean isDraining;
+
+  /** For a client. */
   public FreshReader(HedgedReads reads) {
+    this(reads, MOST_KEYS);
+  }
+
+  public FreshReader(HedgedReads reads, int mostKeys) {
     this.reads = reads;
+    this.mostKeys = mostKeys;
+    full =
+        new Answer.Unavailable(
+            "Fresh reads of %d keys are under way, which is the limit. Read fewer at a time."
+                .formatted(mostKeys));
   }
 
   /** Calls back once, in a later turn, when the read has all its results or a failure. */
   public void start(FreshRead read, Runnable done) {
     read.begin(done);
+    isDraining &= openKeys >= FEW_KEYS;
+    if (isDraining || openKeys >= mostKeys) {
+      Answer why = isDraining ? Query.FreshKeys.BUSY : full;
+      // A caller that tries again at once must not keep the loop from the answers.
+      reads.loop().schedule(GATHER_MICROS, () -> read.end(why));
+      return;
+    }
     for (int place = 0; place < read.keys.size(); place++) {
       gather(new Part(read, place), ANY_VIEW);
     }
@@ -63,12 +97,13 @@ public final class FreshReader {
     Target target = new Target(part.read().partitions[part.place()], view, part.read().allowsStale);
     Batch batch = gathered.computeIfAbsent(target, unused -> new Batch());
     batch.parts.add(part);
+    openKeys++;
     batch.bytes += part.key().memoryBytes();
     if (batch.bytes >= GATHERED_BYTES) {
       gathered.remove(target);
       send(target, batch.parts);
     } else if (nextSend == null) {
-      nextSend = reads.loop().schedule(openQueries == 0 ? 0 : GATHER_MICROS, this::sendGathered);
+      nextSend = reads.loop().schedule(open.isEmpty() ? 0 : GATHER_MICROS, this::sendGathered);
     }
   }
 
@@ -82,25 +117,47 @@ public final class FreshReader {
   }
 
   private void send(Target target, List<Part> parts) {
-    openQueries++;
-    reads.ask(
-        new Query.FreshKeys(
-            target.partition(), parts.stream().map(Part::key).toList(), target.allowsStale()),
-        PATIENCE_MICROS,
-        answer -> {
-          take(target, parts, answer);
-          if (--openQueries == 0) {
-            sendGathered();
-          }
-        });
+    Batch batch = new Batch();
+    batch.parts.addAll(parts);
+    open.add(batch);
+    batch.asking =
+        reads.ask(
+            new Query.FreshKeys(
+                target.partition(), parts.stream().map(Part::key).toList(), target.allowsStale()),
+            PATIENCE_MICROS,
+            answer -> {
+              take(target, parts, answer);
+              open.remove(batch);
+              if (!(answer instanceof Answer.FreshResults)) {
+                withdrawUnwanted();
+              }
+              if (open.isEmpty()) {
+                sendGathered();
+              }
+            });
+  }
+
+  /** A read that has failed in one partition needs nothing from the others. */
+  private void withdrawUnwanted() {
+    for (Batch batch : List.copyOf(open)) {
+      if (batch.parts.stream().allMatch(part -> part.read().isOver())) {
+        open.remove(batch);
+        openKeys -= batch.parts.size();
+        batch.asking.cancel();
+      }
+    }
   }
 
   private void take(Target target, List<Part> parts, Answer answer) {
-    if (answer instanceof Answer.FreshResults fresh) {
-      takeResults(parts, fresh.results());
-    } else if (answer instanceof Answer.Invalid && parts.size() > 1) {
+    if (answer instanceof Answer.Invalid && parts.size() > 1) {
       // It may be about any one of them.
       parts.forEach(part -> send(target, List.of(part)));
+      return;
+    }
+    openKeys -= parts.size();
+    isDraining |= answer.equals(Query.FreshKeys.BUSY);
+    if (answer instanceof Answer.FreshResults fresh) {
+      takeResults(parts, fresh.results());
     } else {
       parts.forEach(part -> part.read().end(answer));
     }

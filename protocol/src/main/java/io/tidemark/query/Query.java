@@ -351,6 +351,11 @@ public sealed interface Query {
   record FreshKeys(int partition, List<FreshKey> keys, boolean allowsStale) implements OfPresent {
     public static final int MAX_KEYS = 1_024;
 
+    /** The owner is well, and asking it again would only add to its queue. */
+    public static final Answer BUSY =
+        new Answer.Unavailable(
+            "The owners have more fresh reads of this token than they can answer in time. Read fewer.");
+
     public FreshKeys(int partition, List<FreshKey> keys) {
       this(partition, keys, false);
     }

@@ -31,6 +31,7 @@ final class RetryBudget {
   private final Loop loop;
   private final Set<Queue> late = new HashSet<>();
   private final Map<Integer, Long> heardAtMicros = new HashMap<>();
+  private final Map<Queue, Long> workedAtMicros = new HashMap<>();
   private long refilledAtMicros = Micros.BEGINNING;
 
   RetryBudget(Loop loop) {
@@ -39,6 +40,7 @@ final class RetryBudget {
 
   void answered(int node, Query query, boolean isInTime) {
     heardAtMicros.put(node, loop.nowMicros());
+    workedAtMicros.put(new Queue(node, query), loop.nowMicros());
     if (isInTime) {
       late.remove(new Queue(node, query));
     } else {
@@ -55,11 +57,19 @@ final class RetryBudget {
     return heardAtMicros.getOrDefault(node, Micros.BEGINNING) > loop.nowMicros() - HEARD_MICROS;
   }
 
+  /** Whether it is answering such queries, so that a late one is only waiting for its turn. */
+  boolean isWorking(int node, Query query) {
+    return workedAtMicros.getOrDefault(new Queue(node, query), Micros.BEGINNING)
+        > loop.nowMicros() - HedgedReads.HEDGE_MICROS;
+  }
+
   /** Whether the node may get one more ask. If so, that is counted. */
   boolean tryAsk(int node, Query query) {
-    if (!late.contains(new Queue(node, query))) {
-      return true;
-    }
+    return !late.contains(new Queue(node, query)) || trySpend();
+  }
+
+  /** Whether the budget has one more ask. If so, that is counted. */
+  boolean trySpend() {
     long now = loop.nowMicros();
     if (refilledAtMicros - now >= BURST_ASKS * MICROS_PER_ASK) {
       return false;

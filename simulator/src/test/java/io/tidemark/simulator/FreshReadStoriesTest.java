@@ -23,7 +23,6 @@ import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.simulator.check.ModelView;
 import io.tidemark.simulator.check.SimulatedCluster;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Stamp;
@@ -379,8 +378,7 @@ class FreshReadStoriesTest {
     long whenLate = asksForTailsOfTwentyReads(view);
 
     assertThat(inCalm).isPositive();
-    KnownBug.expectFailure(
-        "fresh-reads-collapse", () -> assertThat(whenLate).isLessThan(inCalm * 3 / 2));
+    assertThat(whenLate).isLessThan(inCalm * 3 / 2);
   }
 
   private long asksForTailsOfTwentyReads(ViewOutline view) {

@@ -1,6 +1,7 @@
 package io.tidemark.simulator;
 
 import static io.tidemark.time.Micros.MILLI;
+import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Schema;
@@ -35,6 +36,7 @@ class ReadFloodsTest {
   private final Burst burst = new Burst(1, 3, false);
   private final World world = burst.world;
   private int openAsks;
+  private int answeredReads;
 
   /** The node that passes them on is quick, so its own turns between clients play no part. */
   @Test
@@ -63,11 +65,7 @@ class ReadFloodsTest {
 
   @Test
   void wideFreshReadsDelayNoFinal() {
-    var change = SqlChange.compile(SQL, Schema.EMPTY, world.layout().settings(), 0).orElseThrow();
-    burst.nodes.call(0, node -> node.propose(change, outcome -> {}));
-    world.machines().forEach(machine -> crowd(machine, 8));
-    assertThatTheLoadAloneIsBorne();
-    ViewOutline view = ViewOutline.find(world.layout().schema(), "counts").orElseThrow();
+    ViewOutline view = createViewOnNodesSlowerBy(8);
 
     for (int node = 0; node < 3; node++) {
       var reader = new FreshReader(burst.nodes.reads(node, false));
@@ -75,19 +73,61 @@ class ReadFloodsTest {
     }
     Burst.Outcome flooded = burst.offer(RATE, 6);
 
-    KnownBug.expectFailure(
-        "fresh-reads-starve-intake",
-        () -> assertThat(flooded.lagsMillis()).allMatch(lag -> lag < 1_000));
+    assertThat(flooded.lagsMillis()).allMatch(lag -> lag < 1_000);
+  }
+
+  @Test
+  void aboutAsManyFreshReadsAreAnsweredInAFloodAsAtCapacity() {
+    ViewOutline view = createViewOnNodesSlowerBy(3);
+    List<FreshReader> readers =
+        IntStream.range(0, 3)
+            .mapToObj(node -> new FreshReader(burst.nodes.reads(node, false)))
+            .toList();
+    readers.forEach(
+        reader -> IntStream.range(0, 4).forEach(client -> readAgainAndAgain(reader, view)));
+    burst.offer(RATE, 4);
+    answeredReads = 0;
+    burst.offer(RATE, 4);
+    int perSecond = answeredReads / 4;
+
+    world
+        .loop()
+        .every(
+            SECOND / (10 * perSecond),
+            () -> read(readers.get(world.random().nextInt(3)), view, () -> {}));
+    burst.offer(RATE, 2);
+    answeredReads = 0;
+    burst.offer(RATE, 8);
+
+    assertThat(answeredReads / 8).isGreaterThan(perSecond * 3 / 4);
+  }
+
+  private ViewOutline createViewOnNodesSlowerBy(int slowdown) {
+    var change = SqlChange.compile(SQL, Schema.EMPTY, world.layout().settings(), 0).orElseThrow();
+    burst.nodes.call(0, node -> node.propose(change, outcome -> {}));
+    world.machines().forEach(machine -> crowd(machine, slowdown));
+    assertThatTheLoadAloneIsBorne();
+    return ViewOutline.find(world.layout().schema(), "counts").orElseThrow();
   }
 
   private void readAgainAndAgain(FreshReader reader, ViewOutline view) {
+    read(reader, view, () -> readAgainAndAgain(reader, view));
+  }
+
+  private void read(FreshReader reader, ViewOutline view, Runnable then) {
     List<FreshRead.Wanted> keys =
         world
             .random()
             .ints(256, 0, 20_000)
             .mapToObj(key -> new FreshRead.Wanted(view, ViewKey.of(List.of("m" + key))))
             .toList();
-    reader.start(new FreshRead(world.layout(), keys, null), () -> readAgainAndAgain(reader, view));
+    FreshRead read = new FreshRead(world.layout(), keys, null);
+    reader.start(
+        read,
+        () -> {
+          answeredReads += read.failure() == null ? 1 : 0;
+          then.run();
+        });
   }
 
   private static void crowd(SimulatedMachine machine, int slowdown) {

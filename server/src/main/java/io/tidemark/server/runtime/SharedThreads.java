@@ -62,7 +62,7 @@ public final class SharedThreads implements AutoCloseable {
   }
 
   /** This process's part of the machine. */
-  static double cores() {
+  public static double cores() {
     return (double) Runtime.getRuntime().availableProcessors()
         / Integer.getInteger("tidemark.processes", 1);
   }

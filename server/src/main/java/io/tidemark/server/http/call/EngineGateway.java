@@ -34,6 +34,7 @@ import io.tidemark.result.ViewResult;
 import io.tidemark.server.limits.Resource;
 import io.tidemark.server.runtime.Caller;
 import io.tidemark.server.runtime.NodeContext;
+import io.tidemark.server.runtime.SharedThreads;
 import io.tidemark.survey.PeerStatus;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Loop;
@@ -52,6 +53,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The way from any thread onto the node's loop, with the answers as futures. */
 public final class EngineGateway implements EventIntake {
+  /** Of one token. More would only wait, and make this node's loop late for events. */
+  private static final int MOST_FRESH_KEYS = (int) (1_024 * Math.max(2, SharedThreads.cores()));
+
   public static final ChangeOutcome OVERTAKEN =
       new ChangeOutcome.Rejected("Another change came first.");
 
@@ -316,7 +320,8 @@ public final class EngineGateway implements EventIntake {
     return await(
         (service, done) ->
             freshReaders
-                .computeIfAbsent(call.caller(), caller -> new FreshReader(viewReads(caller)))
+                .computeIfAbsent(
+                    call.caller(), caller -> new FreshReader(viewReads(caller), MOST_FRESH_KEYS))
                 .start(read, () -> done.accept(read)));
   }
 
