@@ -1,6 +1,7 @@
 package io.tidemark.owner;
 
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.ThreadMXBean;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.Settings;
@@ -34,6 +35,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -45,18 +47,13 @@ final class OwnerAtPeak extends ShardGroup {
   /**
    * {@code rate} is that of each partition, and the first also gets {@code hot}. {@code stolen} is
    * as in {@link PeakHost}, and {@code rivals} are threads that each fill a core half of the time.
+   * The first {@code calm} seconds have a sixth of the load. The last region's frontier stands still
+   * for {@code stall} seconds in every ten.
    */
   private static final Map<String, String> DEFAULTS =
-      Map.of(
-          "rate", "667000",
-          "hot", "2000000",
-          "partitions", "2",
-          "seconds", "50",
-          "warmup", "15",
-          "seed", "1",
-          "stolen", "0",
-          "rivals", "0",
-          "match_device", "false");
+      pairs(
+          "rate=667000 hot=2000000 partitions=2 seconds=50 warmup=15 calm=0 stall=0 seed=1 stolen=0"
+              + " rivals=0 match_device=false horizon=30s");
 
   /** By region: its share of the events, and how long after a step that comes to us-west. */
   private static final double[] SHARES = {.26, .16, .16, .16, .14, .12};
@@ -85,8 +82,10 @@ final class OwnerAtPeak extends ShardGroup {
 
   public static void main(String[] args) throws Exception {
     Map<String, String> options = new HashMap<>(DEFAULTS);
-    Arrays.stream(args).skip(1).map(one -> one.split("=")).forEach(is -> options.put(is[0], is[1]));
-    Settings settings = Settings.of(Map.of("match_device", options.get("match_device")));
+    Arrays.stream(args).skip(1).forEach(one -> options.putAll(pairs(one)));
+    Settings settings =
+        Settings.of(
+            Map.of("match_device", options.get("match_device"), "horizon", options.get("horizon")));
     Host host =
         new PeakHost(
             new Layout(Cluster.standard(36, settings)),
@@ -94,6 +93,12 @@ final class OwnerAtPeak extends ShardGroup {
             Double.parseDouble(options.get("stolen")));
     new OwnerAtPeak(host, options).run();
     System.exit(0);
+  }
+
+  private static Map<String, String> pairs(String text) {
+    return Arrays.stream(text.split(" "))
+        .map(one -> one.split("="))
+        .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
   }
 
   private int number(String name) {
@@ -125,6 +130,8 @@ final class OwnerAtPeak extends ShardGroup {
     sleepUntil(start + number("warmup") * Micros.SECOND);
     long cpuNanos = cpuNanos();
     long pausedMillis = pausedMillis();
+    long loopsBytes = allocatedBytes("owner|fork");
+    long jobsBytes = allocatedBytes("worker");
     if (!reading.await(number("seconds") + 60, TimeUnit.SECONDS)) {
       host.halt("", new IllegalStateException("Some finals never came."));
     }
@@ -135,6 +142,10 @@ final class OwnerAtPeak extends ShardGroup {
           "partition %d: totals %s, pairs %s%n",
           partition, waits(answeredAtMicros[0][partition]), waits(answeredAtMicros[1][partition]));
     }
+    System.out.printf(
+        "MB allocated a second: %.0f by loops and forks, %.0f by jobs%n",
+        (allocatedBytes("owner|fork") - loopsBytes) / 1e6 / seconds,
+        (allocatedBytes("worker") - jobsBytes) / 1e6 / seconds);
     System.out.printf(
         "ms as median/p90/worst; %.2f cores, paused %.0f ms a second, digest %016x%n",
         (cpuNanos() - cpuNanos) / 1e9 / seconds,
@@ -153,9 +164,15 @@ final class OwnerAtPeak extends ShardGroup {
 
   private void feed(int row, PeakLoad load, long startMicros) {
     while (true) {
-      PeakLoad.Message message = load.next();
-      sleepUntil(startMicros + message.frontierMicros() + DELAYS_MILLIS[row] * Micros.MILLI);
-      long dueMicros = startMicros + message.frontierMicros() + DELAYS_MILLIS[row] * Micros.MILLI;
+      PeakLoad.Message message = load.next(number("calm"));
+      long frontier = message.frontierMicros();
+      long stalledUntil =
+          frontier - frontier % (10 * Micros.SECOND) + number("stall") * Micros.SECOND;
+      long dueMicros =
+          startMicros
+              + Math.max(frontier, row == SHARES.length - 1 ? stalledUntil : 0)
+              + DELAYS_MILLIS[row] * Micros.MILLI;
+      sleepUntil(dueMicros);
       host.loop().execute(() -> take(row, message, dueMicros));
     }
   }
@@ -238,6 +255,14 @@ final class OwnerAtPeak extends ShardGroup {
   private static long cpuNanos() {
     return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
         .getProcessCpuTime();
+  }
+
+  private static long allocatedBytes(String threadNames) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().matches("(" + threadNames + ")-.*"))
+        .mapToLong(thread -> threads.getThreadAllocatedBytes(thread.getId()))
+        .sum();
   }
 
   private static long pausedMillis() {

@@ -93,9 +93,13 @@ final class PeakLoad {
     return "m" + (long) Math.pow(MERCHANTS, random.nextDouble()) / ALL_PARTITIONS;
   }
 
-  Message next() {
+  /** Before {@code calmSeconds}, only one lane has events. */
+  Message next(int calmSeconds) {
     List<List<SavedBatch>> batches =
-        drawn.get(step).stream().map(lanes -> lanes.stream().map(this::send).toList()).toList();
+        drawn.get(step).stream()
+            .map(lanes -> lanes.stream().map(this::send).toList())
+            .map(lanes -> second < calmSeconds ? lanes.subList(0, 1) : lanes)
+            .toList();
     Message message = new Message(second * Micros.SECOND + steps.get(step), batches);
     step = (step + 1) % steps.size();
     second += step == 0 ? 1 : 0;
