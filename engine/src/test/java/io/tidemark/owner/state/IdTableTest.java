@@ -110,6 +110,25 @@ class IdTableTest {
   }
 
   @Test
+  void afterARiseOfTheLoadATableGrowsInFewSteps() {
+    IdTable slow = new IdTable(0, 60 * Micros.SECOND);
+    slow.limitLeaps(Long.MAX_VALUE);
+    int steps = 0;
+    for (int second = 0; second < 140; second++) {
+      PageSlot page = page(second * Micros.SECOND);
+      long before = slow.heapBytes();
+      // All go to one of its tables.
+      for (int index = 0; index < (second < 70 ? 100 : 1_000); index++) {
+        slow.add(random.nextLong() << 9 | 256, page, index);
+      }
+      steps += second >= 70 && slow.heapBytes() > before * 1.1 ? 1 : 0;
+      slow.expireBefore(page.window - 60 * Micros.SECOND);
+    }
+
+    assertThat(steps).isBetween(1, 3);
+  }
+
+  @Test
   void largeStepsStayWithinTheirLimit() {
     table.limitLeaps(1 << 20);
     for (int n = 0; n < 50; n++) {
