@@ -269,7 +269,10 @@ final class OpenWindows {
     return evict(window, window.pages);
   }
 
-  /** Keeps as many spare pages as one or two windows like the last would need. */
+  /**
+   * Keeps as many spare pages as one or two windows like the last would need. More go only by and
+   * by: a late frontier may come again, and the collector would copy each new page.
+   */
   void recycle(List<EventPage> unread) {
     for (EventPage page : unread) {
       if (page.count() == EventPage.MAX_EVENTS) {
@@ -278,14 +281,18 @@ final class OpenWindows {
         spareBytes += page.memoryBytes();
       }
     }
-    while (sparePages.size() > 2 * unread.size()) {
+    keepSparePages(Math.max(2 * unread.size(), sparePages.size() * 15 / 16));
+  }
+
+  private void keepSparePages(int most) {
+    while (sparePages.size() > most) {
       takeSparePage();
     }
   }
 
   void dropSpares() {
     spareTotals = null;
-    recycle(List.of());
+    keepSparePages(0);
   }
 
   long pageBytes() {
