@@ -269,10 +269,7 @@ final class OpenWindows {
     return evict(window, window.pages);
   }
 
-  /**
-   * Keeps as many spare pages as one or two windows like the last would need. More go only by and
-   * by: a late frontier may come again, and the collector would copy each new page.
-   */
+  /** Keeps as many spare pages as one or two windows like the last would need. */
   void recycle(List<EventPage> unread) {
     for (EventPage page : unread) {
       if (page.count() == EventPage.MAX_EVENTS) {
@@ -281,18 +278,14 @@ final class OpenWindows {
         spareBytes += page.memoryBytes();
       }
     }
-    keepSparePages(Math.max(2 * unread.size(), sparePages.size() * 15 / 16));
-  }
-
-  private void keepSparePages(int most) {
-    while (sparePages.size() > most) {
+    while (sparePages.size() > 2 * unread.size()) {
       takeSparePage();
     }
   }
 
   void dropSpares() {
     spareTotals = null;
-    keepSparePages(0);
+    recycle(List.of());
   }
 
   long pageBytes() {
