@@ -41,3 +41,4 @@ Six real nodes in one process took 5.6 million copies twice, with a tenth of res
 
 One thing was changed. These jobs have one thread, and a join takes 130 ns an event with `match_device` and 300 with own stamps. So by computation a key with 3 to 8 million events a second would fill that thread, and its finals would wait for a job whose work is then thrown away.
 A partition with over 1.2 million a second, on four cores or more, now leaves its pairs to [several threads](threads-in-a-partition.md) at the window's end.
+That was most of the pairs' wait at the peak, and [has since been replaced](the-owners-last-steps.md).
