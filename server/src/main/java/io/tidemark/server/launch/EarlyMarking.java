@@ -32,7 +32,7 @@ final class EarlyMarking {
             () -> {
               while (true) {
                 long waitMillis =
-                    1000 - Math.floorMod(System.currentTimeMillis() - AT_MILLIS, 1000);
+                    1000L - Math.floorMod(System.currentTimeMillis() - AT_MILLIS, 1000L);
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(waitMillis));
                 if (marking.isDue(old.usedBytes(), old.collections())) {
                   old.mark();
