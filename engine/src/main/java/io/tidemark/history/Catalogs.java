@@ -32,7 +32,18 @@ public interface Catalogs {
    * thread at a time, and holds up to two answers of about that size.
    */
   static Catalogs servedBy(HistoryRequest.Sender node, int answerBytes) {
-    return id -> Catalog.servedBy(id, new ServedSeries(node, id, answerBytes));
+    return new Catalogs() {
+      @Override
+      public Catalog open(SeriesId id) throws IOException {
+        return beginToOpen(id).finish();
+      }
+
+      @Override
+      public Opening beginToOpen(SeriesId id) {
+        ServedSeries series = new ServedSeries(node, id, answerBytes);
+        return () -> Catalog.servedBy(id, series);
+      }
+    };
   }
 
   private static Optional<ColdSeries> cold(
@@ -46,6 +57,16 @@ public interface Catalogs {
    * @throws MissingHistoryException if there is no folder, and the newest manifest is damaged
    */
   Catalog open(SeriesId id) throws IOException;
+
+  /** The rest of an {@link #open}. */
+  interface Opening {
+    Catalog finish() throws IOException;
+  }
+
+  /** It waits for nothing, so that several nodes can be asked together. */
+  default Opening beginToOpen(SeriesId id) {
+    return () -> open(id);
+  }
 
   /** The data folder, if there is one. */
   default Optional<Disk> folder() {

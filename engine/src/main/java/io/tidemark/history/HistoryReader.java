@@ -40,6 +40,11 @@ public final class HistoryReader implements Closeable {
     this.catalog = catalog;
   }
 
+  /** As {@link RemoteSeries#expect}. */
+  public void expect(long position) {
+    remote.ifPresent(series -> series.expect(position));
+  }
+
   /** The block that covers a position. It may also have earlier records, or none at all. */
   public Block block(long position) throws IOException {
     return block(position, StoredBlock::decode);

@@ -18,6 +18,9 @@ public interface RemoteSeries {
   /** The last known boundary that the limit admits. The position is one that the series has. */
   Boundary seek(long position, SeekLimit limit) throws MissingHistoryException;
 
+  /** A reader will soon read in order from that position. It does not wait. */
+  default void expect(long position) {}
+
   /** A reader has been closed, so what was read ahead for it is of no more use. */
   default void forgetReadAhead() {}
 }

@@ -21,6 +21,9 @@ import java.util.function.Supplier;
 final class ServedSeries implements RemoteSeries {
   private static final int FIRST_ANSWER_BYTES = 16 << 10;
 
+  /** For a reader that has said where it will go on in order. */
+  private static final int EXPECTED_ANSWER_BYTES = 256 << 10;
+
   private record Attached(long position, int index) {}
 
   private final HistoryRequest.Sender node;
@@ -37,41 +40,51 @@ final class ServedSeries implements RemoteSeries {
 
   private Optional<CompletableFuture<byte[]>> ahead = Optional.empty();
   private int answerBytes = FIRST_ANSWER_BYTES;
+  private boolean isInOrder;
+  private final CompletableFuture<byte[]> extent;
 
+  /** It asks for the coverage, and does not wait. */
   ServedSeries(HistoryRequest.Sender node, SeriesId id, int mostBytes) {
     this.node = node;
     this.id = id;
     this.mostBytes =
         Math.max(4 * FIRST_ANSWER_BYTES, Math.min(mostBytes, HistoryRequest.Blocks.MAX_BYTES));
+    extent = node.send(new HistoryRequest.Extent(id));
   }
 
   /** It is empty if the node does not answer. */
   Coverage coverage() {
     try {
-      return await(
-          0,
-          node.send(new HistoryRequest.Extent(id)),
-          in -> Coverage.read(in, Format.COVERAGE_FILE.version()));
+      return await(0, extent, in -> Coverage.read(in, Format.COVERAGE_FILE.version()));
     } catch (MissingHistoryException e) {
       return Coverage.empty(id.kind());
     }
   }
 
   @Override
-  public StoredBlock block(long position) throws MissingHistoryException {
-    Predicate<StoredBlock> covers = block -> block.header().span().range().contains(position);
-    if (lastGiven.filter(covers).isEmpty()) {
-      lastGiven =
-          Optional.of(
-              find(
-                  position,
-                  0,
-                  () ->
-                      Optional.ofNullable(blocks.floorEntry(position))
-                          .map(Map.Entry::getValue)
-                          .filter(covers)));
+  public void expect(long position) {
+    isInOrder = true;
+    if (ahead.isEmpty() && held(position).isEmpty()) {
+      answerBytes = Math.max(answerBytes, Math.min(mostBytes, EXPECTED_ANSWER_BYTES));
+      ahead = Optional.of(ask(position, 0));
     }
+  }
+
+  @Override
+  public StoredBlock block(long position) throws MissingHistoryException {
+    lastGiven = Optional.of(find(position, 0, () -> held(position)));
     return lastGiven.orElseThrow();
+  }
+
+  private Optional<StoredBlock> held(long position) {
+    Predicate<StoredBlock> covers = block -> block.header().span().range().contains(position);
+    return lastGiven
+        .filter(covers)
+        .or(
+            () ->
+                Optional.ofNullable(blocks.floorEntry(position))
+                    .map(Map.Entry::getValue)
+                    .filter(covers));
   }
 
   @Override
@@ -97,6 +110,7 @@ final class ServedSeries implements RemoteSeries {
     lastGiven = Optional.empty();
     ahead = Optional.empty();
     answerBytes = FIRST_ANSWER_BYTES;
+    isInOrder = false;
   }
 
   private StoredBlock find(long position, int skipped, Supplier<Optional<StoredBlock>> held)
@@ -138,10 +152,11 @@ final class ServedSeries implements RemoteSeries {
         blocks.put(start, block);
       }
     }
-    if (answerBytes == mostBytes) {
+    boolean asksAhead = isInOrder || answerBytes == mostBytes;
+    answerBytes = Math.min(mostBytes, 4 * answerBytes);
+    if (asksAhead) {
       ahead = Optional.of(ask(run.nextPosition(), run.nextSkipped()));
     }
-    answerBytes = Math.min(mostBytes, 4 * answerBytes);
   }
 
   private static <T> T await(

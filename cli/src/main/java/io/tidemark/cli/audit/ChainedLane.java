@@ -20,6 +20,7 @@ import io.tidemark.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,9 +65,13 @@ final class ChainedLane extends LaneEntries {
 
   private List<Copy> open(boolean afresh) throws IOException {
     List<Copy> found = new ArrayList<>();
-    for (var holder : finder.find(afresh).entrySet()) {
+    Map<String, Catalogs> holders = finder.find(afresh);
+    Map<String, Catalogs.Opening> openings = new HashMap<>();
+    holders.forEach((holder, all) -> openings.put(holder, all.beginToOpen(SeriesId.lane(lane))));
+    for (var holder : holders.entrySet()) {
       try {
-        found.add(new Copy(holder.getKey(), holder.getValue()));
+        Catalog catalog = requireNonNull(openings.get(holder.getKey())).finish();
+        found.add(new Copy(holder.getKey(), holder.getValue(), catalog));
       } catch (MissingHistoryException e) {
         findings.damage(name, String.valueOf(e.getMessage()));
       }
@@ -136,15 +141,14 @@ final class ChainedLane extends LaneEntries {
 
   @Override
   List<Boundary> seek(long micros) throws IOException {
-    List<Boundary> found = new ArrayList<>();
-    for (Copy copy : copies) {
-      try {
-        found.add(copy.reader.lastBoundaryWhollyBefore(micros));
-      } catch (MissingHistoryException e) {
-        // Unless another copy knows, the lane is read from its start, which shows the damage.
-      }
+    if (copies.size() <= 1) {
+      return copies.isEmpty() ? List.of() : copies.get(0).seek(micros).stream().toList();
     }
-    return found;
+    try (ParallelJobs jobs = new ParallelJobs(copies.size(), () -> {})) {
+      return jobs.run(copies.size(), index -> copies.get(index).seek(micros)).stream()
+          .flatMap(Optional::stream)
+          .toList();
+    }
   }
 
   @Override
@@ -172,6 +176,11 @@ final class ChainedLane extends LaneEntries {
   @Override
   Optional<StoredEntry> next() throws IOException {
     long position = number++;
+    for (Copy copy : copies) {
+      if (copy.lacksInMemory(position) && !copy.coverage().cold().contains(position)) {
+        copy.reader.expect(position);
+      }
+    }
     Map<String, StoredEntry> versions = new LinkedHashMap<>();
     boolean hasCold = false;
     for (Copy copy : copies) {
@@ -216,14 +225,14 @@ final class ChainedLane extends LaneEntries {
     private Ranges damaged = Ranges.NONE;
     private @Nullable Block block;
 
-    Copy(String holder, Catalogs catalogs) throws IOException {
+    Copy(String holder, Catalogs catalogs, Catalog opened) {
       this.holder = holder;
       this.catalogs = catalogs;
-      reopen();
+      use(opened);
     }
 
-    private void reopen() throws IOException {
-      catalog = catalogs.open(SeriesId.lane(lane));
+    private void use(Catalog opened) {
+      catalog = opened;
       reader = catalog.reader();
       readable = catalog.coverage().present().without(damaged);
     }
@@ -232,11 +241,24 @@ final class ChainedLane extends LaneEntries {
       return catalog.coverage();
     }
 
+    boolean lacksInMemory(long position) {
+      return (block == null || !block.span().range().contains(position))
+          && readable.contains(position);
+    }
+
+    Optional<Boundary> seek(long micros) throws IOException {
+      try {
+        return Optional.of(reader.lastBoundaryWhollyBefore(micros));
+      } catch (MissingHistoryException e) {
+        // Unless another copy knows, the lane is read from its start, which shows the damage.
+        return Optional.empty();
+      }
+    }
+
     Optional<StoredEntry> entryAt(long position) throws IOException {
       for (boolean isRepeat = false; readable.contains(position); isRepeat = true) {
         try {
-          Block found =
-              block != null && block.span().range().contains(position) ? block : read(position);
+          Block found = lacksInMemory(position) ? read(position) : requireNonNull(block);
           return Optional.of(
               StoredEntry.of(
                   found.records().get((int) (position - found.span().start().position()))));
@@ -253,7 +275,7 @@ final class ChainedLane extends LaneEntries {
 
     private boolean tryToReopen() throws IOException {
       try {
-        reopen();
+        use(catalogs.open(SeriesId.lane(lane)));
         return true;
       } catch (MissingHistoryException e) {
         return false;

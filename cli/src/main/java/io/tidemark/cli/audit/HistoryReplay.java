@@ -38,10 +38,16 @@ public final class HistoryReplay {
    */
   private static final int LOOK_BACKS_PER_ROUND = 3;
 
+  /** So many partitions may hold what has been read ahead for them. */
+  private static final int PREPARED_PARTITIONS = 16;
+
   private static final long LONGEST_STEP_MICROS = 86_400 * Micros.SECOND;
 
   /** Rounds come in the order of their windows, and one ends before the next begins. */
   public interface Listener {
+    /** Some partitions are named before any is opened, so that slow reads can begin. */
+    default void prepare(ReplayRound round, int partition) {}
+
     /** It is called for several partitions at once, each on the thread that will use its sink. */
     WindowSink open(ReplayRound round, int partition) throws IOException;
 
@@ -150,11 +156,13 @@ public final class HistoryReplay {
     try (ParallelJobs jobs = new ParallelJobs(source.laneEndsAtOnce(), this::sayProgress)) {
       lanes = List.copyOf(source.openCountedLanes(jobs, this::open).values());
     }
-    try (ParallelJobs jobs = new ParallelJobs(this::sayProgress)) {
+    int lanesAtOnce = Math.min(source.laneEndsAtOnce(), ParallelJobs.WAITING_THREADS);
+    try (ParallelJobs jobs = new ParallelJobs(this::sayProgress);
+        ParallelJobs readers = new ParallelJobs(lanesAtOnce, this::sayProgress)) {
       lost.open(source, span.deciding(settings), partitions.keySet(), takesSignals, findings);
       noteWhatRestsOnArchives();
       for (long fromMicros = span.fromMicros(); fromMicros < span.toMicros(); ) {
-        WindowSpan windows = new WindowSpan(fromMicros, readRound(fromMicros, jobs));
+        WindowSpan windows = new WindowSpan(fromMicros, readRound(fromMicros, readers));
         lost.release(frontierOf(unfinished()), this::takeLost);
         withoutAllEvents = source.incomplete().with(lost.stillLacking(source.incomplete()));
         ReplayRound round =
@@ -266,6 +274,9 @@ public final class HistoryReplay {
         partitions.entrySet().stream()
             .sorted(Comparator.comparingLong(one -> -one.getValue().sizeBytes()))
             .toList();
+    largestFirst.stream()
+        .limit(PREPARED_PARTITIONS)
+        .forEach(partition -> listener.prepare(round, partition.getKey()));
     boolean isLast = round.windows().toMicros() == span.toMicros();
     jobs.run(
         largestFirst.size(),

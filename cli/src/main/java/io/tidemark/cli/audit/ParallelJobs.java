@@ -27,6 +27,9 @@ final class ParallelJobs implements AutoCloseable {
                   Runtime.getRuntime().availableProcessors(),
                   HEAP_BYTES / LEAST_HEAP_BYTES_PER_THREAD));
 
+  /** The most for jobs that read one lane each, and mostly wait for other machines. */
+  static final int WAITING_THREADS = (int) Math.max(THREADS, HEAP_BYTES / (32 << 20));
+
   /** What one job may hold. */
   static final long BUDGET_BYTES = Math.min(512 << 20, HEAP_BYTES / 4 / THREADS);
 

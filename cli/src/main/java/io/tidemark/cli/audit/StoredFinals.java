@@ -53,6 +53,11 @@ final class StoredFinals implements Closeable {
     return archive.stored();
   }
 
+  /** As {@link ArchiveReader#expect}. */
+  void expect(long timeMicros) {
+    archive.expect(timeMicros);
+  }
+
   /** The first window from {@code timeMicros} on that has results or events, or {@code NEVER}. */
   long nextWindow(long timeMicros) {
     try {

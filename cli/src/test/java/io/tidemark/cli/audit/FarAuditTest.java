@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.history.Catalogs;
 import io.tidemark.history.HistoryRequest;
 import io.tidemark.history.HistoryService;
-import io.tidemark.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -34,8 +33,7 @@ class FarAuditTest {
     int forOne = roundTripsToReadALane(source, 1);
     int forThree = roundTripsToReadALane(source, 3);
 
-    KnownBug.expectFailure(
-        "far-audit-waits-for-each-answer", () -> assertThat(forThree).isLessThan(2 * forOne));
+    assertThat(forThree).isEqualTo(forOne);
   }
 
   private int roundTripsToReadALane(AuditSource source, int holders) throws IOException {

@@ -142,6 +142,11 @@ public final class Archive implements Closeable {
     }
   }
 
+  /** As {@link HistoryReader#expect}. */
+  void expect(long timeMicros) {
+    files().reader().expect(timeMicros);
+  }
+
   public WindowFinals finals(long window) throws DamagedException {
     StoredWindow stored = firstFrom(window);
     return stored.startMicros() == window

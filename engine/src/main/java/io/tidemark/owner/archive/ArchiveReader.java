@@ -89,6 +89,13 @@ public final class ArchiveReader implements Closeable {
     return coverage.gaps().within(fromMicros(), untilMicros);
   }
 
+  /** The windows from that time on will soon be read, in order. It does not wait. */
+  public void expect(long timeMicros) {
+    if (claimedFrom(timeMicros) < untilMicros) {
+      archive.expect(claimedFrom(timeMicros));
+    }
+  }
+
   /**
    * The first window from that time on that has results or events, or else {@link #untilMicros}.
    */
