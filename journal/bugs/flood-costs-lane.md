@@ -54,3 +54,17 @@ That way has no turns in the server either, so the objection to the first attemp
 | 6, without the flood | No |
 
 So this is one cause of the symptom. That it was the probe's is not proven.
+
+## A window on unread asks, which lost
+
+"Try a window on the asks that a node has not read" kept a token's further asks on the node that passes them on. An answer or a mark showed how far the owner had read.
+
+| Unread asks allowed | A takeover in that test | What one token can pass on over a round trip of 229 ms |
+|---|---|---|
+| 32 | No | 140 a second |
+| 256 | No | 1,100 a second |
+| 256, and 50 for each ms of the round trip | Yes | 50,000 a second |
+| 256, and twice what was read in the last round trip | Yes | No limit, after a few round trips |
+
+The last column is arithmetic. A window that protects a slow owner holds back a quick one that is far away, and a flood is rarer than that, so it was taken back.
+What is left to try is to send a turn's asks and answers in one message each, since the owner pays mostly for their number.

@@ -10,6 +10,7 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.host.MessageTrailer;
 import io.tidemark.host.Network;
 import io.tidemark.host.OpenQueries;
+import io.tidemark.host.Timing;
 import io.tidemark.query.Answer;
 import io.tidemark.query.AnswerCodec;
 import io.tidemark.query.Follow;
@@ -35,7 +36,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries queries to other nodes' owners, and theirs to this node's, and likewise follows to a
  * node's {@link Mirror}. Each goes with the name of the token that asked, so that owners can take
- * turns between tokens, and takes its place in an {@link AskFlow}.
+ * turns between tokens.
+ *
+ * <p>Lanes and feeds wait behind asks on a link, and while the owner reads those. So a token may
+ * have only so many bytes of asks on their way to one node. Marks that follow them, and that the
+ * owner sends back, tell how many have arrived.
  */
 public final class QueryTransport implements QuerySender {
   /**
@@ -52,6 +57,9 @@ public final class QueryTransport implements QuerySender {
   private static final int MARK_SEEN = 4;
   private static final int FOLLOW = 5;
   private static final int PUSH = 6;
+
+  /** One more ask of any size is sent while fewer bytes than this are on their way. */
+  private static final long ON_THE_WAY_BYTES = 1 << 20;
 
   /** Stands in for a token's name in the queries that nodes make for themselves. */
   private static final String NODES = "";
@@ -83,6 +91,14 @@ public final class QueryTransport implements QuerySender {
 
   private record Route(int node, String token) {}
 
+  /** The bytes of all asks that have taken one route. */
+  private static final class Flow {
+    long sentBytes;
+    long markedBytes;
+    long seenBytes;
+    long markedAtMicros;
+  }
+
   private static final Answer SHUTTING_DOWN =
       new Answer.Unavailable("This node is shutting down. Ask another.");
 
@@ -102,7 +118,7 @@ public final class QueryTransport implements QuerySender {
   private final OpenQueries askedCounts = new OpenQueries(MAX_OPEN);
   private final OpenQueries servingCounts = new OpenQueries(MAX_OPEN);
   private final Map<String, Long> servingBytesByToken = new HashMap<>();
-  private final Map<Route, AskFlow> flows = new HashMap<>();
+  private final Map<Route, Flow> flows = new HashMap<>();
   private long servingBytes;
   private IntPredicate isAway = node -> false;
   private BooleanSupplier isOutOfTouch = () -> false;
@@ -220,8 +236,12 @@ public final class QueryTransport implements QuerySender {
       return refuseSoon(
           reply, new Answer.Unavailable("The link to that owner is busy. Ask another."));
     }
-    AskFlow flow = flowOf(route);
-    if (!flow.hasRoom()) {
+    Flow flow = flows.computeIfAbsent(route, first -> new Flow());
+    if (flow.sentBytes - flow.seenBytes >= ON_THE_WAY_BYTES) {
+      if (host.loop().nowMicros() - flow.markedAtMicros >= Timing.HEARTBEAT_MICROS) {
+        // The last one may have been lost.
+        mark(route, flow);
+      }
       return refuseSoon(
           reply,
           new Answer.Unavailable(
@@ -232,21 +252,23 @@ public final class QueryTransport implements QuerySender {
     }
     long id = nextId++;
     asked.put(id, new Asked(host.loop().nowMicros(), route, type == FOLLOW, reply));
-    flow.send(id, body.apply(message(type, id, 64).string(route.token())));
+    WireWriter ask = body.apply(message(type, id, 64).string(route.token()));
+    flow.sentBytes += ask.size();
+    host.network().send(node, ask);
+    if (flow.sentBytes - flow.markedBytes >= ON_THE_WAY_BYTES / 4) {
+      mark(route, flow);
+    }
     return () -> {
-      boolean wasSent = !flow.withdraw(id);
-      if (forget(id) != null && wasSent) {
+      if (forget(id) != null) {
         host.network().send(node, message(CANCEL, id, 16));
       }
     };
   }
 
-  private AskFlow flowOf(Route route) {
-    return flows.computeIfAbsent(
-        route,
-        first ->
-            new AskFlow(
-                host, route.node(), bytes -> message(MARK, bytes, 64).string(route.token())));
+  private void mark(Route route, Flow flow) {
+    flow.markedBytes = flow.sentBytes;
+    flow.markedAtMicros = host.loop().nowMicros();
+    host.network().send(route.node(), message(MARK, flow.sentBytes, 64).string(route.token()));
   }
 
   /** Takes a message of {@link MessageTopic#QUERY}, read up to and including its topic. */
@@ -264,15 +286,15 @@ public final class QueryTransport implements QuerySender {
           if (push.isLast()) {
             forget(id);
           }
-          flowOf(ask.route()).answered(id);
           ask.reply().accept(push);
         }
       }
       case MARK -> host.network().send(from, message(MARK_SEEN, id, 64).string(in.string()));
       case MARK_SEEN -> {
-        AskFlow flow = flows.get(new Route(from, in.string()));
-        if (flow != null) {
-          flow.markSeen(id);
+        Flow flow = flows.get(new Route(from, in.string()));
+        // A higher one was sent by an earlier run of this node.
+        if (flow != null && id <= flow.markedBytes) {
+          flow.seenBytes = Math.max(flow.seenBytes, id);
         }
       }
       default -> stopServing(new Origin(from, id)).cancel();
@@ -294,7 +316,6 @@ public final class QueryTransport implements QuerySender {
     Asked forgotten = asked.remove(id);
     if (forgotten != null) {
       askedCounts.close(forgotten.route().token());
-      flowOf(forgotten.route()).withdraw(id);
     }
     return forgotten;
   }
