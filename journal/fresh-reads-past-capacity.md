@@ -33,6 +33,21 @@ These are simulated nodes with one core. "Slow" has 210 readers of 256 keys that
 - **We had blamed the tails' messages in the slow case.** Sending their keys once changed nothing there, since a node's messages to itself are free in the simulator. It is kept, as it spares a real loop eight of nine parses of each key. Its gain was not measured by itself. One counting worker in place of four changed nothing either.
 - **In the slow case no call is answered even now.** The first burst of 18,000 keys for each reader is more than those nodes count before a reader gives up.
 
+## Five views on crowded cores
+
+`scored.json` ran at 20,000 events a second with six nodes in one process, which shared four cores with the generator. Each column is one run, with 18 timed seconds. Times are ms, as median/p99. Nothing was shed, and no answer was wrong.
+
+| Reads offered a second | 200 | 10,000 | 10,000, and a reader whose reads all fail keeps to 1,024 keys |
+|---|---|---|---|
+| Answered a second | 200 | 0 | 220 |
+| Totals | 66/115 | 367/1,051 | 267/700 |
+| Receipts | 19/89 | 304/6,320 | 101/1,584 |
+| Refused as `overloaded` | 0 | 46,284 | 11,926 |
+| Alerts | 162/262 | 11,620/20,587 | 8,648/17,636 |
+
+The last rule is kept. The generator alone took nearly two of the cores in a flood, so this is no fair test of the nodes. But **alerts still came many seconds late**, and a view that is behind declines every read.
+Our guess is that fresh reads, which count as urgent in the views' share of the cores, leave nothing for a view that must catch up. A share of their own [lost once](views-under-reads.md#a-share-of-their-own-for-fresh-reads-which-lost), before these bounds, and is worth another try.
+
 ## What is left
 
 - A read still costs [a hundred times its roofline](fresh-reads.md#what-a-read-costs), and shares the views' cores.

@@ -12,6 +12,8 @@ Nothing was lost or wrong. A read that fails is refused, and never answered with
 
 **Fix.** [Work under way is bounded, and only what is late alone is asked again elsewhere](../fresh-reads-past-capacity.md).
 
+**What is left.** On crowded cores [a flood still makes alerts late](../fresh-reads-past-capacity.md#five-views-on-crowded-cores).
+
 **Cost.** If all of an owner's sources are late together, it asks no others. The read then waits for its reader's own hedge, after 250 ms in place of 100.
 
 **Tests.** `FreshReadStoriesTest.readsCostNoMoreWhenAllOwnersAreLate`: twenty reads caused 21 messages that ask for tails, and 442 while every owner's reading of tails stood still. It now holds them to half as many more.

@@ -64,6 +64,11 @@ public final class FreshReader {
 
   private boolean isDraining;
 
+  /** While all reads fail, each costs many asks. A few are enough to show when that has passed. */
+  private boolean areAllFailing;
+
+  private long succeededAtMicros = Micros.BEGINNING;
+
   /** For a client. */
   public FreshReader(HedgedReads reads) {
     this(reads, MOST_KEYS);
@@ -82,8 +87,9 @@ public final class FreshReader {
   public void start(FreshRead read, Runnable done) {
     read.begin(done);
     isDraining &= openKeys >= FEW_KEYS;
-    if (isDraining || openKeys >= mostKeys) {
-      Answer why = isDraining ? Query.FreshKeys.BUSY : full;
+    boolean isHeldBack = isDraining || (areAllFailing && openKeys >= FEW_KEYS);
+    if (isHeldBack || openKeys >= mostKeys) {
+      Answer why = isHeldBack ? Query.FreshKeys.BUSY : full;
       // A caller that tries again at once must not keep the loop from the answers.
       reads.loop().schedule(GATHER_MICROS, () -> read.end(why));
       return;
@@ -156,6 +162,9 @@ public final class FreshReader {
     }
     openKeys -= parts.size();
     isDraining |= answer.equals(Query.FreshKeys.BUSY);
+    areAllFailing |=
+        answer instanceof Answer.Unavailable
+            && succeededAtMicros < reads.loop().nowMicros() - PATIENCE_MICROS;
     if (answer instanceof Answer.FreshResults fresh) {
       takeResults(parts, fresh.results());
     } else {
@@ -172,6 +181,10 @@ public final class FreshReader {
       Part part = parts.get(i);
       if (results.get(i).isPresent()) {
         part.read().take(part.place(), results.get(i).get());
+        if (part.read().isOver() && part.read().failure() == null) {
+          areAllFailing = false;
+          succeededAtMicros = reads.loop().nowMicros();
+        }
       } else if (!part.read().isOver()) {
         gather(part, part.key().view());
       }
