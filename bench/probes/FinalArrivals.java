@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  *
  * <pre>java -cp 'lib/*' bench/probes/FinalArrivals.java CLUSTER_FILE SECONDS [REGION...]</pre>
  *
- * Regions are numbers from 0 to 5. Without any, it takes all six.
+ * Regions are numbers from 0 to 5. Without any, it takes all six. Windows must last a second.
  */
 public final class FinalArrivals {
   public static void main(String[] args) throws Exception {
@@ -55,14 +55,25 @@ public final class FinalArrivals {
     System.exit(0);
   }
 
-  private record Printer(Stage stage, int region) implements Subscription.Listener {
+  private static final class Printer implements Subscription.Listener {
+    private final String label;
+    private long printedSeconds = System.currentTimeMillis() / 1_000;
+
+    Printer(Stage stage, int region) {
+      label = stage + " " + region;
+    }
+
     @Override
     public void onFinal(ResultBlock block, int owner) {}
 
     @Override
     public void onCompleteBefore(long endMicros) {
-      long millis = System.currentTimeMillis() - endMicros / 1_000;
-      System.out.println(stage + " " + region + " " + endMicros / 1_000_000 + " " + millis);
+      long nowMillis = System.currentTimeMillis();
+      while (printedSeconds < endMicros / 1_000_000) {
+        printedSeconds++;
+        System.out.println(
+            label + " " + printedSeconds + " " + (nowMillis - 1_000 * printedSeconds));
+      }
     }
 
     @Override
