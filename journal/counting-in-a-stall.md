@@ -63,7 +63,7 @@ The three changes of the second row were not timed apart. With them, a partition
 | 400,000, which overloads cold nodes, before | 509/1,879 and 636/1,228 | 473/5,198 and 150/2,474 | 1.5 and 0.9 million | 10.2 and 9.3% | 11.4 and 12.9 |
 | After | 282/1,482 and 738/1,329 | 62/2,087 and 248/5,370 | 0.7 and 1.3 million | 7.8 and 11.6% | 11.7 and 11.5 |
 
-In two longer runs each at 400,000, 0.4.0 refused 2.2 and 2.0 million copies, and a later build with other changes too 3.4 and 3.0. We did not find out whether that is more than noise.
+In two longer runs each at 400,000, 0.4.0 refused 2.2 and 2.0 million copies, and a later build with other changes too 3.4 and 3.0. [It is more than noise](a-cache-for-starts.md#do-cold-nodes-refuse-more-than-040s-did).
 
 ## What is left
 
