@@ -1,20 +1,23 @@
-# Nodes whose messages had queued stayed out long after the last fault
+# Nodes stayed out of work long after the last fault
 
-**Open.** It cost time. Neither seed showed a lost event or a wrong answer before it stopped.
+**Found by.** The simulator. Neither seed showed a lost event or a wrong answer.
 
-**How it shows.** In two simulated runs, `SelfCheck` took nodes out of work after every fault had healed, since their messages and writes queued for long.
+**How it showed.** `SelfCheck` took nodes out of work after every fault had healed, since their messages seemed to queue.
 
-| Seed | What happened | With 120 s allowed, in place of 30 |
-|---|---|---|
-| 77301255 with `--gateways 5`, at b66c62042 | A node stepped aside for the second time 3 s after healing, and took its work back 49 s later | It passes |
-| 77500030, at 9c09d5abb | Two nodes stepped aside 4 and 9 s after healing, with waits of a second. One came back, and left again | **It still fails:** one node is not ready |
+| Seed | What happened |
+|---|---|
+| 77301255 with `--gateways 5`, at b66c62042 | A node stepped aside for the second time 3 s after healing, and took its work back 49 s later |
+| 77500030, at 9c09d5abb | Two nodes stepped aside 4 and 9 s after healing, with waits of a second. One was not ready after 120 s |
 
-**Cause, in the second seed.** Four machines were suspended, for up to 2 s, and their monotonic clocks stood still. `StreamReceiver` takes a message's wait to be how much longer it took than the sender's quickest, by the two monotonic clocks.
-That quickest time rises by only 1 ms in a second. So all of such a sender's messages seem late for a thousand times as long as it was suspended, and their *receivers* step aside. With a rise of 500 ms in a second, the seed passes. It fails alike at b66c62042.
+**Causes.** In the second seed four machines were suspended, for up to 2 s, and their monotonic clocks stood still. A receiver took a message's wait to be how much longer it took than the sender's quickest, and that time rose by only 1 ms in a second.
+So such a sender's messages seemed late for a thousand times as long as it was suspended.
 
-That rise is no fix, since it would also hide a real queue within seconds, and intake is steered by the same figure. The sender could instead say when its two clocks have parted, and receivers would then measure afresh. That was not tried.
-A plain story did not show it: among 18 nodes, three suspensions of 150 ms made none step aside.
+The first seed was not traced. But the wait before a node returned doubled with each relapse, up to 64 s, and the node refused events all that time.
 
-The first seed was not traced. The wait before a node returns doubles with each spell, up to ten minutes, which may be all there is to it.
+**Fix.** [One estimator of delay](../one-estimator-of-delay.md) forgets such a step within 10 s. A node that refuses events now waits at most 16 s before it takes them again.
 
-**Test.** `SuspendedSenderTest` replays the second seed, and is expected to fail.
+**Cost.** A node whose trouble comes back every half minute steps aside each time, where it would have stayed out.
+
+**What remains.** A node that is only *spared* is ready and takes events. It still leaves its other work to its neighbours for one to ten minutes, since a machine that is short of cores looks well without it.
+
+**Tests.** `SuspendedSenderTest` replays the second seed. `ImpairedNodesTest.aNodeThatHasRelapsedOftenIsReadyWithinHalfAMinuteOfItsLastTrouble` has the wait.

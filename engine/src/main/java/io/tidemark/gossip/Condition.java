@@ -8,7 +8,7 @@ import io.tidemark.wire.WireWriter;
  *
  * @param loopLevel how late its loop is, as a level of {@link RecentDelays}
  * @param diskLevel the same for the time of its journal's writes
- * @param linkLevel the same for its {@link LinkDelay}
+ * @param linkLevel the same for its {@link OwnDelay#linkMicros}
  * @param impairment the trouble for which it has asked to be replaced, if any
  * @param keepsLane whether it is impaired, but keeps its own lane
  */

@@ -61,6 +61,12 @@ public final class SelfCheck {
   private static final int MAX_DOUBLINGS = 5;
 
   /**
+   * But one that refuses events waits for at most this many, so that it is ready within half a
+   * minute of any trouble's end.
+   */
+  private static final int MAX_UNREADY_DOUBLINGS = 3;
+
+  /**
    * A machine that is short of cores looks well without its work. So where its region can spare it,
    * it waits this many times as long.
    */
@@ -191,6 +197,7 @@ public final class SelfCheck {
     Trouble found =
         troubles()
             .filter(kind -> has(own, kind) && mayJudge(kind, nowMicros))
+            .filter(kind -> kind != Trouble.SLOW_LINK || !strain.sharesAQueue())
             .filter(kind -> hasRoomWithout(node -> !isBetter(node, own, kind, nowMicros)))
             .findFirst()
             .orElseGet(() -> isSluggish(nowMicros) ? Trouble.SLUGGISH : Trouble.NONE);
@@ -296,7 +303,8 @@ public final class SelfCheck {
   private long returnWaitMicros() {
     int factor = spared && strain.spares() > 0 ? SPARE_WAIT_FACTOR : 1;
     long firstMicros = factor * (2 * host.layout().settings().returnMicros() / 5);
-    return Math.min(Timing.BACKGROUND_MICROS, firstMicros << (impairments - 1));
+    int doublings = Math.min(impairments - 1, spared ? MAX_DOUBLINGS : MAX_UNREADY_DOUBLINGS);
+    return Math.min(Timing.BACKGROUND_MICROS, firstMicros << doublings);
   }
 
   private void setImpairment(Trouble trouble, long nowMicros) {

@@ -42,6 +42,9 @@ final class StrainCheck {
   /** So can a smaller one of this size, for as long as the others bear it. */
   private static final int LEAST_REGION = 3;
 
+  /** A usual wait this long is a queue, even on a noisy machine. */
+  private static final int QUEUED_MILLIS = (int) (Timing.TICK_MICROS / Micros.MILLI);
+
   /** A load of so many times the median explains a long wait. */
   private static final int HEAVY_FACTOR = 3;
 
@@ -225,6 +228,22 @@ final class StrainCheck {
             .filter(node -> node != host.self() && layout.partitionsOf(node).length > 0);
     return own.ownerLoad()
         >= (hadThem ? 1 : HEAVY_FACTOR) * (median(owners, Strain::ownerLoad) + 1L);
+  }
+
+  /**
+   * Whether messages queue here and at a node with the same kind of load: a neighbour, or another
+   * owner of its partitions. Its link is then full and not faulty, and stand-ins would only add
+   * copies to other links that are as full.
+   */
+  boolean sharesAQueue() {
+    Layout layout = host.layout();
+    IntStream owners =
+        IntStream.of(layout.partitionsOf(host.self()))
+            .flatMap(partition -> IntStream.of(layout.owners(partition)));
+    return waitMillis() >= QUEUED_MILLIS
+        && IntStream.concat(neighbours(), owners)
+            .filter(node -> node != host.self() && !detector.isAway(node))
+            .anyMatch(node -> strain(node).waitMillis() >= QUEUED_MILLIS);
   }
 
   private boolean hasHeavyLanes() {

@@ -17,7 +17,7 @@ public enum Trouble {
   /** It is starved or sluggish, and its partitions would do the same to a stand-in. */
   BUSY("Its partitions keep it too busy"),
 
-  /** See {@link LinkDelay}. */
+  /** See {@link OwnDelay#linkMicros}. */
   SLOW_LINK("Its own link to the network is slow");
 
   private final String description;

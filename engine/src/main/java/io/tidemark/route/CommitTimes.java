@@ -1,7 +1,7 @@
 package io.tidemark.route;
 
+import io.tidemark.host.DelayEstimator;
 import io.tidemark.host.Timing;
-import io.tidemark.route.stream.TransitWait;
 import io.tidemark.time.Micros;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,7 +14,7 @@ final class CommitTimes {
   private record Commit(long number, long dueAtMicros) {}
 
   private final Deque<Commit> commits = new ArrayDeque<>();
-  private TransitWait transit = new TransitWait();
+  private DelayEstimator transit = new DelayEstimator();
   private int start;
   private long heardAtMicros = Micros.BEGINNING;
   private long transitMicros;
@@ -23,11 +23,11 @@ final class CommitTimes {
   void note(int homeStart, long number, long sentAtMicros, long nowMicros) {
     if (homeStart != start) {
       start = homeStart;
-      transit = new TransitWait();
+      transit = new DelayEstimator();
       commits.clear();
     }
     heardAtMicros = nowMicros;
-    transitMicros = transit.arrived(sentAtMicros, nowMicros);
+    transitMicros = transit.waitOf(nowMicros - sentAtMicros, nowMicros);
     commits.add(new Commit(number, nowMicros - transitMicros));
     while (commits.getFirst().dueAtMicros() < nowMicros - Timing.GIVE_UP_MICROS
         && commits.size() > 1) {

@@ -197,6 +197,20 @@ class ImpairedNodesTest {
   }
 
   @Test
+  void aNodeThatHasRelapsedOftenIsReadyWithinHalfAMinuteOfItsLastTrouble() {
+    boot(3);
+    for (int round = 1; round <= 6; round++) {
+      Cancellable cure = world.machine(0).starve(200 * MILLI, 20 * MILLI);
+      world.runFor(8 * SECOND);
+      cure.cancel();
+      world.runFor(30 * SECOND);
+
+      assertThat(impairments()).isEqualTo(round);
+      cluster.on(0, node -> assertThat(node.status().notReady()).isEmpty());
+    }
+  }
+
+  @Test
   void aHoldOnANodeThatHasHandedItsLaneOverStillMovesOn() {
     boot(6);
     cluster.on(0, node -> assertThat(node.hold("job", world.nowMicros() + SECOND, "")).isNull());

@@ -3,7 +3,6 @@ package io.tidemark.simulator;
 import static io.tidemark.time.Micros.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.testkit.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -24,7 +23,19 @@ class LongerRouteTest {
     burst.offer(RATE, 30);
     Burst.Outcome later = burst.offer(RATE, 10);
 
-    KnownBug.expectFailure(
-        "longer-route-gets-events-refused", () -> assertThat(later.refused()).isZero());
+    assertThat(later.refused()).isZero();
+  }
+
+  @Test
+  void aNodeBehindALongerRouteGetsItsLaneBack() {
+    Burst burst = new Burst(1, 6, false);
+    burst.world.network().slow(2, 150 * MILLI);
+    burst.world.machine(2).pause();
+    burst.offer(RATE, 3);
+    burst.world.machine(2).resume();
+
+    burst.offer(RATE, 30);
+
+    assertThat(burst.offer(RATE, 5).refused()).isZero();
   }
 }

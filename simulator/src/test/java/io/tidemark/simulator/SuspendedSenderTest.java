@@ -2,7 +2,6 @@ package io.tidemark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.testkit.KnownBug;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +12,6 @@ class SuspendedSenderTest {
   void allNodesTakeWorkAgainAfterOthersWereSuspended() {
     var violation = SeedRun.run(77_500_030, 0).violation();
 
-    assertThat(violation == null ? "RECOVERY" : violation.toString()).contains("RECOVERY");
-    KnownBug.expectFailure("nodes-stay-out-after-faults", () -> assertThat(violation).isNull());
+    assertThat(violation).isNull();
   }
 }

@@ -110,8 +110,8 @@ final class ElectionTimeouts {
   }
 
   /** How far a home node may lag, beyond its round trip, and still count as well. */
-  long homeLagMicros() {
-    return stretched(Timing.ROUND_TRIP_MICROS);
+  long homeLagMicros(LanePeer home) {
+    return stretched(Timing.ROUND_TRIP_MICROS) + home.lengthenedMicros();
   }
 
   /** How long it must be well before it gets its lane back. */

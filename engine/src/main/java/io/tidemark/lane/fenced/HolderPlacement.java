@@ -186,7 +186,8 @@ final class HolderPlacement {
   }
 
   private boolean isInTouch(int node) {
-    return node == holders.self || holders.peer(node).inTouch(timeouts.homeLagMicros());
+    return node == holders.self
+        || holders.peer(node).inTouch(timeouts.homeLagMicros(holders.peer(node)));
   }
 
   private List<String> names(List<Integer> nodes) {

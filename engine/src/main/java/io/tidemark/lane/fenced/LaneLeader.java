@@ -136,7 +136,7 @@ final class LaneLeader extends LaneRole {
       placement.select(this, isWindowEndNear());
       for (int node : learners) {
         LanePeer learner = holders.peer(node);
-        if (!learner.inTouch(timeouts.homeLagMicros())
+        if (!learner.inTouch(timeouts.homeLagMicros(learner))
             && learner.sinceOwnHelloMicros() >= HolderReporter.PERIOD_MICROS) {
           learner.sendHello(LaneMessageHeader.Kind.INVITATION);
         }
@@ -248,7 +248,7 @@ final class LaneLeader extends LaneRole {
         && replicator.synced() > inherited
         && replicator.lagMicros()
             <= replicator.peer.roundTripMicros()
-                + timeouts.homeLagMicros()
+                + timeouts.homeLagMicros(replicator.peer)
                 + 2 * replica.syncTimeMicros();
   }
 
@@ -347,7 +347,7 @@ final class LaneLeader extends LaneRole {
 
   private boolean couldLeadAtOnce(int node) {
     return requireNonNull(replicators.get(node)).hasSentAll()
-        && holders.peer(node).inTouch(timeouts.homeLagMicros());
+        && holders.peer(node).inTouch(timeouts.homeLagMicros(holders.peer(node)));
   }
 
   private void install(LaneConfiguration configuration) {

@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.host.DelayEstimator;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.lane.LaneEntry;
@@ -18,6 +19,7 @@ final class LanePeer {
   private final Host host;
   private final LaneHolders holders;
   private final AwakeClock clock;
+  private final DelayEstimator echoes = new DelayEstimator(0);
   private Incarnation incarnation = Incarnation.NONE;
   private long theirStamp;
   private long echoedMicros = Micros.BEGINNING;
@@ -108,6 +110,7 @@ final class LanePeer {
     }
     if (envelope.echo() > echoedMicros) {
       echoedMicros = envelope.echo();
+      echoes.waitOf(clock.nowMicros() - echoedMicros, clock.nowMicros());
       noteAnswer();
     }
     delayMicros = Math.max(0, clock.nowMicros() - echoedMicros - roundTripMicros());
@@ -207,6 +210,15 @@ final class LanePeer {
   long roundTripMicros() {
     return host.layout().cluster().roundTripMicros(holders.self, node)
         + host.network().detourMicros(node);
+  }
+
+  /**
+   * For a leader: by how much the round trip has grown for good. More than a healthy round trip on
+   * top is a fault, and not a longer route.
+   */
+  long lengthenedMicros() {
+    long micros = echoes.distanceMicros() - roundTripMicros();
+    return Math.max(0, Math.min(micros, Timing.ROUND_TRIP_MICROS));
   }
 
   /** How much longer than the round trip the latest answer took. */

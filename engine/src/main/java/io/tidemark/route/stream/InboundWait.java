@@ -1,7 +1,6 @@
 package io.tidemark.route.stream;
 
 import io.tidemark.host.Timing;
-import io.tidemark.time.Micros;
 
 /**
  * How long messages queue on their way into this node: in its link, its kernel, or for its loop. As
@@ -25,30 +24,22 @@ final class InboundWait {
 
   private long leastArrivalMicros;
   private long ticksSinceArrival;
-  private long longSinceMicros = Micros.NEVER;
-  private long routeMicros;
   private long micros;
 
-  /** Another node's message has taken so much longer than the quickest of its stream. */
+  /** Another node's message has waited so long on its way. */
   void arrived(long waitMicros) {
     leastArrivalMicros =
         ticksSinceArrival > 0 ? waitMicros : Math.min(leastArrivalMicros, waitMicros);
     ticksSinceArrival = 0;
   }
 
-  void tick(long nowMicros, long lateMicros) {
+  void tick(long lateMicros) {
     System.arraycopy(waitsMicros, 0, waitsMicros, 1, TICKS - 1);
     waitsMicros[0] = Math.max(lateMicros, ticksSinceArrival < VALID_TICKS ? leastArrivalMicros : 0);
     ticksSinceArrival++;
     // A queue that grows is believed sooner.
     long standing = Math.min(waitsMicros[0], Math.min(2 * waitsMicros[1], 4 * waitsMicros[2]));
-    // Back-pressure would have shortened a queue by now, so all routes have grown longer.
-    boolean isRoute = longSinceMicros < nowMicros - Timing.GIVE_UP_MICROS;
-    routeMicros = isRoute ? standing : Math.min(routeMicros, standing);
-    long queued = standing - routeMicros;
-    micros = queued + Math.min(queued, SURCHARGE_MICROS);
-    longSinceMicros =
-        micros > Timing.QUEUE_MICROS ? Math.min(longSinceMicros, nowMicros) : Micros.NEVER;
+    micros = standing + Math.min(standing, SURCHARGE_MICROS);
   }
 
   long micros() {

@@ -226,7 +226,7 @@ public final class StreamMultiplexer {
     long now = host.loop().nowMicros();
     // If this node was the one that stood still, what waits in its sockets gets a turn first.
     skipped = !skipped && now - reviewedAtMicros > 2 * Timing.TICK_MICROS;
-    inbound.tick(now, now - reviewedAtMicros - Timing.TICK_MICROS);
+    inbound.tick(now - reviewedAtMicros - Timing.TICK_MICROS);
     // Queues differ from hop to hop, and some outlast the one that is reported.
     long waitMicros = congestion.getAsLong();
     overloadMicros =

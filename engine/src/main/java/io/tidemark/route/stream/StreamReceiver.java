@@ -1,5 +1,6 @@
 package io.tidemark.route.stream;
 
+import io.tidemark.host.DelayEstimator;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.SizeLimit;
@@ -57,7 +58,7 @@ final class StreamReceiver {
 
   private final SilenceLimit silenceLimit = new SilenceLimit(Timing.HEARTBEAT_MICROS);
 
-  private final TransitWait transit = new TransitWait();
+  private final DelayEstimator transit = new DelayEstimator();
 
   /** How much later than usual the newest message was read. */
   private long waitMicros;
@@ -92,9 +93,6 @@ final class StreamReceiver {
 
   private long creditedAtMicros;
   private StreamMark mark = StreamMark.NOTHING_YET;
-
-  /** Our time less the sender's, for the quickest message so far. No clock is involved. */
-  private long quickestMicros = Micros.NEVER;
 
   private long heardAtMicros;
   private long freshAtMicros;
@@ -186,8 +184,7 @@ final class StreamReceiver {
     opening = itsOpening;
     expected++;
     receivedBytes += in.remaining();
-    time(sentAt, newer, in.remaining() > 0);
-    long transitMicros = transit.arrived(sentAt, heardAtMicros);
+    long transitMicros = time(sentAt, newer, in.remaining() > 0);
     waitMicros = waited + transitMicros + Math.min(transitMicros, SURCHARGE_MICROS);
     sourcesMicros = sourcesWaited;
     eventsAtMicros = in.remaining() > 0 ? heardAtMicros : eventsAtMicros;
@@ -211,11 +208,10 @@ final class StreamReceiver {
     }
   }
 
-  private void time(long sentAtMicros, StreamMark newer, boolean hasEvents) {
+  /** Returns how long the message has waited on its way. */
+  private long time(long sentAtMicros, StreamMark newer, boolean hasEvents) {
     long now = host.loop().nowMicros();
-    // Creeps up a little, since two monotonic clocks do not run at quite the same speed.
-    quickestMicros =
-        Math.min(now - sentAtMicros, quickestMicros + Math.max(0, now - heardAtMicros) / 1_000);
+    long transitMicros = transit.waitOf(now - sentAtMicros, now);
     if (expected > 1) {
       silenceLimit.heard(now, now - freshAtMicros);
       silenceLimit.expectWithin(
@@ -223,19 +219,20 @@ final class StreamReceiver {
               host.layout(), mark.frontier().micros(), newer.frontier().micros()));
     }
     if (expected > 1 && newer.current() && server != host.self()) {
-      consumer.streams.noteArrival(now - sentAtMicros - quickestMicros);
+      consumer.streams.noteArrival(transitMicros);
     }
     heardAtMicros = now;
     if (server != host.self() && now > calibratedAtMicros) {
-      consumer.streams.inbound().arrived(now - sentAtMicros - quickestMicros);
+      consumer.streams.inbound().arrived(transitMicros);
     }
     boolean isBacklog = hasEvents && !newer.current();
     backlogAtMicros = isBacklog ? now : backlogAtMicros;
     // A backlog queues on the way, which is no fault of the sender.
-    freshAtMicros = isBacklog ? now : sentAtMicros + quickestMicros + newer.restMicros();
+    freshAtMicros = isBacklog ? now : now - transitMicros + newer.restMicros();
     if (!newer.stale()) {
       soundAtMicros = freshAtMicros;
     }
+    return transitMicros;
   }
 
   /** Sends credit if there is news worth a message, or the stream needs keeping alive. */

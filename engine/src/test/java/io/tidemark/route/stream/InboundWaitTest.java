@@ -9,13 +9,12 @@ import org.junit.jupiter.api.Test;
 
 class InboundWaitTest {
   private final InboundWait wait = new InboundWait();
-  private long nowMicros;
 
   @Test
   void aPauseIsNoQueue() {
     receive(SECOND, 0);
     wait.arrived(5 * SECOND);
-    wait.tick(nowMicros + 5 * SECOND, 5 * SECOND);
+    wait.tick(5 * SECOND);
     assertThat(wait.micros()).isZero();
   }
 
@@ -26,15 +25,12 @@ class InboundWaitTest {
   }
 
   @Test
-  void aDelayThatNeverShrinksIsTakenForTheRouteAndHidesNoLaterQueue() {
-    receive(9 * SECOND, 300 * MILLI);
+  void aWaitThatAllMessagesShareIsAQueueForAsLongAsItLasts() {
+    receive(60 * SECOND, 300 * MILLI);
     assertThat(wait.micros()).isGreaterThan(Timing.QUEUE_MICROS);
-    receive(2 * SECOND, 300 * MILLI);
-    assertThat(wait.micros()).isZero();
 
-    receive(SECOND, 0);
-    receive(SECOND, 300 * MILLI);
-    assertThat(wait.micros()).isGreaterThan(Timing.QUEUE_MICROS);
+    receive(Timing.TICK_MICROS, 0);
+    assertThat(wait.micros()).isZero();
   }
 
   /** Each tick brings a message with each of these waits. */
@@ -43,8 +39,7 @@ class InboundWaitTest {
       for (long micros : waitsMicros) {
         wait.arrived(micros);
       }
-      nowMicros += Timing.TICK_MICROS;
-      wait.tick(nowMicros, 0);
+      wait.tick(0);
     }
   }
 }
