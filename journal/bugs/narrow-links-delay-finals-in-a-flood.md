@@ -12,5 +12,6 @@ The onset took 1 s until far links could be widened, and 2.4 s until a limit wit
 A trace has since shown that the rise does not count as a surge, since its batches are few.
 
 **Fix.** [A window](../steering-by-a-window.md) kept ten seeds under 1 s, but had other faults, and was taken out.
+[Such a rise now counts as a surge](../refusing-only-the-excess.md), so the onset takes 0.8 to 1.8 s.
 
-**Test.** `OverloadTest.farLinksThatCarryTooLittleSlowTheIntakeAndAskFewStandIns`, whose check of 1 s is expected to fail.
+**Test.** `OverloadTest.farLinksThatCarryTooLittleDelayNoWindowByASecond`, expected to fail.

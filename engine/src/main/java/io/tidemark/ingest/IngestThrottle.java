@@ -8,14 +8,14 @@ import io.tidemark.time.Micros;
 
 /**
  * Finds the rate at which a lane can take events in, all or those of one partition. There is no
- * limit until its events wait for longer than {@link Timing#QUEUE_MICROS} somewhere. From then on
- * the limit steers that wait towards this target, at which the cluster is never idle and finals are
- * still quick.
+ * limit until a surge makes its events wait for longer than a target, or the owners fail to make up
+ * a longer wait. From then on the limit steers that wait towards the target, at which the cluster
+ * is never idle and finals are still quick.
  *
  * <p>The best guess at what the cluster can take is what the node has taken lately. The limit is
  * below that while the wait is too long, and above it while it is too short, both in proportion.
  * News of a queue comes late, so a door that is only open or shut would let in a flood and then
- * starve. See journal/steering-by-the-wait.md.
+ * starve. See journal/steering-by-the-wait.md and journal/refusing-only-the-excess.md.
  */
 final class IngestThrottle {
   /** What "lately" means. */
@@ -64,6 +64,17 @@ final class IngestThrottle {
   /** On busy machines the latest lane is often nearly this late, at loads that they can bear. */
   private static final long BORNE_MICROS = 2 * Timing.QUEUE_MICROS;
 
+  /**
+   * A pause or a takeover leaves a wait that the owners then make up. So at first it may be this
+   * much longer than what is borne, and that allowance is gone after {@link #MAKE_UP_MICROS}.
+   */
+  private static final long HICCUP_MICROS = Timing.RETRY_MICROS;
+
+  private static final long MAKE_UP_MICROS = 2 * Timing.FAILOVER_MICROS;
+
+  /** Machines that stop for moments are idle in between, unless about this much work waits. */
+  private static final long TARGET_MICROS = Timing.QUEUE_MICROS * 3 / 2;
+
   private static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
   /** When a wait that is too long starts a limit. One that lasts always does. */
@@ -82,6 +93,16 @@ final class IngestThrottle {
 
   private double usual;
   private double recent;
+
+  /** The same as {@code recent}, without the events that only came late. */
+  private double recentOnTime;
+
+  /** How much less than usual has lately come. Producers send it when they can. */
+  private double missedBytes;
+
+  /** How much more than usual has lately come on time. It shows a surge in few, large batches. */
+  private double surplusBytes;
+
   private long admittedBytes;
   private long batchBytes;
 
@@ -90,6 +111,7 @@ final class IngestThrottle {
 
   private long shortAtMicros;
   private long steeredAtMicros;
+  private long drainedAtMicros = Micros.BEGINNING;
   private long queuedAtMicros = Micros.BEGINNING;
   private long congestedAtMicros = Micros.BEGINNING;
   private long refusedAtMicros = Micros.BEGINNING;
@@ -163,19 +185,21 @@ final class IngestThrottle {
 
     earlierMicros += (heardMicros - earlierMicros) * elapsed / (elapsed + UNHEARD_MICROS);
     boolean isSurge = isSurge();
-    // News is old when it comes, so a wait that grows with the load counts as what it is by now.
-    long waitMicros =
-        heardMicros + (isSurge || isLimiting() ? Math.max(0, heardMicros - earlierMicros) : 0);
+    // News is old when it comes, so a wait that moves with the load counts as what it is by now.
+    long trendMicros = isSurge || isLimiting() ? heardMicros - earlierMicros : 0;
+    long waitMicros = heardMicros + Math.max(0, trendMicros);
     shortAtMicros = waitMicros >= BORNE_MICROS ? shortAtMicros : now;
-    queuedAtMicros = waitMicros >= Timing.QUEUE_MICROS / 2 ? now : queuedAtMicros;
-    congestedAtMicros = waitMicros > Timing.QUEUE_MICROS ? now : congestedAtMicros;
-    long calmMicros = now - queuedAtMicros;
+    drainedAtMicros = waitMicros < Timing.QUEUE_MICROS / 2 ? now : drainedAtMicros;
+    // A wait that keeps ending by itself is no queue, and does not slow the search for more.
+    queuedAtMicros = now - drainedAtMicros > Timing.QUEUE_MICROS ? now : queuedAtMicros;
+    congestedAtMicros = waitMicros > TARGET_MICROS ? now : congestedAtMicros;
     if (limit == UNLIMITED) {
-      boolean lasts = now - shortAtMicros > PATIENCE_MICROS && heardMicros >= earlierMicros;
-      if (waitMicros > Timing.QUEUE_MICROS
+      boolean lasts = isNotMadeUp(heardMicros, now - shortAtMicros);
+      if (waitMicros > TARGET_MICROS
           && usual > floor
           && (lasts || onset == Onset.AT_ONCE || (onset == Onset.IN_A_SURGE && isSurge))) {
-        limit = limitFor(waitMicros, calmMicros);
+        queuedAtMicros = now;
+        limit = limitFor(heardMicros, trendMicros, 0);
         // The news is old. What a steep rise has let in since is still to join the queue.
         double debt =
             Math.min(Math.max(0, recent - usual) * UNHEARD_MICROS, limit * Timing.REFRESH_MICROS);
@@ -185,13 +209,22 @@ final class IngestThrottle {
     } else if (now - Math.max(congestedAtMicros, refusedAtMicros) > MEMORY_MICROS) {
       limit = UNLIMITED;
     } else {
-      limit = limitFor(waitMicros, calmMicros);
+      limit = limitFor(heardMicros, trendMicros, now - queuedAtMicros);
     }
   }
 
-  private boolean isSurge() {
-    return recent > Math.max(SURGE * usual, LEAST_SURGE * floor)
-        && (recent - usual) * Timing.QUEUE_MICROS > LEAST_SURGE_BATCHES * batchBytes;
+  private boolean isNotMadeUp(long waitMicros, long longForMicros) {
+    long leftMicros = Math.max(0, MAKE_UP_MICROS - longForMicros);
+    return longForMicros > PATIENCE_MICROS
+        && waitMicros >= earlierMicros
+        && waitMicros >= BORNE_MICROS + HICCUP_MICROS * leftMicros / MAKE_UP_MICROS;
+  }
+
+  /** Whether so much more than usual comes that this explains a queue. */
+  boolean isSurge() {
+    return recentOnTime > Math.max(SURGE * usual, LEAST_SURGE * floor)
+        && Math.max((recentOnTime - usual) * Timing.QUEUE_MICROS, surplusBytes / 2)
+            > LEAST_SURGE_BATCHES * batchBytes;
   }
 
   private void learn(long elapsedMicros, long calmMicros, boolean isGrowing) {
@@ -200,17 +233,28 @@ final class IngestThrottle {
     if (limit != UNLIMITED) {
       // A queue that grows all the same shows that even less drains.
       double least = isGrowing ? 0 : LEAST_LEARNT;
-      bytes = Math.max(bytes, least * usual * Math.min(elapsedMicros, MEMORY_MICROS));
+      bytes += Math.max(0, least * usual - recent) * Math.min(elapsedMicros, MEMORY_MICROS);
       // News of a queue would have come by now, so the cluster bears what was taken.
       memoryMicros = calmMicros > Timing.ROUND_TRIP_MICROS ? CALM_MEMORY_MICROS : MEMORY_MICROS;
     }
+    double excess = admittedBytes - usual * elapsedMicros;
+    double onTime = admittedBytes - Math.max(0, Math.min(excess, missedBytes));
+    missedBytes =
+        Math.max(0, missedBytes - excess) * MEMORY_MICROS / (elapsedMicros + MEMORY_MICROS);
+    surplusBytes =
+        (surplusBytes + onTime - usual * elapsedMicros)
+            * MEMORY_MICROS
+            / (elapsedMicros + MEMORY_MICROS);
+    recentOnTime += (onTime - recentOnTime * elapsedMicros) / (elapsedMicros + Timing.QUEUE_MICROS);
     usual += (bytes - usual * elapsedMicros) / (elapsedMicros + memoryMicros);
     recent += (admittedBytes - recent * elapsedMicros) / (elapsedMicros + Timing.QUEUE_MICROS);
     admittedBytes = 0;
   }
 
-  private double limitFor(long waitMicros, long calmMicros) {
-    double share = 1 + (double) (Timing.QUEUE_MICROS - waitMicros) / CORRECTION_MICROS;
+  /** A fall counts as much as a rise, or a wait that only comes and goes would seem longer. */
+  private double limitFor(long waitMicros, long trendMicros, long calmMicros) {
+    long roomMicros = Math.min(Timing.QUEUE_MICROS, TARGET_MICROS - waitMicros) - trendMicros;
+    double share = 1 + (double) roomMicros / CORRECTION_MICROS;
     double least = waitMicros < 2 * Timing.REFRESH_MICROS ? LEAST_SHARE : 0;
     double probe = 1 + Math.pow((double) calmMicros / DOUBLING_MICROS, 2);
     return Math.max(floor, Math.max(floor, usual) * Math.max(least, share) * probe);

@@ -30,6 +30,9 @@ final class IntakeSteering {
   /** What it counts as when the lane's own disks or links are behind. */
   private static final long BACKED_UP_MICROS = 2 * Timing.QUEUE_MICROS;
 
+  /** A takeover or a collection makes commits late for less than this. */
+  private static final long LATE_COMMITS_MICROS = Timing.REFRESH_MICROS;
+
   /** While no partition is limited, only about one event in so many bytes is looked at. */
   private static final int SAMPLE_BYTES = 1024;
 
@@ -38,7 +41,10 @@ final class IntakeSteering {
   /** A hot partition has so many times the others' mean, and this share of all that lag. */
   private static final double HOT_FACTOR = 3;
 
-  private static final double HOT_SHARE = 0.25;
+  private static final double HOT_SHARE = 0.125;
+
+  /** It has nothing more to yield once it has been cut to so many times the others' mean. */
+  private static final double YIELDED_FACTOR = 1.25;
 
   /**
    * If the others have just risen by this share of all events, the hot one is not alone to blame.
@@ -57,7 +63,14 @@ final class IntakeSteering {
 
   private final List<PartitionGate> limiting = new ArrayList<>();
   private @Nullable PartitionGate hot;
+
+  /** The hot partition, while refusing its events alone may be enough. */
+  private @Nullable PartitionGate blamed;
+
+  private boolean isGeneral;
   private boolean isBackedUp;
+  private long refusedForCommitsAtMicros = Micros.BEGINNING;
+  private long backedUpSinceMicros = Micros.NEVER;
   private long steeredAtMicros;
   private long loggedAtMicros = Micros.BEGINNING;
   private int stride = 1;
@@ -87,14 +100,14 @@ final class IntakeSteering {
   boolean beginBatch(int bytes) {
     steer();
     boolean isFull = isBackedUp || !lane.isOpen();
-    if (isFull && !(hot != null && hot.throttle().isLimiting() && othersFit(hot))) {
+    if (isFull && !(blamed != null && blamed.throttle().isLimiting() && othersFit(blamed))) {
       if (!isBackedUp) {
         lane.noteRefusal();
       }
       return false;
     }
     for (PartitionGate gate : limiting) {
-      gate.beginBatch(isFull && gate == hot, loop.nowMicros());
+      gate.beginBatch(isFull && gate == hot, isGeneral, loop.nowMicros());
     }
     batchBytes = bytes;
     judgedBytes = refusedBytes = 0;
@@ -153,7 +166,8 @@ final class IntakeSteering {
     long now = loop.nowMicros();
     long elapsed = now - steeredAtMicros;
     boolean wasBackedUp = isBackedUp;
-    isBackedUp = isLaneBackedUp.getAsBoolean();
+    isBackedUp = staysBackedUp(now);
+    refusedForCommitsAtMicros = isBackedUp ? now : refusedForCommitsAtMicros;
     if (elapsed < Timing.BATCH_MICROS && isBackedUp == wasBackedUp) {
       return;
     }
@@ -161,16 +175,23 @@ final class IntakeSteering {
     PartitionLags lags = downstream.get();
     long leastMicros = isBackedUp ? BACKED_UP_MICROS : 0;
     IntToLongFunction lagOf = partition -> Math.max(leastMicros, lags.of(partition));
-    hot = hot(lagOf);
+    long longestMicros = Math.max(leastMicros, lags.longestMicros());
+    isGeneral = isGeneral(lagOf, longestMicros, elapsed);
+    // What a general lag calls for is asked of the hot partition first, whatever its own lag is.
+    IntToLongFunction chargeOf = isGeneral ? partition -> longestMicros : lagOf;
+    findHot(chargeOf);
     // A hot partition's events also queue in links and loops that the others share.
     long blamedMicros =
-        hot == null ? 0 : 2 * Math.max(Timing.QUEUE_MICROS, lagOf.applyAsLong(hot.partition()));
-    long longestMicros = Math.max(leastMicros, lags.longestMicros());
-    boolean isGeneral = isGeneral(lagOf, longestMicros, elapsed);
-    lane.steer(isGeneral ? Math.max(0, longestMicros - blamedMicros) : 0, Onset.IN_A_SURGE);
+        blamed == null
+            ? 0
+            : 2 * Math.max(Timing.QUEUE_MICROS, chargeOf.applyAsLong(blamed.partition()));
+    // A lane that refuses already keeps its limit while the hot partition yields.
+    long keptMicros = lane.isRefusing() ? Math.min(longestMicros, Timing.QUEUE_MICROS) : 0;
+    lane.steer(
+        isGeneral ? Math.max(keptMicros, longestMicros - blamedMicros) : 0, Onset.IN_A_SURGE);
     limiting.clear();
     for (PartitionGate gate : used) {
-      long lagMicros = lagOf.applyAsLong(gate.partition());
+      long lagMicros = chargeOf.applyAsLong(gate.partition());
       if (gate == hot) {
         gate.steer(
             lagMicros,
@@ -190,6 +211,20 @@ final class IntakeSteering {
     if (now - loggedAtMicros > LOG_PERIOD_MICROS) {
       overload().ifPresent(this::log);
     }
+  }
+
+  /** Commits that are late under the usual load are a hiccup, unless that lasts. */
+  private boolean staysBackedUp(long nowMicros) {
+    if (!isLaneBackedUp.getAsBoolean()) {
+      backedUpSinceMicros = Micros.NEVER;
+      return false;
+    }
+    backedUpSinceMicros = Math.min(backedUpSinceMicros, nowMicros);
+    return nowMicros - refusedForCommitsAtMicros < Timing.FAILOVER_MICROS
+        || lane.isSurge()
+        || lane.isLimiting()
+        || !limiting.isEmpty()
+        || nowMicros - backedUpSinceMicros > LATE_COMMITS_MICROS;
   }
 
   /**
@@ -213,11 +248,11 @@ final class IntakeSteering {
     LOG.warn("{}. Some events are refused as overloaded.", cause);
   }
 
-  /** The lagging partition that has far more of the lane's events than the others, if any. */
-  private @Nullable PartitionGate hot(IntToLongFunction lagOf) {
-    if (gates.length == 1) {
-      return null;
-    }
+  /**
+   * The hot partition lags, and has far more of the lane's events than the others. It stays hot for
+   * as long as its heavy keys are refused, however little is then left of them.
+   */
+  private void findHot(IntToLongFunction lagOf) {
     PartitionGate heaviest = null;
     double recent = 0;
     double usual = 0;
@@ -232,16 +267,28 @@ final class IntakeSteering {
             heaviest == null || rates.usual() > heaviest.throttle().usual() ? gate : heaviest;
       }
     }
-    if (heaviest == null) {
-      return null;
+    if (heaviest != null
+        && heaviest.throttle().usual() > HOT_SHARE * lagging
+        && standsOut(heaviest, HOT_FACTOR, usual, recent)) {
+      hot = heaviest;
+    } else if (hot != null && !(hot.hasHeavyKeys() && hot.throttle().isRefusing())) {
+      hot = null;
     }
-    IngestThrottle its = heaviest.throttle();
+    blamed =
+        hot != null
+                && standsOut(hot, YIELDED_FACTOR, usual, recent)
+                && !(isGeneral && hot.hasYielded(steeredAtMicros))
+            ? hot
+            : null;
+  }
+
+  /** Whether it has so many times the others' mean, and they have not just risen. */
+  private boolean standsOut(PartitionGate gate, double factor, double usual, double recent) {
+    IngestThrottle its = gate.throttle();
     double others = usual - its.usual();
-    return its.usual() > Math.max(floor, HOT_FACTOR * others / (gates.length - 1))
-            && its.usual() > HOT_SHARE * lagging
-            && recent - its.recent() - others < RISE * Math.max(recent, usual)
-        ? heaviest
-        : null;
+    return gates.length > 1
+        && its.usual() > Math.max(floor, factor * others / (gates.length - 1))
+        && recent - its.recent() - others < RISE * Math.max(recent, usual);
   }
 
   /** What is short, while this node refuses events because of it. */

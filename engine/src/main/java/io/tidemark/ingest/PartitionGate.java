@@ -79,15 +79,29 @@ final class PartitionGate {
         new BusyKeys(partition, heavyKeys.key(hash)));
   }
 
-  /** Called before each batch while the partition is limited. It yields to a lane that is full. */
-  void beginBatch(boolean mustYield, long nowMicros) {
+  /** Whether its heavy keys have been refused for so long that their events have drained. */
+  boolean hasYielded(long nowMicros) {
+    return hasHeavyKeys() && nowMicros - openAtMicros > Timing.REFRESH_MICROS;
+  }
+
+  boolean hasHeavyKeys() {
+    return heavy.length > 0;
+  }
+
+  /**
+   * Called before each batch while the partition is limited.
+   *
+   * @param mustYield its heavy keys make room in a lane that is full
+   * @param isLagGeneral its light keys are then no more to blame than those of other partitions
+   */
+  void beginBatch(boolean mustYield, boolean isLagGeneral, long nowMicros) {
     takesHeavy = throttle.isOpen() && !mustYield;
     openAtMicros = takesHeavy ? nowMicros : openAtMicros;
     boolean lightOnesFit = ofLightKeys.isOpen(throttle.limit(), nowMicros);
     takesLight =
         takesHeavy
             || (heavy.length > 0
-                && (lightOnesFit || nowMicros - openAtMicros < HEAVY_FIRST_MICROS));
+                && (isLagGeneral || lightOnesFit || nowMicros - openAtMicros < HEAVY_FIRST_MICROS));
   }
 
   /** Takes note of an offered event that stands for so many bytes. */

@@ -20,13 +20,11 @@ import java.util.stream.IntStream;
  * finals. So a partition has the lag that most of its owners have, or that of its last one.
  *
  * <p>An owner's finals wait for its latest lane, and each owner may have another. So the owners are
- * ranked by that, and this lane is charged with what it is late by at those that count.
+ * ranked by that, and this lane is charged with the partition's lag if it is that late at any.
  */
 final class BackpressureSignal {
   /** A report that is not repeated lapses, since its withdrawal may be lost. */
   static final long LIFE_MICROS = Timing.SILENCE_MICROS;
-
-  private static final int FAR_BEHIND = 4;
 
   private record Report(List<OwnerLag> lags, long atMicros) {}
 
@@ -79,7 +77,7 @@ final class BackpressureSignal {
         (partition, owners) -> {
           long micros = agreedMicros(partition, owners.values());
           worstMicros = Math.max(worstMicros, micros);
-          long ownMicros = Math.min(micros, ownMicros(owners.values(), micros));
+          long ownMicros = Math.min(micros, ownMicros(owners.values()));
           if (ownMicros >= OwnerLag.LEAST_MICROS) {
             lags.put(partition, ownMicros);
           }
@@ -95,13 +93,12 @@ final class BackpressureSignal {
         .orElse(0);
   }
 
-  /** An owner that is far behind the others gives no finals, so it does not count. */
-  private static long ownMicros(Collection<OwnerLag> owners, long agreedMicros) {
-    return owners.stream()
-        .filter(lag -> lag.worstMicros() <= FAR_BEHIND * agreedMicros)
-        .mapToLong(OwnerLag::micros)
-        .max()
-        .orElse(0);
+  /**
+   * An owner that is far behind counts too, or the lanes that only it is late for would have no
+   * limit, and would leave it further and further behind.
+   */
+  private static long ownMicros(Collection<OwnerLag> owners) {
+    return owners.stream().mapToLong(OwnerLag::micros).max().orElse(0);
   }
 
   /**

@@ -105,6 +105,41 @@ class IngestThrottleTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {300, 500, 700})
+  void aPauseThatIsMadeUpWithAFifthToSpareRefusesNothing(int millis) {
+    offer(0.8, 10 * SECOND);
+    capacity = 0;
+    offer(0.8, millis * MILLI);
+    long refusedInPause = refused;
+    capacity = CAPACITY_PER_MILLI;
+    offer(0.8, 10 * SECOND);
+
+    assertThat(refusedInPause + refused).isZero();
+  }
+
+  @Test
+  void whatProducersSendLateAfterAPauseIsNoSurge() {
+    feed(40, 10_000, 0);
+    feed(0, 500, 0);
+
+    assertThat(feed(240, 100, SHORT_WAIT_MICROS)).isFalse();
+    assertThat(feed(40, 1_000, SHORT_WAIT_MICROS)).isFalse();
+  }
+
+  @Test
+  void aLimitIsNotKeptDownByStopsThatAreOverAtOnce() {
+    feed(10, 10_000, 0);
+    assertThat(feed(40, 300, SHORT_WAIT_MICROS)).isTrue();
+
+    for (int i = 0; i < 60; i++) {
+      feed(40, 200, 50 * MILLI);
+      feed(40, 150, 450 * MILLI);
+    }
+
+    assertThat(throttle.usual()).isGreaterThan(36);
+  }
+
   @Test
   void aSteepRiseIsASurgeUntilItHasBecomeUsual() {
     feed(10, 10_000, 0);
@@ -185,8 +220,9 @@ class IngestThrottleTest {
       long done = Math.min(queued, capacity);
       queued -= done;
       worked += done;
-      longestQueueMillis = Math.max(longestQueueMillis, queued / capacity);
-      long measured = queued / capacity * MILLI;
+      long queuedMillis = queued / (capacity > 0 ? capacity : CAPACITY_PER_MILLI);
+      longestQueueMillis = Math.max(longestQueueMillis, queuedMillis);
+      long measured = queuedMillis * MILLI;
       world.loop().schedule(400 * MILLI, () -> waitMicros = measured);
       world.runFor(MILLI);
     }

@@ -25,9 +25,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Mixed batches of 400 ordinary keys and one more, while the test says which partitions lag. */
+/** Mixed batches of 1,800 ordinary keys and one more, while the test says which partitions lag. */
 class IntakeSteeringTest {
-  private static final int PARTITIONS = 4;
+  private static final int PARTITIONS = 18;
   private static final String HOT = "Café";
   private static final int HOT_PARTITION = KeyHash.partition(KeyHash.hash(HOT), PARTITIONS);
   private static final int OTHER_PARTITION = (HOT_PARTITION + 1) % PARTITIONS;
@@ -53,7 +53,7 @@ class IntakeSteeringTest {
 
   @Test
   void aHeavyKeyIsRefusedByNameAndTheRestOfItsPartitionIsTaken() {
-    offer(2_000, 2 * SECOND, partition -> partition == HOT_PARTITION ? 400 * MILLI : 0);
+    offer(9_000, 2 * SECOND, partition -> partition == HOT_PARTITION ? 400 * MILLI : 0);
 
     assertThat(named).containsExactly(new BusyKeys(HOT_PARTITION, HOT));
     assertThat(batchesRefused).isZero();
@@ -61,9 +61,9 @@ class IntakeSteeringTest {
 
   @Test
   void aHeavyKeyAloneIsRefusedThoughItDelaysAllPartitionsAndTheLane() {
-    offer(2_000, 400 * MILLI, partition -> 0);
+    offer(9_000, 400 * MILLI, partition -> 0);
     isBackedUp = true;
-    offer(2_000, SECOND, partition -> 400 * MILLI);
+    offer(9_000, SECOND, partition -> 400 * MILLI);
 
     assertThat(named).containsExactly(new BusyKeys(HOT_PARTITION, HOT));
     assertThat(batchesRefused).isZero();
@@ -79,7 +79,7 @@ class IntakeSteeringTest {
 
   @Test
   void wholeBatchesAreRefusedIfAllPartitionsLagAndNoneSoonAfterwards() {
-    offer(0, 2 * SECOND, partition -> 450 * MILLI);
+    offer(0, 5 * SECOND, partition -> 450 * MILLI);
     assertThat(batchesRefused).isPositive();
     assertThat(named).isEmpty();
 
@@ -90,6 +90,36 @@ class IntakeSteeringTest {
     assertThat(steering.overload()).isEmpty();
   }
 
+  @Test
+  void aKeyWithAFifthOfAllEventsYieldsFirstWhenAllPartitionsLag() {
+    offer(450, 4 * SECOND, partition -> 0);
+
+    offer(450, 2 * SECOND, partition -> partition == HOT_PARTITION ? 0 : 900 * MILLI);
+
+    assertThat(named).containsExactly(new BusyKeys(HOT_PARTITION, HOT));
+    assertThat(batchesRefused).isZero();
+  }
+
+  @Test
+  void theOthersAreRefusedOnceThatKeyHasNothingLeftToYield() {
+    offer(450, 4 * SECOND, partition -> 0);
+
+    offer(450, 8 * SECOND, partition -> 900 * MILLI);
+
+    assertThat(named).containsExactly(new BusyKeys(HOT_PARTITION, HOT));
+    assertThat(batchesRefused).isPositive();
+  }
+
+  @Test
+  void lateCommitsUnderTheUsualLoadRefuseNothingUnlessThatLasts() {
+    isBackedUp = true;
+    offer(0, 900 * MILLI, partition -> 0);
+    assertThat(batchesRefused).isZero();
+
+    offer(0, 200 * MILLI, partition -> 0);
+    assertThat(batchesRefused).isPositive();
+  }
+
   private void offer(int hotEvents, long micros, IntToLongFunction lagOf) {
     lags.clear();
     IntStream.range(0, PARTITIONS)
@@ -97,7 +127,7 @@ class IntakeSteeringTest {
         .forEach(partition -> lags.put(partition, lagOf.applyAsLong(partition)));
     List<String> keys =
         Stream.concat(
-                IntStream.range(0, 400).mapToObj(i -> "merchant" + i),
+                IntStream.range(0, 1_800).mapToObj(i -> "merchant" + i),
                 Stream.generate(() -> HOT).limit(hotEvents))
             .toList();
     EventWriter writer = new EventWriter(1024);

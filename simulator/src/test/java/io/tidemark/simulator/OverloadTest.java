@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.event.Receipt;
+import io.tidemark.gossip.Trouble;
 import io.tidemark.host.Counter;
 import io.tidemark.route.Feeds;
 import io.tidemark.testkit.KnownBug;
@@ -12,9 +13,11 @@ import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Twelve nodes, with a load on all partitions or on one. */
@@ -97,18 +100,15 @@ class OverloadTest {
   /** Commits need no far follower, so only the age of entries at the owners shows this queue. */
   @Test
   void farLinksThatCarryTooLittleSlowTheIntakeAndAskFewStandIns() {
-    Burst burst = new Burst(1, 12, false);
-    burst.world.network().limitFarLinks(new LinkLimit(1_000_000_000, 200_000));
-    burst.offer(100_000, 4);
+    Burst burst = behindNarrowLinks(1);
 
     Burst.Outcome flood = burst.offer(900_000, 12);
     assertThat(flood.savedPerSecond()).isGreaterThan(300_000);
     assertThat(flood.lagsMillis()).allMatch(lag -> lag < 3_000);
     assertThat(flood.lagsMillis().subList(6, 12)).allMatch(lag -> lag < 2_000);
-    KnownBug.expectFailure(
-        "narrow-links-delay-finals-in-a-flood",
-        () -> assertThat(flood.lagsMillis()).allMatch(lag -> lag < 1_000));
     assertThat(flood.failovers()).isLessThan(100);
+    // A queue that passed for distance, or an owner that was left behind, would show by now.
+    assertThat(burst.offer(900_000, 84).lagsMillis()).allMatch(lag -> lag < 3_000);
 
     burst.offer(100_000, 3);
     assertThat(burst.offer(100_000, 2).refused()).isZero();
@@ -116,23 +116,32 @@ class OverloadTest {
   }
 
   @Test
-  void oneOwnerThatPausesInABearableRiseSlowsNoOtherNode() {
+  void farLinksThatCarryTooLittleDelayNoWindowByASecond() {
     KnownBug.expectFailure(
-        "paused-owner-makes-a-bystander-refuse",
+        "narrow-links-delay-finals-in-a-flood",
         () -> {
-          for (long seed = 1; seed <= 80; seed++) {
-            assertThat(othersThatRefuseBesideAPausingOwner(seed)).as("seed " + seed).isEmpty();
+          for (long seed = 1; seed <= 20; seed++) {
+            assertThat(behindNarrowLinks(seed).offer(900_000, 12).lagsMillis())
+                .allMatch(lag -> lag < 1_000);
           }
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5})
-  void oneOwnerThatPausesInABearableRiseDoesNotSlowTheCluster(long seed) {
-    assertThat(othersThatRefuseBesideAPausingOwner(seed)).hasSizeLessThanOrEqualTo(1);
+  private static Burst behindNarrowLinks(long seed) {
+    Burst burst = new Burst(seed, 12, false);
+    burst.world.network().limitFarLinks(new LinkLimit(1_000_000_000, 200_000));
+    burst.offer(100_000, 4);
+    return burst;
   }
 
-  private static List<Integer> othersThatRefuseBesideAPausingOwner(long seed) {
+  /** With 0.4.0, another node refused events in two of these seeds. */
+  static LongStream manySeeds() {
+    return LongStream.rangeClosed(1, 80);
+  }
+
+  @ParameterizedTest
+  @MethodSource("manySeeds")
+  void oneOwnerThatPausesInABearableRiseSlowsNoOtherNode(long seed) {
     Burst burst = new Burst(seed, 12, true);
     burst.offer(100_000, 5);
     int owner = burst.world.layout().owners(0)[1];
@@ -140,7 +149,18 @@ class OverloadTest {
 
     burst.offer(600_000, 4);
 
-    return burst.refusers().stream().filter(node -> node != owner).toList();
+    assertThat(burst.refusers()).isSubsetOf(owner);
+  }
+
+  @Test
+  void linksThatAFloodFillsAreNotTakenForFaulty() {
+    Burst burst = new Burst(1, 6, false);
+    burst.offer(CAPACITY / 6.0, 8);
+
+    for (int second = 0; second < 25; second++) {
+      burst.offer(2 * CAPACITY, 1);
+      assertThat(burst.nodes.status(0).impaired()).doesNotContainValue(Trouble.SLOW_LINK);
+    }
   }
 
   /** Each of the two also relays, and holds lanes, for all owners of its hub. */
