@@ -40,8 +40,8 @@ A queue adds up the difference between its load and its service, so it can't sta
 
 Streams, the notes of a lane's commits, a lane's echoes and gossip's round trips all use the estimator. `InboundWait` and `OwnDelay` only take the least of its results over several peers, and `LinkDelay` is a part of `OwnDelay`.
 
-**Another:** that the check of a node's own link should forget too. When all routes grew longer and jittered, the last node to forget seemed worse than the others, and stepped aside over 30 s later.
-That check now goes by the cluster file alone. A node without neighbours takes the first 300 ms for distance, so it no longer steps aside for a link that is 150 to 450 ms slow.
+**Another:** that the check of a node's own link could wait for a floor. When all routes grew longer and jittered, the last node to forget seemed worse than the others, and stepped aside over 30 s later.
+Taking the first 300 ms for distance at once was wrong too: finals took 467 ms beside one slow link, where `ImpairedFinalsTest` allows 327. So a rise counts there for 10 s at most, after which a node without neighbours takes 300 ms of it for distance.
 
 ## Its limits
 

@@ -30,6 +30,7 @@ final class OwnDelay {
   private final Map<Integer, Answer> latest = new HashMap<>();
   private long queueMicros;
   private long linkMicros;
+  private long usualAtMicros = Micros.BEGINNING;
   private long answeredAtMicros = Micros.BEGINNING;
 
   OwnDelay(Host host) {
@@ -57,10 +58,14 @@ final class OwnDelay {
     queueMicros = shared(answers.stream().limit(LATEST_PEERS).toList(), Answer::waitMicros);
     List<Answer> round =
         answers.stream().filter(answer -> now - answer.atMicros() < ROUND_MICROS).toList();
-    // Only a neighbour can tell a slow link from distance, up to a healthy round trip. Nothing is
-    // forgotten here: nodes compare this figure, and the last to forget would seem the worst.
+    // Only a neighbour can tell a slow link from distance, up to a healthy round trip.
+    long overMicros = shared(round, Answer::overDeclaredMicros);
     long distanceMicros = round.stream().anyMatch(Answer::isNear) ? 0 : Timing.ROUND_TRIP_MICROS;
-    linkMicros = Math.max(0, shared(round, Answer::overDeclaredMicros) - distanceMicros);
+    // Nodes compare this figure, so none may take longer than the others to forget a rise.
+    usualAtMicros = overMicros < Timing.TICK_MICROS ? now : usualAtMicros;
+    boolean isNew = now - usualAtMicros < Timing.GIVE_UP_MICROS;
+    linkMicros =
+        Math.max(overMicros - distanceMicros, isNew ? shared(round, Answer::waitMicros) : 0);
   }
 
   private static long shared(List<Answer> answers, ToLongFunction<Answer> delay) {
