@@ -43,6 +43,24 @@ Each row is one run on that machine, against the row before it.
 **Why a backlog can be overtaken.** A near region's events arrive up to 85 ms before the frontier does. By computation, of the last 30 ms of arrivals at a window's end, under a third bear on that window.
 No result depends on the order of events. A frontier goes ahead only with every batch that has an event before it, which the shard reads from the batch's own stamps. Nothing overtakes a task that is no delivery or query.
 
+## In turn, on an idle machine
+
+Old and new differ only in those four changes. Each ran three times, with new seeds and 35 windows, the four cases at once on eight cores each. Heaps were touched beforehand.
+Times are the first partition's, in ms as median/p90, in the order of the runs. The host kept the first old run's cores waiting for 177 s, and the others' for under 1 s, so leave that one out.
+
+| | Totals: old | New | Pairs: old | New | Cores: old | New |
+|---|---|---|---|---|---|---|
+| The peak | 26/146, 18/26, 16/26 | 14/20, 15/23, 14/19 | 138/298, 116/126, 115/127 | 42/47, 44/53, 42/49 | 2.6, 2.1, 2.1 | 2.0, 2.1, 2.0 |
+| `stolen=0.2 rivals=3` | 1,511/5,996, 48/187, 29/92 | 24/89, 17/59, 26/73 | 2,206/5,636, 237/316, 221/328 | 74/175, 58/133, 78/133 | 4.0, 3.6, 3.6 | 3.4, 3.6, 3.4 |
+| `match_device=true` | 27/1,396, 16/26, 16/25 | 15/20, 14/21, 14/24 | 239/1,720, 173/203, 176/202 | 60/71, 66/81, 52/64 | 3.4, 2.7, 2.7 | 2.6, 2.7, 2.4 |
+| Calm: `rate=167000 hot=0` | 8/26, 5/7, 5/7 | **7/8, 7/8, 6/8** | 44/65, 38/41, 37/42 | 31/33, 30/32, 31/33 | 0.5, 0.4, 0.4 | 0.4, 0.4, 0.3 |
+
+One new run with stolen time had a window of 624 ms, which we did not trace. The probe has no receipts, refusals or missed pairs to compare.
+
+**Calm totals came about 2 ms later,** when the closing job was woken before they were sent. So we timed the other order in turn too, on a noisier host, in three runs of 20 windows. It also copied keys plainly again, where words had gained nothing.
+Calm totals took 8, 6 and 6 ms at the median, against 14, 8 and 8. But the hot partition's pairs took 80, 52 and 54, against 105, 47 and 45, since its closing job then ends after the next step. The first two runs had the noisiest host.
+So totals go first, except in a window of over a million events. That mix was not timed by itself.
+
 ## What did not help
 
 - **Varints without branches** left the encoding of totals at 4.7 ms. We think that it waits for memory.

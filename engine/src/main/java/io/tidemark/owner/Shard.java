@@ -246,10 +246,12 @@ final class Shard {
     PartitionState state = open.state();
     long totalsFinalBefore = state.totalsFinalBeforeMicros();
     state.settleBefore(Math.min(fedBeforeMicros, open.deduplicator().settledBeforeMicros()));
+    // Waking a job costs the totals about 2 ms, but a long one would cost the pairs more.
+    if (!open.finalizer().isNextVeryLarge()) {
+      serveStreams(open);
+    }
     open.finalizer().count();
-    open.queries().wake();
-    // Streams come first, since all that follows can wait.
-    open.queries().serveStreamsNow();
+    serveStreams(open);
     open.finalizer().store();
     open.finalEvents().wake();
     open.evictor().makeRoom();
@@ -261,6 +263,11 @@ final class Shard {
       reportDue = true;
       context.loop.schedule(Timing.HEARTBEAT_MICROS, this::report);
     }
+  }
+
+  private static void serveStreams(Open open) {
+    open.queries().wake();
+    open.queries().serveStreamsNow();
   }
 
   private void tellWhatIsOwed(Open open) {

@@ -23,7 +23,7 @@ public final class ResultWriter {
       long sumHigh,
       long signals) {
     out.varint(keyLength)
-        .rawShort(key, keyOffset, keyLength)
+        .raw(key, keyOffset, keyLength)
         .varint(count)
         .zigzag(sum)
         .zigzag(sum - sumLow)

@@ -35,6 +35,9 @@ public final class WindowFinalizer {
    */
   private static final int SLICES = 8;
 
+  /** About a million events. */
+  private static final int VERY_MANY_PAGES = 1_000;
+
   private static final int UNSTORED_WINDOW_BYTES = 512;
 
   private final PartitionState state;
@@ -105,6 +108,12 @@ public final class WindowFinalizer {
     if (!counting) {
       countNext();
     }
+  }
+
+  /** Whether counting the next window's end takes about as long as its last signals do to come. */
+  public boolean isNextVeryLarge() {
+    WindowState next = state.windows.all.get(marks.finalBeforeMicros());
+    return next != null && next.pageCount >= VERY_MANY_PAGES;
   }
 
   /** Goes on with the next window that is not stored. */
