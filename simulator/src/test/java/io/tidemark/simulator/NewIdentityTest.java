@@ -26,6 +26,7 @@ import io.tidemark.recovery.identity.Descent;
 import io.tidemark.recovery.identity.NamedStore;
 import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.recovery.loss.Fork;
+import io.tidemark.result.Status;
 import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -616,6 +617,29 @@ class NewIdentityTest extends LossStories {
     } else {
       assertIncomplete(since, 0);
     }
+  }
+
+  /** No node has seen an entry that these folders lack, so no trail shows where to cut. */
+  @Test
+  void aParentThatIsChosenOverItsHeirKeepsItsPast() {
+    found(Map.of());
+    long old = save(0, "old", 7);
+    pay(30);
+    uploadAll();
+    stop();
+    List<SimulatedDisk> ofParent = snapshots();
+    int parent = identity();
+    world.machine(2).start();
+    loseAndAccept(0, 1);
+    long since = revertAfterAPayment(ofParent);
+
+    runTheCommand(Set.of(), ++runs, parent);
+    awaitWhole();
+
+    assertThat(resultOn(ownersOfKey()[0], old).totalsStatus()).isEqualTo(Status.FINAL);
+    assertThat(finalSum(old)).isEqualTo(7);
+    assertThatNewEventsBecomeFinal(0);
+    assertIncomplete(since, 0);
   }
 
   @Test

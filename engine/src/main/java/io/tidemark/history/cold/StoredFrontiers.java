@@ -52,11 +52,12 @@ public final class StoredFrontiers {
   /**
    * Asks how far a lane has come.
    *
-   * @param onFrontier takes each frontier that the lane has reached since its last accepted loss,
-   *     under this identity or an heir's
+   * @param onFrontier takes each frontier that the lane has reached since its last accepted loss
+   * @param onHeir takes the time at which an heir has gone on without this cluster
    * @param done is told last whether the store has answered
    */
-  public void askFrontier(int lane, LongConsumer onFrontier, Consumer<Boolean> done) {
+  public void askFrontier(
+      int lane, LongConsumer onFrontier, LongConsumer onHeir, Consumer<Boolean> done) {
     SeriesId id = SeriesId.lane(lane);
     int own = identity.getAsInt();
     ColdStore store = cold.store().afresh().enter(own);
@@ -71,7 +72,7 @@ public final class StoredFrontiers {
                 long micros = left.orElse(Micros.BEGINNING);
                 if (micros > Micros.BEGINNING && !heirs.isOutlived.test(micros)) {
                   warnOfHeir(micros);
-                  onFrontier.accept(micros);
+                  onHeir.accept(micros);
                 }
                 done.accept(stored.isPresent() && left.isPresent());
               });

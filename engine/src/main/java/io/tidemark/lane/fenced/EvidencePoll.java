@@ -36,6 +36,7 @@ final class EvidencePoll {
   private long askedAtMicros = Micros.BEGINNING;
 
   private final LongConsumer onStoredFrontier;
+  private final LongConsumer onHeir;
   private boolean isAskingStore;
   private boolean hasHeardStore;
 
@@ -43,8 +44,10 @@ final class EvidencePoll {
       FencedLane.Shared shared,
       LaneHolders holders,
       List<Incarnation> voters,
-      LongConsumer onStoredFrontier) {
+      LongConsumer onStoredFrontier,
+      LongConsumer onHeir) {
     this.onStoredFrontier = onStoredFrontier;
+    this.onHeir = onHeir;
     this.shared = shared;
     this.holders = holders;
     this.voters = voters;
@@ -79,7 +82,7 @@ final class EvidencePoll {
           .storedFrontiers()
           .get()
           .orElseThrow()
-          .askFrontier(holders.lane, onStoredFrontier, this::noteStoreAsked);
+          .askFrontier(holders.lane, onStoredFrontier, onHeir, this::noteStoreAsked);
     }
   }
 

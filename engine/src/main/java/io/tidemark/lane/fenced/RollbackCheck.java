@@ -29,6 +29,9 @@ final class RollbackCheck {
    */
   private long finalBeforeMicros = Micros.BEGINNING;
 
+  /** When the last heir that the cold store has shown went on without this cluster. */
+  private long heirLeftAtMicros = Micros.BEGINNING;
+
   /** The clock's stamp when it was first told of those. */
   private long toldAtMicros;
 
@@ -56,6 +59,13 @@ final class RollbackCheck {
   private void noteFinalsBefore(long timeMicros) {
     if (timeMicros > finalBeforeMicros) {
       finalBeforeMicros = timeMicros;
+      toldAtMicros = lane.shared.clock().stamp();
+    }
+  }
+
+  private void noteHeir(long leftAtMicros) {
+    if (leftAtMicros > heirLeftAtMicros) {
+      heirLeftAtMicros = leftAtMicros;
       toldAtMicros = lane.shared.clock().stamp();
     }
   }
@@ -180,7 +190,9 @@ final class RollbackCheck {
             .toList();
     if (poll.filter(open -> open.voters.equals(voters)).isEmpty()) {
       poll =
-          Optional.of(new EvidencePoll(lane.shared, lane.holders, voters, this::noteFinalsBefore));
+          Optional.of(
+              new EvidencePoll(
+                  lane.shared, lane.holders, voters, this::noteFinalsBefore, this::noteHeir));
       noteFinalsBefore(lane.shared.archivedBeforeMicros().getAsLong());
     }
     poll.get().ask();
@@ -216,11 +228,21 @@ final class RollbackCheck {
                     : !holders.peer(node).current().isCaughtUp());
   }
 
-  /** Whether the whole log lacks a committed entry, or a frontier that a final has needed. */
+  /**
+   * Whether the whole log lacks a committed entry, or a frontier that a final or an heir has
+   * needed.
+   */
   boolean lacksSomething() {
+    return lacksOwnPast() || endsBefore(heirLeftAtMicros);
+  }
+
+  private boolean lacksOwnPast() {
+    return lacking().isPresent() || endsBefore(finalBeforeMicros);
+  }
+
+  private boolean endsBefore(long timeMicros) {
     long countedFromMicros = lane.shared.host().layout().countedFrom(lane.id());
-    return lacking().isPresent()
-        || finalBeforeMicros > Math.max(lane.promisedMicros(), countedFromMicros);
+    return timeMicros > Math.max(lane.promisedMicros(), countedFromMicros);
   }
 
   /** A committed entry that the whole log lacks. That alone only shows that this copy lags. */
@@ -235,8 +257,14 @@ final class RollbackCheck {
    * lost.
    */
   void stopIfStillElected(HolderReport own) {
-    if (lane.holders.elect(own, peer -> peer.hasReportedSince(toldAtMicros))) {
+    if (!lane.holders.elect(own, peer -> peer.hasReportedSince(toldAtMicros))) {
+      return;
+    }
+    if (lacksOwnPast()) {
       stop(LaneRollback.undated(lane.generation()));
+    } else {
+      // Only an heir has gone further, so no trail will show a cut.
+      stopAfter(lane.generation(), SoundEntry.lastCommittedIn(log));
     }
   }
 
@@ -310,7 +338,9 @@ final class RollbackCheck {
       return;
     }
     if (trailPoll.isEmpty() && holders.configuration().isQuorum(this::hasReported)) {
-      trailPoll = Optional.of(new EvidencePoll(lane.shared, holders, List.of(), frontier -> {}));
+      trailPoll =
+          Optional.of(
+              new EvidencePoll(lane.shared, holders, List.of(), frontier -> {}, leftAt -> {}));
       search(lane.shared.trail().apply(lane.id()));
     }
     trailPoll.ifPresent(EvidencePoll::ask);

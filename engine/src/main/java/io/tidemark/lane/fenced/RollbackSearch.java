@@ -6,7 +6,6 @@ import io.tidemark.lane.LaneEntry;
 import io.tidemark.lane.Sighting;
 import io.tidemark.lane.Trail;
 import io.tidemark.lane.store.LaneLog;
-import io.tidemark.time.Micros;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -112,11 +111,9 @@ public final class RollbackSearch {
 
   /** Only committed entries stay in the lane. The others are salvaged. */
   private SoundEntry committedUpTo(long number, long frontierMicros) {
-    long committed = log.committed();
-    return number <= committed
+    return number <= log.committed()
         ? new SoundEntry(number, frontierMicros)
-        : new SoundEntry(
-            Math.max(1, committed), committed == 0 ? Micros.BEGINNING : log.frontierAt(committed));
+        : SoundEntry.lastCommittedIn(log);
   }
 
   /** An entry whose term is forgotten counts as below. */

@@ -1,0 +1,16 @@
+# A parent that was chosen over its heir lost all of its past
+
+**Found by.** An independent tester of [the fix that heeds an heir](revert-past-a-loss-ignores-the-store.md), on real processes. No release had it.
+
+**How it showed.** Two of three nodes were off while the third gave them up. They came back without it, and their lanes stopped for the heir in the cold store.
+The operator went on as the parent, as the manual says. Every window then was `incomplete`, "from the beginning", stored ones too. It showed in 3 of 3 runs, and not without the heir's folder.
+
+**Cause.** The stop was a rollback without a date. Trails date one by an entry that the lane lacks, but here only the heir has any. So each lane was cut back to its first entry.
+The fix's own test had no history from before the snapshots to look at.
+
+**Fix.** If an heir is the only evidence, the lane stops with its last committed entry as the cut. A trail or the store can still move that earlier.
+
+**Cost.** None. In the rerun the incomplete windows began about 10 s before the two nodes went off.
+By reading, a lane that had also gone back unnoticed before the heir left, and of whose earlier life no trail shares an entry, is now cut too late.
+
+**Test.** `NewIdentityTest.aParentThatIsChosenOverItsHeirKeepsItsPast`.
