@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -136,16 +137,21 @@ public final class JvmFlags {
       // A node on its own machine may be given the hottest keys.
       long share = processes == 1 ? heap / 4 : heap / 16;
       long first = Math.min(heap, Math.max(START_MIB * nodes, Math.min(MAX_START_MIB, share)));
-      boolean tended = chosen.startMib().isEmpty() && !otherCollector;
+      boolean isOwn = chosen.startMib().isEmpty() && !otherCollector;
+      boolean tended = isOwn && isGrantedAtOnce(heap);
       long start = chosen.startMib().orElse(tended ? heap : first);
       flags.add("-Xms" + start + "m");
       long young = Math.min(Math.min(first, start) * (processes == 1 ? 4 : 3) / 5, heap / 8);
       flags.add((otherCollector ? "-XX:NewSize=" : "-Xmn") + Math.max(1, young) + "m");
       flags.addAll(FOLLOWING_LIVE_DATA);
       flags.add("-XX:G1HeapRegionSize=" + regionMib(heap) + "m");
+      // On a crowded machine, memory matters more than the time of its first touch.
       if (processes == 1 || 2 * processes <= Runtime.getRuntime().availableProcessors()) {
-        // On a crowded machine, memory matters more than the time of its first touch.
-        flags.add(tended ? "-Dtidemark.touch=true" : "-XX:+AlwaysPreTouch");
+        if (tended) {
+          flags.add("-Dtidemark.touch=true");
+        } else if (!isOwn) {
+          flags.add("-XX:+AlwaysPreTouch");
+        }
       }
     }
     if (processes > CROWD || processes >= 3 * Runtime.getRuntime().availableProcessors()) {
@@ -179,9 +185,22 @@ public final class JvmFlags {
    * A share of 30 GiB, or 2 GiB a node if that is more; but all heaps fit in 60% of the machine.
    */
   private static long heapMib(int nodes, int processes) {
-    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    long affordable = (system.getTotalMemorySize() >> 20) * 6 / 10 / processes;
+    long affordable = machineMib() * 6 / 10 / processes;
     return Math.max(96, Math.min(affordable, Math.max(30 * GIB / processes, 2 * GIB * nodes)));
+  }
+
+  private static long machineMib() {
+    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    return system.getTotalMemorySize() >> 20;
+  }
+
+  /**
+   * Linux counts a heap's first size as promised, touched or not. It refuses more than the machine
+   * has, and under strict accounting usually more than half of that.
+   */
+  private static boolean isGrantedAtOnce(long heapMib) {
+    return heapMib < machineMib()
+        && kernelSetting("/proc/sys/vm/overcommit_memory").filter("2"::equals).isEmpty();
   }
 
   /**
@@ -219,11 +238,16 @@ public final class JvmFlags {
 
   /** The JVM warns if it is asked for huge pages that the kernel does not give. */
   private static boolean hugePagesOnRequest() {
+    return kernelSetting("/sys/kernel/mm/transparent_hugepage/enabled")
+        .filter(modes -> !modes.contains("[never]"))
+        .isPresent();
+  }
+
+  private static Optional<String> kernelSetting(String path) {
     try {
-      return !Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
-          .contains("[never]");
+      return Files.readAllLines(Path.of(path)).stream().findFirst();
     } catch (IOException e) {
-      return false;
+      return Optional.empty();
     }
   }
 }

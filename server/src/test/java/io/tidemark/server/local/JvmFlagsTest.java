@@ -3,6 +3,8 @@ package io.tidemark.server.local;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +26,17 @@ class JvmFlagsTest {
 
     assertThat(heap.maxMib()).hasValue(maxMib);
     assertThat(heap.startMib()).hasValue(startMib);
+  }
+
+  @Test
+  void aHeapThatIsLargerThanTheMachineStartsSmall() {
+    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    String max = "-Xmx" + 2 * (system.getTotalMemorySize() >> 20) + "m";
+
+    assertThat(JvmFlags.forNodes(1, 1, Map.of("TIDEMARK_JAVA_OPTS", max)))
+        .filteredOn(flag -> flag.startsWith("-Xms"))
+        .singleElement()
+        .matches(flag -> Long.parseLong(flag.replaceAll("\\D", "")) <= 1024);
   }
 
   @ParameterizedTest
