@@ -340,10 +340,13 @@ final class ClusterMetadata implements SendTargets {
     return choice.get(attempt / 2 % choice.size());
   }
 
+  /** Any thread may call it. */
+  List<String> knownAddresses() {
+    return gateways != null ? config.seeds : byDistance().mapToObj(this::addressOf).toList();
+  }
+
   private void reintroduce() {
-    List<String> known =
-        gateways != null ? config.seeds : byDistance().mapToObj(this::addressOf).toList();
-    introduce(loop, config, addressFor(nextToIntroduce++, config.seeds, known))
+    introduce(loop, config, addressFor(nextToIntroduce++, config.seeds, knownAddresses()))
         .thenAccept(
             other -> {
               if (other.welcome().cluster() == seed.welcome().cluster()

@@ -321,6 +321,11 @@ public final class TidemarkClient implements AutoCloseable {
     return producer.nodeSelector().home();
   }
 
+  /** Those of the members, nearest first. Behind gateways, those that it was given. */
+  public List<String> addresses() {
+    return nodes.knownAddresses();
+  }
+
   /**
    * Sends the event with others, and again to other nodes until it is saved, refused for good or
    * out of time. It counts once however often it is sent with the same {@code sent}. If it has

@@ -8,6 +8,7 @@ import io.tidemark.server.http.ingest.FileProgress;
 import io.tidemark.server.runtime.SetupException;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -31,13 +32,12 @@ interface FileTable {
 
     @Override
     public FileHistory read(SentFile file) throws IOException {
-      return historyIn(patienceFor(file), () -> nodes.get("/v1/files/" + file.sha256()));
+      return historyIn(patienceFor(file), () -> get("/v1/files/" + file.sha256()));
     }
 
     @Override
     public FileHistory add(SentFile file, FileProgress progress) throws IOException {
-      return historyIn(
-          patienceFor(file), () -> nodes.post("/v1/files/" + file.sha256(), progress.toMap()));
+      return historyIn(patienceFor(file), () -> post("/v1/files/" + file.sha256(), progress));
     }
 
     PrefixClaim.Table ofPrefix(String prefix) {
@@ -46,12 +46,12 @@ interface FileTable {
       return new PrefixClaim.Table() {
         @Override
         public FileHistory read() throws IOException {
-          return historyIn(PATIENCE_SECONDS, () -> nodes.get(path));
+          return historyIn(PATIENCE_SECONDS, () -> get(path));
         }
 
         @Override
         public FileHistory add(FileProgress entry) throws IOException {
-          return historyIn(PATIENCE_SECONDS, () -> nodes.post(path, entry.toMap()));
+          return historyIn(PATIENCE_SECONDS, () -> post(path, entry));
         }
       };
     }
@@ -61,7 +61,7 @@ interface FileTable {
     }
 
     private FileHistory historyIn(long seconds, Callable<JsonNode> call) throws IOException {
-      JsonNode json = await(() -> atAnyMember(call), seconds);
+      JsonNode json = await(call, seconds);
       return new FileHistory(
           json.get("now").asLong(),
           json.get("losses").asLong(),
@@ -75,6 +75,16 @@ interface FileTable {
                           entry.get("token").asText(),
                           FileProgress.of(entry.get("progress"))))
               .toList());
+    }
+
+    /** A read comes first, so it finds the node for the entries. Each of those goes to one. */
+    private JsonNode get(String path) throws Exception {
+      Optional<JsonNode> quick = nodes.getFromQuickest(path);
+      return quick.isPresent() ? quick.get() : atAnyMember(() -> nodes.get(path));
+    }
+
+    private JsonNode post(String path, FileProgress entry) throws Exception {
+      return atAnyMember(() -> nodes.post(path, entry.toMap()));
     }
 
     /** The nodes that the user has named may be the only ones that can't answer. */

@@ -16,8 +16,14 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +93,8 @@ public final class NodeHttp {
 
   private static final int CONNECT_MILLIS = 3_000;
   private static final int SILENCE_MILLIS = 8_000;
+  private static final int SLOW_MILLIS = 700;
+  private static final int MOST_OTHERS = 4;
 
   private final ClusterAccess access;
 
@@ -109,18 +117,66 @@ public final class NodeHttp {
    */
   boolean learnMembers() {
     try {
-      Stream<String> members =
-          only(current)
-              .get("/v1/members")
-              .path("nodes")
-              .valueStream()
-              .map(one -> one.path("http").asText());
-      urls =
-          Stream.concat(access.urls().stream(), members.filter(this::isAsSafe)).distinct().toList();
+      JsonNode members = only(current).get("/v1/members").path("nodes");
+      withMembers(members.valueStream().map(one -> one.path("http").asText()).toList());
       return true;
     } catch (IOException | SetupException | Refused e) {
       return false;
     }
+  }
+
+  /** Lets later calls go on at those nodes too. */
+  NodeHttp withMembers(List<String> members) {
+    urls =
+        Stream.concat(access.urls().stream(), members.stream().filter(this::isAsSafe))
+            .distinct()
+            .toList();
+    return this;
+  }
+
+  /**
+   * Asks a few other nodes too if the present one is slow, as one that is cut off is. It stays with
+   * the first that answers.
+   *
+   * @return empty if none of those has
+   */
+  Optional<JsonNode> getFromQuickest(String path) throws InterruptedException {
+    String usual = current;
+    List<String> others = new ArrayList<>(urls);
+    others.remove(usual);
+    // Neighbours in the list may be cut off together.
+    Collections.shuffle(others);
+    BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+    askInBackground(usual, path, replies);
+    Reply reply = replies.poll(SLOW_MILLIS, TimeUnit.MILLISECONDS);
+    if (reply == null) {
+      List<String> asked = others.subList(0, Math.min(others.size(), MOST_OTHERS));
+      asked.forEach(url -> askInBackground(url, path, replies));
+      reply = replies.take();
+      for (int open = asked.size(); open > 0 && reply.body() == null; open--) {
+        reply = replies.take();
+      }
+    }
+    if (reply.body() != null) {
+      current = reply.url();
+    }
+    return Optional.ofNullable(reply.body());
+  }
+
+  private record Reply(String url, @Nullable JsonNode body) {}
+
+  private void askInBackground(String url, String path, BlockingQueue<Reply> replies) {
+    Runnable call =
+        () -> {
+          try {
+            replies.add(new Reply(url, only(url).get(path)));
+          } catch (IOException | RuntimeException e) {
+            replies.add(new Reply(url, null));
+          }
+        };
+    Thread thread = new Thread(call, "quickest-node");
+    thread.setDaemon(true);
+    thread.start();
   }
 
   private boolean isAsSafe(String url) {

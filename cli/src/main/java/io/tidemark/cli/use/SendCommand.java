@@ -155,7 +155,7 @@ public final class SendCommand implements Callable<Integer> {
       var context =
           new FileSender.Context(
               client.layout().settings(),
-              new FileTable.OverHttp(options.connect()),
+              tableOf(client),
               new EarlierCopies.ByLookUps(client),
               client::send,
               outbox,
@@ -189,8 +189,12 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
+  private FileTable.OverHttp tableOf(TidemarkClient client) {
+    return new FileTable.OverHttp(options.connect().withMembers(client.addresses()));
+  }
+
   private PrefixClaim claimOf(String prefix, TidemarkClient client) {
-    PrefixClaim.Table table = new FileTable.OverHttp(options.connect()).ofPrefix(prefix);
+    PrefixClaim.Table table = tableOf(client).ofPrefix(prefix);
     return new PrefixClaim(table, client.layout().settings(), sent != null);
   }
 
