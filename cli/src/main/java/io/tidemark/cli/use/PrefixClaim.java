@@ -2,7 +2,7 @@ package io.tidemark.cli.use;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.toMap;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
@@ -10,8 +10,8 @@ import io.tidemark.server.http.ingest.FileProgress;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * and has a time of its own or that of {@code --sent}.
  *
  * <p>In an entry, {@code ids} names the run, {@code round} its file or else is 0, {@code events} is
- * a hash of its first event, and {@code saved} is 1 once it has ended with no copy on its way.
+ * a hash of its first event, and {@code saved} is not 0 once it has ended with no copy on its way.
  */
 final class PrefixClaim implements AutoCloseable {
   /** The entries of one prefix, as {@link FileTable} gives those of a file. */
@@ -33,6 +33,9 @@ final class PrefixClaim implements AutoCloseable {
 
     FileHistory add(FileProgress entry) throws IOException;
   }
+
+  private static final long ENDED = 1;
+  private static final long ENDED_WITH_NOTHING_SAVED = 2;
 
   private final Table table;
   private final Settings settings;
@@ -118,22 +121,22 @@ final class PrefixClaim implements AutoCloseable {
         first.stamp() == null
             ? known.nowMicros()
             : Math.min(known.nowMicros(), first.stamp().earliest());
-    Set<Long> ended =
+    Map<Long, Long> endings =
         known.entries().stream()
             .map(FileHistory.Entry::progress)
-            .filter(one -> one.saved() > 0)
-            .map(FileProgress::ids)
-            .collect(toSet());
+            .collect(toMap(FileProgress::ids, FileProgress::saved, Math::max));
     for (FileHistory.Entry entry : known.entries()) {
       FileProgress other = entry.progress();
+      long ending = endings.getOrDefault(other.ids(), 0L);
       // A run that was killed may have sent until its next note was due, and left copies on their
       // way.
       long lastCopyMicros =
           entry.timeMicros()
               + settings.maxUncertaintyMicros()
-              + (ended.contains(other.ids()) ? 0 : renewalMicros() + settings.horizonMicros());
+              + (ending == ENDED ? 0 : renewalMicros() + settings.horizonMicros());
       boolean isSameFile = own.round() != 0 && other.round() == own.round();
       if (other.ids() != run
+          && ending != ENDED_WITH_NOTHING_SAVED
           && !isSameFile
           && fromMicros <= lastCopyMicros + 2 * settings.horizonMicros()
           && !(mayBeRepeat && other.events() == own.events())) {
@@ -149,22 +152,23 @@ final class PrefixClaim implements AutoCloseable {
    *
    * @param isSettled whether no copy can be on its way
    */
-  Optional<String> finish(boolean isSettled) {
+  Optional<String> finish(boolean isSettled, boolean hasSaved) {
     FileProgress entry = claim;
     if (entry == null) {
       return Optional.empty();
     }
     awaitBriefly(firstTry);
     if (isOwn.getNow(false) && isSettled) {
-      awaitBriefly(CompletableFuture.supplyAsync(() -> noteEnd(entry), notes));
+      long ending = hasSaved ? ENDED : ENDED_WITH_NOTHING_SAVED;
+      awaitBriefly(CompletableFuture.supplyAsync(() -> noteEnd(entry, ending), notes));
     }
     return isOwn.isDone() ? Optional.empty() : Optional.of(trouble);
   }
 
   /** Without this note, the prefix is only kept for longer. */
-  private boolean noteEnd(FileProgress entry) {
+  private boolean noteEnd(FileProgress entry, long ending) {
     try {
-      table.add(new FileProgress(entry.events(), run, entry.round(), 0, 0, 0, 1, 0));
+      table.add(new FileProgress(entry.events(), run, entry.round(), 0, 0, 0, ending, 0));
       return true;
     } catch (IOException e) {
       return false;

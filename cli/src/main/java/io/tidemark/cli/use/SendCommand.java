@@ -178,7 +178,7 @@ public final class SendCommand implements Callable<Integer> {
     try (PrefixClaim claim = claimOf(prefix, client)) {
       boolean allSaved = sendRows(source, mapping, client, report, claim::admits);
       boolean hasOwnIds = finish(claim, report);
-      if (hasOwnIds && !allSaved) {
+      if (hasOwnIds && !allSaved && (report.hasSaved() || !report.isSettled())) {
         options
             .err()
             .printf(
@@ -202,7 +202,7 @@ public final class SendCommand implements Callable<Integer> {
   private boolean finish(PrefixClaim claim, SendReport report) {
     PrintWriter err = options.err();
     claim
-        .finish(report.isSettled())
+        .finish(report.isSettled(), report.hasSaved())
         .ifPresent(
             why ->
                 err.println(

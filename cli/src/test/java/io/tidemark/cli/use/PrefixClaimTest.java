@@ -52,6 +52,20 @@ class PrefixClaimTest {
   }
 
   @Test
+  void aRunThatHasSurelySavedNothingLeavesItsPrefixFree() {
+    try (PrefixClaim refused = claim("30s", false)) {
+      assertThat(refused.admits(ROW)).isTrue();
+      assertThat(refused.finish(true, false)).isEmpty();
+    }
+    try (PrefixClaim inDoubt = claim("30s", false)) {
+      assertThat(inDoubt.admits(OTHER)).isTrue();
+      assertThat(inDoubt.finish(false, false)).isEmpty();
+    }
+
+    assertThat(passes(ROW, false, true)).isFalse();
+  }
+
+  @Test
   void rowsWithTheirOwnTimesAreRepeatedWithoutSent() {
     Event stamped = ROW.withStamp(new Stamp(nowMicros, nowMicros));
     assertThat(passes(stamped, false, true)).isTrue();
@@ -83,7 +97,7 @@ class PrefixClaimTest {
     isStalled = true;
     try (PrefixClaim unheard = claim("30s", false)) {
       assertThat(unheard.admits(OTHER)).isTrue();
-      assertThat(unheard.finish(true)).isPresent();
+      assertThat(unheard.finish(true, true)).isPresent();
     }
 
     try (PrefixClaim late = claim("30s", false)) {
@@ -92,7 +106,7 @@ class PrefixClaimTest {
       while (late.admits(OTHER)) {
         Thread.sleep(20);
       }
-      assertThat(late.finish(true)).isEmpty();
+      assertThat(late.finish(true, true)).isEmpty();
     }
   }
 
@@ -112,7 +126,7 @@ class PrefixClaimTest {
   private boolean passes(Event first, boolean hasSent, boolean isSettled) {
     try (PrefixClaim claim = claim("30s", hasSent)) {
       claim.admits(first);
-      assertThat(claim.finish(isSettled)).isEmpty();
+      assertThat(claim.finish(isSettled, true)).isEmpty();
       return !claim.isTaken();
     }
   }
