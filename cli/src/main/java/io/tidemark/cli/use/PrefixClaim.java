@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +35,15 @@ final class PrefixClaim implements AutoCloseable {
     FileHistory add(FileProgress entry) throws IOException;
   }
 
+  private record Claim(FileProgress entry, Event first) {}
+
   private static final long ENDED = 1;
   private static final long ENDED_WITH_NOTHING_SAVED = 2;
 
   private final Table table;
   private final Settings settings;
   private final boolean hasSent;
+  private final LongSupplier wallMicros;
   private final long run = new SecureRandom().nextLong() & FileProgress.MAX_VALUE;
   private final ScheduledExecutorService notes =
       Executors.newSingleThreadScheduledExecutor(
@@ -49,17 +53,24 @@ final class PrefixClaim implements AutoCloseable {
             return thread;
           });
 
-  /** Whether the prefix is this run's. */
-  private final CompletableFuture<Boolean> isOwn = new CompletableFuture<>();
+  private volatile boolean isTaken;
+
+  /** When the last note began that was saved, or never. */
+  private volatile long notedAtMicros = Micros.NEVER;
+
+  /** The note whose lapse has been waited for. */
+  private long lapseMicros = Micros.NEVER;
 
   private final CompletableFuture<Boolean> firstTry = new CompletableFuture<>();
   private volatile String trouble = "No node has said so in time.";
-  private @Nullable FileProgress claim;
+  private @Nullable Claim claim;
 
-  PrefixClaim(Table table, Settings settings, boolean hasSent) {
+  /** {@code wallMicros} must go on while the machine sleeps. */
+  PrefixClaim(Table table, Settings settings, boolean hasSent, LongSupplier wallMicros) {
     this.table = table;
     this.settings = settings;
     this.hasSent = hasSent;
+    this.wallMicros = wallMicros;
   }
 
   /**
@@ -76,38 +87,68 @@ final class PrefixClaim implements AutoCloseable {
   }
 
   private boolean admits(Event event, long file) {
-    if (claim == null) {
+    Claim own = claim;
+    if (own == null) {
       var entry = new FileProgress(FileFingerprint.of(event), run, file, 0, 0, 0, 0, 0);
-      claim = entry;
-      notes.execute(() -> keep(entry, event));
+      var first = new Claim(entry, event);
+      claim = first;
+      notes.execute(() -> keep(first));
       if (event.stamp() == null) {
         awaitBriefly(firstTry);
       }
+    } else if (event.stamp() == null) {
+      renewIfLapsed(own);
     }
-    return !isTaken();
+    return !isTaken;
   }
 
   boolean isTaken() {
-    return !isOwn.getNow(true);
+    return isTaken;
   }
 
-  private void keep(FileProgress entry, Event first) {
-    long pauseMicros = renewalMicros();
+  private boolean hasAnswer() {
+    return isTaken || notedAtMicros != Micros.NEVER;
+  }
+
+  /** As after a suspension. Another run may have the prefix half a horizon later. */
+  private boolean hasLapsed() {
+    return wallMicros.getAsLong() - notedAtMicros > 3 * settings.horizonMicros();
+  }
+
+  /** It waits once for each lapse, so that a stall stops no pipe. */
+  private void renewIfLapsed(Claim own) {
+    long lastMicros = notedAtMicros;
+    if (hasLapsed() && lastMicros != lapseMicros) {
+      lapseMicros = lastMicros;
+      awaitBriefly(CompletableFuture.supplyAsync(() -> note(own), notes));
+    }
+  }
+
+  private void keep(Claim own) {
+    long pauseMicros = note(own) ? renewalMicros() : Math.min(renewalMicros(), Micros.SECOND);
+    firstTry.complete(true);
+    if (!isTaken && !notes.isShutdown()) {
+      var unused = notes.schedule(() -> keep(own), pauseMicros, MICROSECONDS);
+    }
+  }
+
+  /** Returns whether the cluster has answered. */
+  private boolean note(Claim own) {
+    long beganMicros = wallMicros.getAsLong();
     try {
-      if (isOwn.isDone()) {
-        table.add(entry);
+      if (isTaken) {
+        return true;
+      } else if (hasAnswer() && !hasLapsed()) {
+        table.add(own.entry());
       } else {
         // It reads first, so that a run which is refused stands in nobody's way.
-        isOwn.complete(
-            isFree(table.read(), entry, first) && isFree(table.add(entry), entry, first));
+        isTaken = !isFree(table.read(), own) || !isFree(table.add(own.entry()), own);
       }
+      notedAtMicros = beganMicros;
+      return true;
     } catch (IOException e) {
       trouble = String.valueOf(e.getMessage());
-      pauseMicros = Math.min(pauseMicros, Micros.SECOND);
-    }
-    firstTry.complete(true);
-    if (!isTaken() && !notes.isShutdown()) {
-      var unused = notes.schedule(() -> keep(entry, first), pauseMicros, MICROSECONDS);
+      return false;
     }
   }
 
@@ -115,8 +156,11 @@ final class PrefixClaim implements AutoCloseable {
     return settings.horizonMicros() / 2;
   }
 
-  private boolean isFree(FileHistory known, FileProgress own, Event first) {
-    boolean mayBeRepeat = hasSent || !FileSender.isUntimed(first);
+  private boolean isFree(FileHistory known, Claim wanted) {
+    FileProgress own = wanted.entry();
+    Event first = wanted.first();
+    // After a lapse, it is the other run that may be the repeat.
+    boolean mayBeRepeat = hasAnswer() || hasSent || !FileSender.isUntimed(first);
     long fromMicros =
         first.stamp() == null
             ? known.nowMicros()
@@ -153,16 +197,17 @@ final class PrefixClaim implements AutoCloseable {
    * @param isSettled whether no copy can be on its way
    */
   Optional<String> finish(boolean isSettled, boolean hasSaved) {
-    FileProgress entry = claim;
-    if (entry == null) {
+    Claim own = claim;
+    if (own == null) {
       return Optional.empty();
     }
     awaitBriefly(firstTry);
-    if (isOwn.getNow(false) && isSettled) {
+    renewIfLapsed(own);
+    if (hasAnswer() && !isTaken && isSettled) {
       long ending = hasSaved ? ENDED : ENDED_WITH_NOTHING_SAVED;
-      awaitBriefly(CompletableFuture.supplyAsync(() -> noteEnd(entry, ending), notes));
+      awaitBriefly(CompletableFuture.supplyAsync(() -> noteEnd(own.entry(), ending), notes));
     }
-    return isOwn.isDone() ? Optional.empty() : Optional.of(trouble);
+    return hasAnswer() ? Optional.empty() : Optional.of(trouble);
   }
 
   /** Without this note, the prefix is only kept for longer. */

@@ -195,7 +195,11 @@ public final class SendCommand implements Callable<Integer> {
 
   private PrefixClaim claimOf(String prefix, TidemarkClient client) {
     PrefixClaim.Table table = tableOf(client).ofPrefix(prefix);
-    return new PrefixClaim(table, client.layout().settings(), sent != null);
+    return new PrefixClaim(
+        table,
+        client.layout().settings(),
+        sent != null,
+        () -> System.currentTimeMillis() * Micros.MILLI);
   }
 
   /** False if the prefix was another run's. */

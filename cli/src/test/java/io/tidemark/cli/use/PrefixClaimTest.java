@@ -123,6 +123,20 @@ class PrefixClaimTest {
     }
   }
 
+  @Test
+  void aPipeThatWasSuspendedStopsIfAnotherRunHasItsPrefixNow() {
+    try (PrefixClaim first = claim("30s", false)) {
+      assertThat(first.admits(ROW)).isTrue();
+      nowMicros += 106 * SECOND;
+      assertThat(passes(ROW, true, true)).isTrue();
+      assertThat(first.admits(ROW)).as("after its own repeat").isTrue();
+
+      nowMicros += 106 * SECOND;
+      assertThat(passes(OTHER, false, true)).isTrue();
+      assertThat(first.admits(ROW)).isFalse();
+    }
+  }
+
   private boolean passes(Event first, boolean hasSent, boolean isSettled) {
     try (PrefixClaim claim = claim("30s", hasSent)) {
       claim.admits(first);
@@ -132,6 +146,7 @@ class PrefixClaimTest {
   }
 
   private PrefixClaim claim(String horizon, boolean hasSent) {
-    return new PrefixClaim(table, Settings.of(Map.of("horizon", horizon)), hasSent);
+    return new PrefixClaim(
+        table, Settings.of(Map.of("horizon", horizon)), hasSent, () -> nowMicros);
   }
 }
