@@ -13,3 +13,7 @@ Letting version 1 give the alerts itself would need no change to readers. But th
 **Cost.** A Java client or Kafka source of 0.4.0 can't learn this, so it is told to upgrade when it comes to such alerts. Statements of 0.4.0 keep the alerts that they gave.
 
 **Tests.** `ViewVersionsTest.aClosingAlertNamesTheVersionOfTheLastWindowThoughTheNextSelectsOtherValues`; `ViewAuditTest.theLogsGiveClosingAlertsWithTheValuesOfTheLastWindowThoughTheNextHasOthers`; `OldViewReadersTest`.
+
+## A second reading
+
+On a real node, the Java client got the closing alert with the version and columns of the last window. One of 0.4.0 was told to upgrade, and so did not get that `none`. It is told so even if no key was raised.

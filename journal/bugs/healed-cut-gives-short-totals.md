@@ -19,3 +19,8 @@ The same mistake was in two more places:
 **Cost.** One barrier for each node and cut. No barrier passes a stalled lane, so an owner that was cut off or paused refuses until that stall ends. The failures that `survive` names stall no lane.
 
 **Tests.** `SlowCatchUpTest`, `FreshReadStoriesTest.norDoesItGiveThemHoweverLongItsFeedsTakeToReturn`, and for the first fix `StaleTotalsTest.itGoesOnRefusingUntilWhatWasSavedInTheCutHasArrived`. The case on real processes then gave no short answer in two runs, of about 1,000 answers each.
+
+## A second reading
+
+Five and six real nodes and a gateway were read under a standing hold: recent totals, fresh reads and provisional windows, against all receipts over 3.5 s old. One node was paused, killed, cut off, restarted inside a cut, or given a wrong clock, and all were paused at once, also with one dead.
+No answer was short. No read outside the faulty node was refused later than 0.6 s after a fault had ended. The load was light, so no catch-up was long.

@@ -25,3 +25,7 @@ A paused process did not show the bug: the new topic starts a rebalance, which w
 **What it does not cover.** [A process that has stopped in order](stopped-intake-leaves-its-topics-uncovered.md).
 
 **Tests.** In `MissedHoldsTest`: `aProcessOfTheSameNameWithOtherTopicsLeavesANewTopicCovered`, whose second task now has the other list in its settings too, and `aListHasAHoldOnlyWhileATopicHasNoneAndItsTaskRuns`.
+
+## A second reading
+
+With a real broker, a pattern was widened process by process, and no hold was left behind. `MissedHoldsTest` asserts what it did before. `HoldFailoverTest` now waits until the hold for the topics is gone, which would else have covered for the holds that it takes away. Both are as strict.

@@ -17,3 +17,7 @@ Feeding what a holder has before it has caught up would keep those reads answere
 **Cost.** In that state those windows have no provisional totals, and there are no fresh reads, until the node is back, or declared gone. Finals are stalled then too.
 
 **Test.** `ProvisionalAfterRestartTest`.
+
+## A second reading
+
+Six real nodes under a hold were killed and restarted, all of them and then all but one. Reads got 503 and never a low sum, and the last refusal came 5 s after the last node was started. The restart of one node, also inside a cut, made no other refuse.

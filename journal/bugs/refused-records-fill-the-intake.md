@@ -22,3 +22,8 @@ Once the topic was mended, each bad record had one letter within 12 s, and in an
 An undecided record on disk is not looked up until its turn comes. If `keep` has removed its time by then, its letter says that it may have counted.
 
 **Tests.** `OverflowTest`, `LateBacklogTest.aBacklogStillCountsBehindAnyNumberOfRecordsThatCannotBeRuledOutYet` and `WaitingLettersTest.recordsCountHoweverManyLettersWait`.
+
+## A second reading
+
+With a real broker, 128 MB heaps and a topic that took no letter, 189,000 records came: 81,000 malformed, 9,000 late and 99,000 good. Refused ones went to disk, a second process joined, the first was killed, and later the second was stopped beside a third. All good records counted, and each other had one letter.
+`LateBacklogTest` keeps its old case without a disk, and adds one with it, so it is as strict.

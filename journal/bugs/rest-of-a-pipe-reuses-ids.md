@@ -21,3 +21,9 @@ The notes have a table of their own beside that of files, and last six horizons,
 An input with `--sent` and the same first row is believed to be a repeat.
 
 **Tests.** `PrefixClaimTest`, `OperationKeysTest.aJobMayUseANewPrefixEverySecondAndTheNewestUseStays`, and in `CommandsTest`: `twoPipesWithOnePrefixBothCountOrOneIsRefused`, `anEqualRowOfAnotherPipeIsRefusedUnlessThatIsARepeat` and `aFileKeepsItsPrefixFromOtherFilesAndPipes`.
+
+## A second reading
+
+The prefix was kept through a gateway, and with a node dead, paused or an hour off. A repeat with `--sent`, the same file and `--again` passed.
+Three things did not hold, and were fixed: [a node that is cut off](prefix-is-unchecked-beside-a-cut-node.md), [a suspended pipe](suspended-pipe-loses-its-prefix.md), and [a run that saved nothing](run-that-saved-nothing-keeps-its-prefix.md).
+A pipe whose bad first row was mended can no longer be repeated whole. It is refused clearly, and that row can go with another prefix.

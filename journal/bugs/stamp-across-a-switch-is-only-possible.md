@@ -20,3 +20,9 @@ Owners, the audit and the simulation's model do so alike. The next view's `since
 **Cost.** Such an alert comes with the window before the one that holds its `latest`. Its frame lacks events that begin after the switch, which could only have been in its bounds.
 
 **Tests.** `ViewVersionsTest.aStampThatCrossesTheSwitchFromAViewOfEventsToTumblingWindowsCountsInOne`; `ViewShapePairsTest`, which no longer lets `possible` pass; `ViewAuditTest.theLogsGiveTheAlertsOfStampsThatCrossTheSwitchToAViewOfWindows`.
+
+## A second reading
+
+On three real nodes, four views of events (plain, `OVER` with a busy key, `EXISTS` and `NOT EXISTS`) gave way to a `TUMBLE` twice, under stamps up to 490 ms wide, and a node was killed. Each of 18 crossing stamps was judged as an independent count said, and every node served the same alerts. A Java client of 0.4.0 gets such an alert too.
+The audit passed, and failed once the last alert before a switch was left out or given another version. The model of the simulation still compares exactly. It takes the ending from the schema, but `ViewShapePairsTest` checks the outcome without that, and is stricter than before.
+One promise is weaker: `high` of such a frame leaves out doubtful events that begin after the switch.
