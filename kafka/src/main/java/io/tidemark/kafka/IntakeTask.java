@@ -356,9 +356,6 @@ final class IntakeTask {
   void close() {
     RUNNING.remove(this);
     late.revoked(assigned);
-    if (hold != null) {
-      hold.close();
-    }
     if (client != null) {
       client.close();
     }
