@@ -356,6 +356,9 @@ final class IntakeTask {
   void close() {
     RUNNING.remove(this);
     late.revoked(assigned);
+    if (hold != null) {
+      hold.close();
+    }
     if (client != null) {
       client.close();
     }
