@@ -52,6 +52,11 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [pairs-before-the-end.md](pairs-before-the-end.md) | Why did pairs come 100 ms after totals, and how are they counted while the window is open? |
 | [where-the-time-goes.md](where-the-time-goes.md) | At full size, how far is each phase of a window from its limit, and why? |
 | [finals-behind-a-backlog.md](finals-behind-a-backlog.md) | Why were subscribers seconds late, when two hubs had the totals? |
+| [what-a-window-waits-for.md](what-a-window-waits-for.md) | What did windows wait for at the peak, what was gained, and what is left? |
+| [fresh-memory.md](fresh-memory.md) | Why did collections take hundreds of milliseconds whenever the load rose? |
+| [short-turns.md](short-turns.md) | Why did a promise come long after a pause had ended? |
+| [the-owners-last-steps.md](the-owners-last-steps.md) | Why did pairs follow totals by 146 ms at the peak, and what does an owner still do after a window's last event? |
+| [following-all-owners.md](following-all-owners.md) | How does a subscriber get round a late hub? |
 | [timely-collections.md](timely-collections.md) | How does a collector's pause stay out of the finals' way? |
 | [fleet-tail.md](fleet-tail.md) | Where does a window's time go on 400 machines that lose time to other tenants, and what shortens it? |
 | [reads-by-long-poll.md](reads-by-long-poll.md) | How does a subscriber get each final once while owners fail? |
@@ -89,6 +94,7 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [five-holders.md](five-holders.md) | How do five holders commit as soon as three, start without one, and outlive two? |
 | [joining-lanes.md](joining-lanes.md) | Can a joining node outlive the loss of most of its holders? |
 | [broken-links.md](broken-links.md) | How does a lane start across a broken link, or while a holder is away? |
+| [commits-without-the-home.md](commits-without-the-home.md) | What does a hub wait for between a promise and a commit, and after a kill? |
 | [lane-roles.md](lane-roles.md) | How was a lane split into roles, and how do we know that it behaves as before? |
 
 ## The network
@@ -100,6 +106,8 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [lost-packets.md](lost-packets.md) | How does a lost packet cost a final no round trip? |
 | [bulk-and-wide-links.md](bulk-and-wide-links.md) | How do copies stay out of the finals' way, and how does a far link carry more than one send buffer? |
 | [stream-flow-control.md](stream-flow-control.md) | Why did late streams multiply until the network collapsed, and what bounds them now? |
+| [rising-links.md](rising-links.md) | Why did far links fall behind when their load rose? |
+| [one-estimator-of-delay.md](one-estimator-of-delay.md) | How is a wait told from distance? |
 | [own-delay.md](own-delay.md) | How does a node tell its own network queue from a late server, and what does it do about it? |
 
 ## Failing over and catching up
@@ -112,6 +120,8 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [planned-restarts.md](planned-restarts.md) | What does SIGTERM cost, and why? |
 | [slow-start.md](slow-start.md) | How do nodes that return or join get their work back without delaying finals? |
 | [stand-in-owners.md](stand-in-owners.md) | How does another node take over a key, and get its history? |
+| [standing-in-at-the-peak.md](standing-in-at-the-peak.md) | Should a busy node stand in for an owner that is only being restarted? |
+| [a-cache-for-starts.md](a-cache-for-starts.md) | How does a node answer sooner after its start? |
 | [snapshots.md](snapshots.md) | Why does a new owner copy events from another, and not replay the lanes? |
 | [listening-while-catching-up.md](listening-while-catching-up.md) | Why does an owner open its feeds before it copies, and a stand-in copy nothing? |
 | [catching-up-under-load.md](catching-up-under-load.md) | Why did catching up stall a busy cluster, and when does it still? |
@@ -139,6 +149,8 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [steering-by-the-wait.md](steering-by-the-wait.md) | How do finals stay quick under overload, and why did 400 machines collapse? |
 | [steering-by-age.md](steering-by-age.md) | How does back-pressure see every link, and refuse only the keys that cause a lag? |
 | [steering-by-a-window.md](steering-by-a-window.md) | Why did floods seem to collapse, and why is intake not yet steered by a window? |
+| [refusing-only-the-excess.md](refusing-only-the-excess.md) | How do a hiccup and a busy merchant cost others few refusals? |
+| [fresh-reads-past-capacity.md](fresh-reads-past-capacity.md) | What bounds a flood of fresh reads, and which hedges are worth their cost? |
 | [late-work.md](late-work.md) | How do late resends, and readers that are behind, stay cheap? |
 | [stalls-and-memory.md](stalls-and-memory.md) | Does memory stay bounded in a long stall, a long run and under a hot merchant? |
 | [one-budget.md](one-budget.md) | How do queues, caches and state share one budget without a deadlock? |

@@ -321,6 +321,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [checkpoint-omits-field-names](bugs/checkpoint-omits-field-names.md): A forger could swap `payer` and `payee`, and the checkpoint still held
 - [checkpoint-passes-rejected-statement](bugs/checkpoint-passes-rejected-statement.md): A rejected statement could be passed off as accepted, and the checkpoint held
 - [checkpoint-passes-without-a-closed-lane](bugs/checkpoint-passes-without-a-closed-lane.md): A checkpoint passed a history that lacked all of a removed member's events
+- [chosen-parent-loses-its-past](bugs/chosen-parent-loses-its-past.md): A parent that was chosen over its heir lost all of its past
 - [chrony-edit-passes-for-in-force](bugs/chrony-edit-passes-for-in-force.md): A `maxslewrate` that chronyd had never read was taken to be in force
 - [chrony-polling-ends](bugs/chrony-polling-ends.md): A passing lack of descriptors made a node refuse events for good
 - [client-accepts-another-cluster](bugs/client-accepts-another-cluster.md): The Java client took another cluster's node for its own
@@ -419,6 +420,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [finals-of-one-window-exhaust-heap](bugs/finals-of-one-window-exhaust-heap.md): The finals of one window could run a partition's owners out of memory
 - [first-heap-is-touched-but-for-survivors](bugs/first-heap-is-touched-but-for-survivors.md): The first heap was touched, except where the collector copies to
 - [first-window-end-is-the-old-versions](bugs/first-window-end-is-the-old-versions.md): A new threshold was listed with the old one's first window
+- [fixed-heap-is-refused](bugs/fixed-heap-is-refused.md): A node did not start where Linux would not promise its whole heap
 - [flood-costs-lane](bugs/flood-costs-lane.md): One token's flood of costly queries gets another's events refused for a moment
 - [flood-saves-less-than-capacity](bugs/flood-saves-less-than-capacity.md): A flood misses its bars
 - [flood-seed-8663100](bugs/flood-seed-8663100.md): After a flood, a node took 31.6 s to recover
@@ -600,6 +602,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [longer-keep-leaves-a-hole-in-the-store](bugs/longer-keep-leaves-a-hole-in-the-store.md): A new store took what an earlier `keep` had removed for missing
 - [longer-keep-never-whole](bugs/longer-keep-never-whole.md): No node became whole if one brought history from before what keep had removed
 - [longer-route-gets-events-refused](bugs/longer-route-gets-events-refused.md): After routes get longer, a short surge gets events refused for over a minute
+- [longer-route-keeps-a-lane-from-its-home](bugs/longer-route-keeps-a-lane-from-its-home.md): Behind a longer route, a node never got its lane back
 - [look-up-503-beside-lost-windows](bugs/look-up-503-beside-lost-windows.md): Look-ups of intact events beside lost windows gave 503 for good
 - [look-up-denies-in-lost-windows](bugs/look-up-denies-in-lost-windows.md): A look-up gave a final 404 for a time whose events were lost
 - [look-up-ignores-pace](bugs/look-up-ignores-pace.md): At a slow pace, a healthy cluster could not deny an event
@@ -635,6 +638,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [members-rewrites-data-paths](bugs/members-rewrites-data-paths.md): A change of members moved every node's data folder in the cluster file
 - [memory-mb-above-heap](bugs/memory-mb-above-heap.md): A `memory_mb` above the heap turned spilling off
 - [mended-manifest-has-no-version](bugs/mended-manifest-has-no-version.md): 0.2.0 would have deleted the rest of a piece that this release had mended
+- [missing-keys-count-a-file-twice](bugs/missing-keys-count-a-file-twice.md): A file could count twice after a restore, if its table of keys was missing
 - [missing-record-vouches-for-no-fields](bugs/missing-record-vouches-for-no-fields.md): A node whose record of changes was missing refused valid events as malformed
 - [money-in-a-field-loses-its-scale](bugs/money-in-a-field-loses-its-scale.md): Money in an integer field was read a hundred times too small
 - [moved-folders-are-never-synced](bugs/moved-folders-are-never-synced.md): A power cut after a move emptied the history on every holder
@@ -935,6 +939,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [sink-wrapped-amount-with-leading-zero](bugs/sink-wrapped-amount-with-leading-zero.md): The Kafka sink still counted 2^64 + 5 as 5 if it had a leading zero
 - [skip-file-is-not-written-again](bugs/skip-file-is-not-written-again.md): A skip's terms were never saved if the disk refused them once
 - [slow-audit-fails-on-running-cluster](bugs/slow-audit-fails-on-running-cluster.md): A slow audit failed on a sound, running cluster
+- [slow-backup-gives-no-finals](bugs/slow-backup-gives-no-finals.md): A backup that took longer than `keep` gave no finals after its restore
 - [slow-clocks-end-a-loss-too-early](bugs/slow-clocks-end-a-loss-too-early.md): With slow clocks on the new machines, a final of 1200 became a final 0
 - [slow-clocks-hide-a-loss](bugs/slow-clocks-hide-a-loss.md): Slow clocks hid a loss
 - [slow-hub-delays-finals](bugs/slow-hub-delays-finals.md): A hub whose disks are all slow delays finals by over 100 ms
@@ -994,6 +999,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [steady-load-taken-for-a-surge](bugs/steady-load-taken-for-a-surge.md): A new owner took a steady load for a surge
 - [step-is-forgotten-with-several-sources](bugs/step-is-forgotten-with-several-sources.md): With several time sources, a step of the clock was still forgotten too soon
 - [stopped-broker-delays-finals](bugs/stopped-broker-delays-finals.md): A broker that was only stopped delayed finals by 35 s
+- [stopped-intake-leaves-its-topics-uncovered](bugs/stopped-intake-leaves-its-topics-uncovered.md): A topic that is made while its own intake is stopped has no hold
 - [stopped-nodes-stay-full](bugs/stopped-nodes-stay-full.md): Full nodes that had been stopped made all others refuse events for good
 - [stopping-all-nodes-in-turn-drops-the-sinks-holds](bugs/stopping-all-nodes-in-turn-drops-the-sinks-holds.md): Stopping all nodes one after another dropped the Kafka sink's holds
 - [store-audit-fails-after-lost-objects](bugs/store-audit-fails-after-lost-objects.md): `stored_before` passed history that the cold store had lost
