@@ -63,3 +63,18 @@ Six nodes at 1.5 million a second of `everyday.json` for 55 s, on 32 idle cores,
 - An idle node with a machine to itself takes about 0.3 GB more.
 - On one machine it took 2 to 3% more CPU in the two quiet pairs.
 - Before Linux 5.14, and on other systems, nothing is touched ahead, not even the first gigabyte.
+
+## A second reading
+
+On Java 17 and 25, a node started with heaps from 96 MB up, with an `-Xms` of its user's, and with each of the other four collectors. It ran untouched where the temporary folder was read-only, full or `noexec`. With a read-only one, JNA also logs a stack trace.
+It did not start [where Linux refuses the whole heap](bugs/fixed-heap-is-refused.md). The release and its list of licences build.
+
+With a heap of 30 GiB and up to 5,000 events a second, a node's memory had levelled off after 20 minutes, at 1,581 MB on Java 25 and 1,663 MB on Java 17. Two markings, forced with `jcmd`, then added 480 and 960 MB. That is the size of G1's bitmaps for the whole heap.
+
+A fixed room for new objects costs a very small heap more collections. Six nodes with 110 MB each shared three busy cores, at 20,000 events a second with a stall of 40 s. None ran out of heap, and no answer was wrong. The cores were too few to judge the times.
+
+| On Java 17 | Pauses of each survivor | Slowest window |
+|---|---|---|
+| 0.4.0 | 341 to 448 | 62 s |
+| Now, in two runs | 559 to 698 | over 85 s, when the run ended |
+| Now, with `-XX:NewSize=9m` in place of `-Xmn13m` | 387 to 500 | 83 s |

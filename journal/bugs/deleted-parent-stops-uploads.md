@@ -12,3 +12,7 @@ Taking a missing parent for a removed one was rejected: a folder that is deleted
 **Cost.** None. A series of which the heir has stored nothing since the restore still reads its parent.
 
 **Test.** `NewIdentityTest.uploadsGoOnIfAnEndedParentIsDeletedOnceKeepHasPassedTheRestore`, which also restarts all nodes, and restores the heir.
+
+## A second reading
+
+On real processes, with a member that had been removed before the restore: uploads went on, also after a restart. The store passed its audit, and could be restored.

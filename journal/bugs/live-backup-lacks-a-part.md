@@ -25,3 +25,7 @@ The same test showed [a second way for such a backup to fail](slow-backup-gives-
 The first start after an upgrade splits a longer record once. A backup that lists `members/` before that, and reads it afterwards, has only the first part.
 
 **Tests.** In `LongHistoryTest`: `aBackupHasItEvenIfAStatementRunsWhileTheFolderIsCopied`, `andIfManyDoItHasAllFromBeforeItBegan` and `soItHasIfItsPartsAreCopiedLongBeforeItsHead`.
+
+## A second reading
+
+On three real nodes, seven statements of 125 KB ran after `members/` was copied. The restore had the earlier field, gave finals, and took a further statement.

@@ -46,3 +46,7 @@ With a horizon of 10 s, totals had been marked from 7 s earlier than if all thre
 | A write without a sync for each idle window | It helps only against a kill, and an idle node would write ten times a second |
 
 No two finals differ through it, and no event is lost. `theyAreLostIfTheSurvivorDiesAtOnceWithTheOthers` shows it, and is expected to fail.
+
+## A second reading of the restarted survivor
+
+On real processes, a survivor that was killed 3.5 s after the other two kept its last empty finals through the loss.

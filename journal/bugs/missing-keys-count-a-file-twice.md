@@ -20,3 +20,8 @@ A manifest or record without keys has its old bytes.
 **What is left.** A use that no backup and no store has leaves no trace, as [the guarantees](../../docs/reference/guarantees.md#what-input-cant-show) say. Nor do the manifests and records of 0.4.0 name any.
 
 **Tests.** In `NewIdentityTest`: `deletedTablesOfKeysDenyNoFileUntilTheyArePutBackOrGivenUp` and `withoutAStoreOlderBackupsDenyNoFileThatTheNewestKnows`.
+
+## A second reading
+
+On real processes, `send` saved nothing while the deleted tables were awaited, and worked once the object that the log names was made. An emptied node and a second restore both knew a later file.
+`status` said "all 3 nodes ready" during the wait. Restores without a store from backups of different ages were not tried.

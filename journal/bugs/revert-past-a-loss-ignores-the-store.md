@@ -32,3 +32,8 @@ Each poll lists the store's identities, and makes about six requests for each th
 
 **Tests.** In `NewIdentityTest`: `theStoreShowsARevertToTheLastMomentBeforeAChangeInPlace`, and the three that follow it.
 `aMachineThatGoesBackToTheParentWithAnEmptyFolderIsCurrentAgain` had let two folders from before the change go on as the parent, which is this bug. They now do so while the store is out of their reach.
+
+## A second reading of the heir
+
+On real processes, the heir of a change in place stopped the parent's lanes, and a loss without `--identity` was refused. Going on as the heir kept its finals. Going on as the parent [made all of its past incomplete](chosen-parent-loses-its-past.md).
+A killed cluster started by itself after two rehearsals, and with two unreadable identities in its store. A slow store was not tried.

@@ -12,3 +12,7 @@ A member may have been added in that time, whose lane nobody knows. So the later
 **Cost.** Statements from after `members/` was copied must be run again, even if the lanes still have them. They may rest on a lost one.
 
 **Test.** `SlowBackupTest`, for one node and for three, with either copied first.
+
+## A second reading
+
+On three real nodes with a `keep` of 10 s, the rest was copied a minute after `members/`. Finals flowed after the restore and after a restart. None lacked a saved event, and the audit passed.
