@@ -231,8 +231,16 @@ class FreshReadStoriesTest {
         .asString()
         .contains("out of its reach");
     feeds.cancel();
+    // Being whole does not wait for views, so the first read that is answered is judged.
+    long deadlineMicros = world.nowMicros() + 10 * SECOND;
+    FreshRead read;
+    do {
+      assertThat(world.nowMicros()).isLessThan(deadlineMicros);
+      world.runFor(100 * MILLI);
+      read = awaitRead(owner, null, "m", view);
+    } while (read.failure() != null);
+    assertThat(count(read.results().get(0))).isEqualTo(1);
     story.awaitWhole();
-    assertThat(count(read(owner, null, "m", view).get(0))).isEqualTo(1);
     end(1);
   }
 
@@ -426,12 +434,17 @@ class FreshReadStoriesTest {
 
   private List<FreshResult> read(
       int node, @Nullable Event inHand, String key, ViewOutline... views) {
+    FreshRead read = awaitRead(node, inHand, key, views);
+    assertThat(read.failure()).isNull();
+    return read.results();
+  }
+
+  private FreshRead awaitRead(int node, @Nullable Event inHand, String key, ViewOutline... views) {
     FreshRead read = readOf(inHand, key, views);
     boolean[] isOver = {false};
     readerAt(node).start(read, () -> isOver[0] = true);
     assertThat(world.runUntil(() -> isOver[0], 5 * SECOND)).isTrue();
-    assertThat(read.failure()).isNull();
-    return read.results();
+    return read;
   }
 
   private FreshRead readOf(@Nullable Event inHand, String key, ViewOutline... views) {
