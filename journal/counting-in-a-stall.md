@@ -88,7 +88,7 @@ An independent tester ran real processes with little memory, and judged all fina
 | A hold | Segments deleted on one node and damaged on another. Both started their partitions again | 1.8 million |
 | Two holds, with `memory_mb` at 2 | Views, look-ups, lists of pairs and provisional streams, and an emptied node | 78,000 |
 
-- **An accepted loss after a stall** was not judged for its answers, because [finals did not resume](bugs/loss-after-a-stall-replays-it-many-times.md). 0.4.0 does the same.
+- **An accepted loss after a stall** was not judged for its answers, because [finals did not resume](bugs/loss-after-a-stall-replays-it-many-times.md) then.
 - **The excuse is narrower than the manual said.** At 1.05 times the clock's speed a backlog shrinks, and producers are still slowed after 25 to 40 s. The manual now gives the figure.
 - **The two changed cases of `OverloadDetectorTest`** no longer ask for an excuse at 0.9 times that speed, which 0.4.0 promised. They are as strict about the new rule: one still requires that the excuse ends, and the other that a short stall does not end it.
 - **From reading only:** a `grace` of over 2 s looks like a stall. With under an eighth of the room free, windows may then be drafted in calm, and counted from their pages after the next late event.

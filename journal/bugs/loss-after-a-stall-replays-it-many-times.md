@@ -1,34 +1,34 @@
 # After an accepted loss, owners are fed the stall's events several times before any final
 
-**Open.** 0.4.0 has it too. No wrong answer was seen.
+**Fixed.** 0.4.0 has it too. No wrong answer was seen.
 
 **Found by.** An independent tester of [counting in a stall](../counting-in-a-stall.md).
 
-**How it shows.** Five nodes on two or three cores took 30,000 events a second, with `horizon=4s`, `grace=1s` and four partitions. Two holders of a lane were cut off or killed, and `recover lost` accepted the loss about a minute later.
-The owners' frontiers then stayed at the stall's start, and the command said "Partition 0 has no owner".
+**How it showed.** Five nodes on two or three cores took 30,000 events a second, with `horizon=4s`, `grace=1s`, four partitions and `memory_mb=16`. Two holders of a lane were killed, and `recover lost` accepted the loss half a minute later.
+The owners' frontiers then stayed at the stall's start, in one run for over four minutes, and the command said "Partition 0 has no owner". With heaps of 700 MB they moved after about 20 s.
 
-| Memory | After the loss was recorded |
-|---|---|
-| `memory_mb=16` | No frontier had moved after over four minutes. Two more runs were ended after about 45 and 65 s, the second with the load stopped |
-| The same, with 0.4.0 | None had moved when the run was ended, after about 45 s |
-| Heaps of 700 MB | They moved after about 20 s. By then two owners had each dropped 4.5 million more repeats, where about 2.4 million events had been offered |
+**Cause.** Beyond its frontier each owner may have events that the others lack, so the salvage took all that each of them had. In a stall that is the whole stall, of all lanes, three times over.
+The ended lane's frontier moves only with the salvage's last entry, so owners had to take all of it before any final. With ids and pages spilled, each repeat reads the disk, and an owner took about 30,000 a second.
 
-**Cause.** Not established. The counters show that feeds read the lanes again several times, and that the frontier does not move meanwhile, so each pass would begin at the stall's start.
-Once ids and pages are spilled, each repeat reads the disk, and an owner took only about 30,000 a second.
+**Wrong guess.** That each failover of a feed began a pass. A log of every stream showed one stream of the ended lane's row, never opened again, whose frontier stood still while it brought more bytes than all other rows together.
 
-**In the simulator.** Five nodes saved 60,000 events in a stall of 40 s, each id once. Two holders of a lane had crashed.
+**Fix.** The salvage reads a partition's owners side by side, and stages a copy only once (`OwnersInStep`). No owner gets more than two chunks ahead, so it remembers only the newest copies, by 128 bits of hash (`SeenCopies`). One that it has forgotten is staged again, which changes no result.
 
-| How the stall ended | Memory budget | Most repeats that an owner dropped |
+| | Before | After |
 |---|---|---|
-| The loss was accepted | 300 kB, 1 MB or 100 MB | 181,550 with each |
-| The two nodes returned | 1 MB | 1,550, all from before their return |
-| They returned, and the other three restarted | 1 MB | 0 |
+| The case above: finals flow, after the command began | Not after 90 s, when the run ended | 55 s, of which 20 passed before the record |
+| The simulator, with 60,000 events in a stall of 40 s: an owner's repeats | 181,550 | Under 66,000 |
 
-So the extra passes come with the accepted loss. A replay after a restart does not bring them, and they do not depend on memory.
-The loss starts each node's engine again, and its counters with it. With 1 MB, two owners then dropped two passes' worth within 0.2 s, and a third within about a second, nearly all before they had a frontier.
-Each counted three feed failovers meanwhile. That each failover begins a pass is a guess: which code asks for the events again is still not known.
-Finals resumed within 6 s of simulated time with each budget, so the simulator shows the extra passes and not the wait of minutes.
+The first row is one run each, on three cores.
 
-**Tried.** No fix. Giving the owners more memory is the one thing known to shorten the wait.
+| Other option, on paper only | Why not |
+|---|---|
+| Read only one owner | An event that only another had shown would be lost |
+| One set for the whole salvage | It grows with the stall, and is full when it matters most |
+| Leave out what the sound lanes have | It would remove the last pass too. But owners don't know an event's lane, so the gatherer would have to read all lanes |
 
-**Test.** `LossAfterStallTest` is expected to fail: it allows an owner about one pass of repeats.
+**Cost.** Two hashes for each salvaged copy, and while the nodes are frozen at most the memory of a node's jobs. We did not time the freeze apart.
+
+**What is left.** The sound lanes' events still come twice, once in the salvage. And if a second loss follows before the stall's windows are stored, each node's `losses/owned` adds a copy.
+
+**Test.** `LossAfterStallTest` allows an owner about one pass of repeats. `OwnersInStepTest` has a stall of twenty times the memory.

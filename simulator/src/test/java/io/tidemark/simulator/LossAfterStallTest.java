@@ -13,7 +13,6 @@ import io.tidemark.host.Counter;
 import io.tidemark.host.Counters;
 import io.tidemark.node.Node;
 import io.tidemark.recovery.loss.DiskLoss;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import java.util.List;
 import java.util.Map;
@@ -62,10 +61,7 @@ class LossAfterStallTest {
 
     assertThat(saved).isEqualTo(sent);
     assertThat(left).allMatch(n -> nodes[n].status().frontier() > acceptedAt);
-    long repeats = mostRepeats(left);
-    KnownBug.expectFailure(
-        "loss-after-a-stall-replays-it-many-times",
-        () -> assertThat(repeats).isLessThan(saved + saved / 10));
+    assertThat(mostRepeats(left)).isLessThan(saved + saved / 10);
   }
 
   private void boot() {

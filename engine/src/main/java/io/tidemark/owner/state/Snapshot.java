@@ -354,7 +354,8 @@ public final class Snapshot {
     return sum;
   }
 
-  private static long hashOf(EventColumns events, int i, TableHash hash) {
+  /** A hash of all that a copy holds, with its stamp. */
+  public static long hashOf(EventColumns events, int i, TableHash hash) {
     long mixed = HashCommon.murmurHash3(RecentIds.identity(hash, events, i) + events.amounts()[i]);
     mixed =
         HashCommon.murmurHash3(

@@ -5,6 +5,8 @@ import io.tidemark.cluster.Proposal;
 import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
 import io.tidemark.host.Host;
+import io.tidemark.host.MemoryBudget;
+import io.tidemark.host.TableHash;
 import io.tidemark.host.Worker;
 import io.tidemark.lane.EntryContent;
 import io.tidemark.lane.LaneEntry;
@@ -16,10 +18,12 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -27,9 +31,10 @@ import java.util.function.Consumer;
  * stages them here.
  */
 final class Gathering {
-  /** Each has about a megabyte under way. */
+  /** Each has about a megabyte under way, or that much from each owner of its partition. */
   private static final int READS_AT_ONCE = 8;
 
+  private final Host host;
   private final Worker worker;
   private final Calls.Group calls;
   private final ColdSalvage cold;
@@ -59,7 +64,7 @@ final class Gathering {
       SkipPoint kept,
       String path,
       Consumer<SkipPoint> done) {
-
+    this.host = host;
     this.worker = worker;
     this.calls = calls;
     this.cold = cold;
@@ -73,14 +78,18 @@ final class Gathering {
 
   void start() {
     plan.lost().forEach(entry -> staged.skipLostEntry(entry.untilMicros()));
+    Map<Integer, List<SalvagePlan.OwnerRead>> byPartition = new TreeMap<>();
     for (SalvagePlan.OwnerRead read : plan.ownerReads()) {
-      waiting.add(
-          read.node() == LaneRemains.COLD_STORE
-              ? () ->
-                  cold.lastCopies(
-                      read.partition(), read.times(), pages -> stageAll(read, pages.iterator()))
-              : () -> readOwner(read, SnapshotCursor.at(read.times().from())));
+      if (read.node() == LaneRemains.COLD_STORE) {
+        waiting.add(
+            () ->
+                cold.lastCopies(
+                    read.partition(), read.times(), pages -> stageAll(read, pages.iterator())));
+      } else {
+        byPartition.computeIfAbsent(read.partition(), unused -> new ArrayList<>()).add(read);
+      }
     }
+    byPartition.forEach((partition, reads) -> waiting.add(() -> readOwners(partition, reads)));
     plan.leftovers().forEach(entries -> waiting.add(() -> readLog(entries, entries.after())));
     if (!plan.dumped().byPartition().isEmpty()) {
       tokens.keySet().stream().sorted().forEach(node -> waiting.add(() -> readDump(node, 0)));
@@ -103,7 +112,24 @@ final class Gathering {
     readMore();
   }
 
-  private void readOwner(SalvagePlan.OwnerRead read, SnapshotCursor cursor) {
+  private void readOwners(int partition, List<SalvagePlan.OwnerRead> reads) {
+    var seen =
+        new SeenCopies(
+            new TableHash(host.random().nextLong()),
+            new TableHash(host.random().nextLong()),
+            host.memory().ceilingBytes(MemoryBudget.Use.WORK)
+                / Math.min(READS_AT_ONCE, partitions));
+    new OwnersInStep(
+            reads,
+            this::fetch,
+            seen,
+            (events, next) -> stage(entryOf(partition, events, Ranges.of(Range.ALL)), next),
+            this::endRead)
+        .readMore();
+  }
+
+  private void fetch(
+      SalvagePlan.OwnerRead read, SnapshotCursor cursor, Consumer<SnapshotChunk> taker) {
     calls.ask(
         read.node(),
         Calls.Kind.READ_OWNER,
@@ -113,10 +139,7 @@ final class Gathering {
                 .int64(read.times().until())
                 .bool(read.isComplete()),
         SnapshotChunk::read,
-        chunk ->
-            stage(
-                entryOf(read.partition(), chunk.events().toColumns(), Ranges.of(read.times())),
-                chunk.isLast() ? this::endRead : () -> readOwner(read, chunk.next())));
+        taker);
   }
 
   private void stageAll(SalvagePlan.OwnerRead read, Iterator<EventColumns> pages) {
