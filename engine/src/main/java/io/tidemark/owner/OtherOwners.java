@@ -11,7 +11,9 @@ import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -130,24 +133,28 @@ final class OtherOwners {
   }
 
   /**
-   * The other nodes that give a partition's finals, and so can give a snapshot. Those that are
-   * level with the foremost come first, and among them the warm ones, nearest first.
+   * The other nodes that give a partition's finals, and so can give a snapshot, the fittest first.
+   * Among equals each partition begins with another, so that no one node sends all snapshots. See
+   * journal/spreading-snapshots.md.
    */
   List<Integer> snapshotSources(int partition) {
     long level = frontier(partition) - host.layout().settings().paced(LEVEL_MICROS);
-    return that(partition, OwnerStatus::caughtUp)
-        .boxed()
-        .sorted(
-            Comparator.<Integer, Boolean>comparing(
-                    node ->
-                        requireNonNull(requireNonNull(heard.get(partition)).get(node))
-                                .standing()
-                                .frontier()
-                            < level)
-                .thenComparing(failureDetector::isStarting)
-                .thenComparingLong(
+    Map<Integer, Heard> news = heard.getOrDefault(partition, Map.of());
+    Comparator<Integer> fitness =
+        Comparator.<Integer, Boolean>comparing(
+                node -> requireNonNull(news.get(node)).standing().frontier() < level)
+            .thenComparing(failureDetector::isStarting)
+            .thenComparing(failureDetector::isImpaired);
+    List<Integer> sources =
+        that(partition, OwnerStatus::caughtUp)
+            .boxed()
+            .sorted(
+                fitness.thenComparingLong(
                     node -> host.layout().cluster().roundTripMicros(host.self(), node)))
-        .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    long fittest = sources.stream().filter(node -> fitness.compare(node, sources.get(0)) == 0).count();
+    Collections.rotate(sources.subList(0, (int) fittest), -partition);
+    return sources;
   }
 
   /** The highest frontier of another node that gives the partition's finals. */
