@@ -71,7 +71,7 @@ In two longer runs each at 400,000, 0.4.0 refused 2.2 and 2.0 million copies, an
 - **Those nodes give finals only after 75 to 85 s.** A source's snapshot jobs wait behind its queued events, and the receiver's credit goes to its feeds. In the end they drop the snapshot.
 - **Two horizons of ids may not fit.** The whole table is then spilled, as before, which happened here on the nodes with the busiest key.
 - **Behind a hold, drafts are wasted** if the holder then sends events for every window. Those windows are counted from their pages.
-- **One node may send all snapshots.** Each partition takes the nearest warm source, whatever that already sends. And a stand-in that has not caught up stops when an owner returns, so one source may be all that is left. This is from reading only.
+- **One node may send all snapshots,** though they are [now spread](spreading-snapshots.md). A stand-in that has not caught up stops when an owner returns, so one source may be all that is left. This is from reading only.
 
 ## A second reading
 

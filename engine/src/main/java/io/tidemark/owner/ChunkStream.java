@@ -15,13 +15,19 @@ import java.util.Map;
 /**
  * The receiving end of one source's chunks. They go to the shard in any order, but the cursor moves
  * only over those that follow on from it. Credit keeps what is on its way and what waits for the
- * shard within the shard's share of memory. Used on the node's loop.
+ * shard within twice the shard's share of memory. Used on the node's loop.
  */
 final class ChunkStream {
   private static final int MAX_CHUNKS_ON_THE_WAY = 32;
 
   /** The window then doubles with each round trip, as the chunks show how large they are. */
   private static final int FIRST_CHUNKS = 4;
+
+  /**
+   * A shard works its queue off while chunks travel, so this many times the queue's room may be on
+   * the way. See journal/spreading-snapshots.md.
+   */
+  private static final int ROOMS_ON_THE_WAY = 2;
 
   private record Step(SnapshotCursor next, boolean isLast) {}
 
@@ -55,15 +61,15 @@ final class ChunkStream {
     cursor = from;
   }
 
-  /**
-   * All of a node's partitions may be copied at once, and from one source. The feeds stop when the
-   * shard's queue is full, so the copy leaves them some of it.
-   */
+  /** The feeds stop when the shard's queue is full, so the copy leaves them some of it. */
   private long shareBytes() {
-    return shard.context.memory.evenShareOf(
-        Math.min(
-            Feeds.queueLimitBytes(host) * 3 / 4,
-            host.memory().ceilingBytes(MemoryBudget.Use.LINKS) / 2));
+    return Math.min(
+        shard.context.memory.evenShareOf(Feeds.queueLimitBytes(host) * 3 / 4), linkShareBytes());
+  }
+
+  /** All of a node's partitions may be copied at once, and from one source. */
+  private long linkShareBytes() {
+    return shard.context.memory.evenShareOf(host.memory().ceilingBytes(MemoryBudget.Use.LINKS) / 2);
   }
 
   /** A node that has a queue keeps the first window, in bytes, since its lanes need it more. */
@@ -76,7 +82,8 @@ final class ChunkStream {
         isQueued
             ? (FIRST_CHUNKS * (long) chunkBytes + largestBytes - 1) / largestBytes
             : Math.min(MAX_CHUNKS_ON_THE_WAY, FIRST_CHUNKS + passed);
-    long wanted = passed + Math.max(1, Math.min(most, roomBytes / largestBytes));
+    long windowBytes = Math.min(ROOMS_ON_THE_WAY * roomBytes, linkShareBytes());
+    long wanted = passed + Math.max(1, Math.min(most, windowBytes / largestBytes));
     if (wanted <= allowed) {
       return;
     }

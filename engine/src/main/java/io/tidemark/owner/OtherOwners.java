@@ -152,7 +152,8 @@ final class OtherOwners {
                 fitness.thenComparingLong(
                     node -> host.layout().cluster().roundTripMicros(host.self(), node)))
             .collect(Collectors.toCollection(ArrayList::new));
-    long fittest = sources.stream().filter(node -> fitness.compare(node, sources.get(0)) == 0).count();
+    long fittest =
+        sources.stream().filter(node -> fitness.compare(node, sources.get(0)) == 0).count();
     Collections.rotate(sources.subList(0, (int) fittest), -partition);
     return sources;
   }

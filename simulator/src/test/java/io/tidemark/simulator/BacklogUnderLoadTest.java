@@ -72,7 +72,7 @@ class BacklogUnderLoadTest {
 
     List<Integer> behind =
         away.stream().filter(node -> !burst.nodes.status(node).ownerCaughtUp()).toList();
-    KnownBug.expectFailure("returning-nodes-catch-up-late", () -> assertThat(behind).isEmpty());
+    assertThat(behind).isEmpty();
   }
 
   private void stall(long rate, int seconds) {
