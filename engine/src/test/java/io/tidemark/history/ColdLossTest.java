@@ -12,6 +12,7 @@ import io.tidemark.history.cold.ColdStore;
 import io.tidemark.history.cold.DescriptionChooser;
 import io.tidemark.history.cold.SeriesSnapshot;
 import io.tidemark.history.cold.SpanRef;
+import io.tidemark.host.ColdStoreException;
 import io.tidemark.host.Counters;
 import io.tidemark.host.Host;
 import io.tidemark.host.Permits;
@@ -109,6 +110,21 @@ class ColdLossTest extends ColdFixture {
 
     assertThat(holders()).allMatch(node -> node.lane().coverage().cold().size() == 140);
     assertAllIsReadableEverywhere();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".part", ".page"})
+  void objectsThatAreOnlyHarmedOnTheirWayDoNotCountAsLost(String kind) throws IOException {
+    for (long until = 25; until <= 200; until += 25) {
+      appendEverywhere(until);
+      cluster.runSeconds(8);
+    }
+    SeriesSnapshot copy = cluster.node(0).history.coldSnapshot(LANE).get();
+    store.garbleReadsOf(name -> name.contains(kind));
+
+    assertThatThrownBy(() -> copy.without(Ranges.of(Range.ALL)))
+        .isInstanceOf(ColdStoreException.class)
+        .hasMessageContaining("Each read gives other bytes");
   }
 
   /** The {@code keep} of 0.2.0 would delete the rest of such a piece with its head. */

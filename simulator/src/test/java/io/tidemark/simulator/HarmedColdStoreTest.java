@@ -76,6 +76,40 @@ class HarmedColdStoreTest extends LossStories {
     }
   }
 
+  /** Computed again, the window would be as incomplete as before, but without the event. */
+  @Test
+  void garbledReadsDoNotReplaceAnIncompleteWindowWhoseEntriesAreLost() throws IOException {
+    bootWithAStore(4);
+    int lane = laneOnOwnersOfKey();
+    loseAndAccept(ownersOfKey());
+    long window = save(lane, "only in the archive", 7);
+    uploadAll();
+    assertIncomplete(window, 7);
+    world.machines().forEach(SimulatedMachine::crash);
+    world.store().objects().keySet().removeIf(name -> name.contains("/lane-" + lane + "/"));
+    world.machine(strangerToKey()).start();
+    loseAndAccept(ownersOfKey());
+    world.runFor(60 * SECOND);
+    assertIncomplete(window, 7);
+    for (int owner : ownersOfKey()) {
+      assertThat(leftToStore(owner).contains(window)).isTrue();
+    }
+
+    world.store().garbleReadsOf(name -> name.contains(archive() + "/data/"));
+    world.machines().forEach(SimulatedMachine::kill);
+    world.machines().forEach(SimulatedMachine::start);
+    for (int ask = 0; ask < 10; ask++) {
+      world.runFor(3 * SECOND);
+      result(window);
+    }
+    world.store().garbleReadsOf(name -> false);
+    awaitWhole();
+
+    assertIncomplete(window, 7);
+    assertThatUploadsGoOn();
+    assertIncomplete(window, 7);
+  }
+
   @Test
   void whatOnlyTheStoreHadIsNamedAsMissingOnceItIsLost() {
     var settings =

@@ -16,7 +16,9 @@ import io.tidemark.wire.Format;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,8 +61,10 @@ public final class ColdStore {
   /** However small the cache is, it has the way down the index to one block. */
   private static final int MIN_CACHED = 8;
 
-  /** Bytes may be harmed on their way, so an object counts as damaged only after so many reads. */
+  /** Bytes may be harmed on their way, so an object is damaged only if so many reads are alike. */
   private static final int READS = 3;
+
+  private static final int MAX_READS = 4 * READS;
 
   /** What a reader must know of the cluster, beside the history itself. It never changes. */
   public interface Description {
@@ -173,16 +177,27 @@ public final class ColdStore {
     return fresh;
   }
 
-  /** Empty if each of a few tries finds an object damaged or missing. */
+  /**
+   * Empty if a few tries find an object missing, or with the very same wrong bytes.
+   *
+   * @throws ColdStoreException if they keep differing, since that says nothing of what is stored
+   */
   static <T> Optional<T> unlessDamaged(Supplier<T> reading) {
-    for (int tries = 0; tries < READS; tries++) {
+    List<String> findings = new ArrayList<>();
+    while (true) {
       try {
         return Optional.of(reading.get());
       } catch (MalformedException damaged) {
-        // It has been counted.
+        String finding = damaged.getMessage() + " " + damaged.getCause();
+        findings.add(finding);
+        if (Collections.frequency(findings, finding) == READS) {
+          return Optional.empty();
+        } else if (findings.size() == MAX_READS) {
+          throw new ColdStoreException(
+              damaged.getMessage() + " Each read gives other bytes, so check the way to it.");
+        }
       }
     }
-    return Optional.empty();
   }
 
   /** How much of the cache one series may fill with what its reader needs now and next. */
@@ -327,7 +342,7 @@ public final class ColdStore {
   WireReader read(String folder, SpanRef ref) {
     byte[] bytes = read(folder + ref.name(), ref.offset(), ref.lengthBytes());
     if (!Hash.of(bytes, 0, bytes.length).equals(ref.hash())) {
-      throw damage(folder + ref.name(), "does not have the hash that its manifest gives");
+      throw damage(folder + ref.name(), "does not have the hash that its manifest gives", bytes);
     }
     return new WireReader(bytes);
   }
@@ -361,7 +376,7 @@ public final class ColdStore {
       }
       return decoder.apply(in);
     } catch (MalformedException | IllegalArgumentException e) {
-      throw damage(name, "is damaged");
+      throw damage(name, "is damaged", bytes);
     }
   }
 
@@ -384,6 +399,16 @@ public final class ColdStore {
   MalformedException damage(String name, String what) {
     counters.add(Counter.COLD_DAMAGED_READS, 1);
     return new MalformedException("The cold store's object %s %s.".formatted(fullName(name), what));
+  }
+
+  /** The same for wrong bytes. Its cause tells them from those of another read. */
+  MalformedException damage(String name, String what, byte[] found) {
+    MalformedException damage = damage(name, what);
+    damage.initCause(
+        new MalformedException(
+            "It gave %d bytes with the hash %s."
+                .formatted(found.length, Hash.of(found, 0, found.length))));
+    return damage;
   }
 
   private ColdStoreException failed(String reason) {

@@ -230,7 +230,7 @@ final class ManifestReader {
       return new StoredBlock(header, ByteBuffer.wrap(stored)).checked();
     } catch (MalformedException e) {
       store.forget(wanted.key());
-      throw store.damage(wanted.name(), "is damaged");
+      throw store.damage(wanted.name(), "is damaged", bytes);
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -42,6 +43,7 @@ public final class SimulatedStore implements ObjectStore {
   private final SplittableRandom random;
   private Trouble trouble = Trouble.NONE;
   private Consumer<String> afterWrite = name -> {};
+  private Predicate<String> isAlwaysMisread = name -> false;
 
   /** What was written under the names that have been garbled since. */
   private final Map<String, byte[]> ungarbled = new TreeMap<>();
@@ -61,6 +63,16 @@ public final class SimulatedStore implements ObjectStore {
 
   public void suffer(Trouble newTrouble) {
     trouble = newTrouble;
+  }
+
+  /** Whether its calls now fail or take seconds, all of them. */
+  public boolean isSlowOrDown() {
+    return trouble == Trouble.SLOW || trouble == Trouble.DOWN;
+  }
+
+  /** Each read of these objects gives other wrong bytes, whatever the trouble is. */
+  public void garbleReadsOf(Predicate<String> names) {
+    isAlwaysMisread = names;
   }
 
   /** A view, through which a test may harm them. */
@@ -133,13 +145,14 @@ public final class SimulatedStore implements ObjectStore {
   @Override
   public Optional<byte[]> read(String name, long offset, int maxBytes) {
     return call(
-        name, () -> Optional.ofNullable(objects.get(name)).map(all -> part(all, offset, maxBytes)));
+        name,
+        () -> Optional.ofNullable(objects.get(name)).map(all -> part(name, all, offset, maxBytes)));
   }
 
-  private byte[] part(byte[] all, long offset, int maxBytes) {
+  private byte[] part(String name, byte[] all, long offset, int maxBytes) {
     int from = (int) Math.min(offset, all.length);
     byte[] bytes = Arrays.copyOfRange(all, from, (int) Math.min(all.length, offset + maxBytes));
-    if (bytes.length > 0 && strikes(Trouble.GARBLING)) {
+    if (bytes.length > 0 && (isAlwaysMisread.test(name) || strikes(Trouble.GARBLING))) {
       int at = random.nextInt(bytes.length);
       bytes[at] ^= (byte) (1 << random.nextInt(8));
       return random.nextBoolean() ? bytes : Arrays.copyOf(bytes, at);
