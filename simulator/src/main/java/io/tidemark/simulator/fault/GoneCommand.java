@@ -2,6 +2,7 @@ package io.tidemark.simulator.fault;
 
 import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.SavedIdentity;
+import io.tidemark.lane.UnavailableEntries;
 import io.tidemark.recovery.identity.ClusterDescription;
 import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.simulator.check.Promise;
@@ -63,12 +64,20 @@ public final class GoneCommand implements Cancellable {
 
   /**
    * Runs the world until finals flow on all but the named nodes that are down, and ends the
-   * command.
+   * command. If at the limit they wait for entries that no node has, only the cold store can give
+   * those. Then the time in which that was slow or down does not count.
    */
   public void awaitFinals() {
     long sinceMicros = world.nowMicros();
-    while (!stalled(sinceMicros).isEmpty()
-        && world.nowMicros() < sinceMicros + RESUME_LIMIT_MICROS) {
+    long storeTroubleMicros = 0;
+    boolean needsStore = false;
+    while (!stalled(sinceMicros).isEmpty()) {
+      long overdueMicros = world.nowMicros() - sinceMicros - RESUME_LIMIT_MICROS;
+      needsStore = needsStore || (overdueMicros >= 0 && waitsForStoredEntries(sinceMicros));
+      if (overdueMicros >= (needsStore ? storeTroubleMicros : 0)) {
+        break;
+      }
+      storeTroubleMicros += world.store().isSlowOrDown() ? POLL_MICROS : 0;
       world.runFor(POLL_MICROS);
     }
     cancel();
@@ -86,6 +95,11 @@ public final class GoneCommand implements Cancellable {
     LOG.info("Run {} ends", run);
     ended = true;
     again.cancel();
+  }
+
+  private boolean waitsForStoredEntries(long sinceMicros) {
+    return word == DiskLoss.Declaration.ACCEPT_LOSS
+        && stalled(sinceMicros).stream().anyMatch(why -> why.contains(UnavailableEntries.NOWHERE));
   }
 
   private List<String> stalled(long sinceMicros) {
