@@ -20,6 +20,7 @@ import io.tidemark.testkit.world.SimulatedStore;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -185,6 +186,39 @@ class ColdUploadTest {
           .isEqualTo(piece + SpanRef.PART);
       assertThat(objects.requests() - before).isLessThanOrEqualTo(3);
     }
+  }
+
+  @Test
+  void theSmallestCacheHasTheWayDownADeepTree() {
+    SeriesId id = SampleSeries.ARCHIVE;
+    ColdStore store = new ColdStore(objects, new Counters(), 0).enter(SampleCluster.IDENTITY);
+    Manifest manifest = Manifest.none(id, Epoch.FIRST);
+    for (long piece = 0; piece < 1_100; piece++) {
+      Span span = new Span(Boundary.ofTime(piece), Boundary.ofTime(piece + 1));
+      manifest = manifest.with(new SpanRef(0, span, piece + SpanRef.PART, 0, 0, Hash.ORIGIN));
+    }
+    manifest = packedInPairs(store, manifest);
+    SpanRef top =
+        manifest.refs().stream().max(Comparator.comparingInt(SpanRef::level)).orElseThrow();
+    assertThat(top.level()).isGreaterThan(8);
+    var tree = new ManifestTree(store, manifest);
+    tree.pieceAt(top.span().start().position());
+
+    long before = objects.requests();
+    assertThat(tree.pieceAt(top.span().start().position())).isPresent();
+
+    assertThat(objects.requests()).isEqualTo(before);
+  }
+
+  private Manifest packedInPairs(ColdStore store, Manifest manifest) {
+    return new ManifestTree(store, manifest)
+        .packed(
+            2,
+            page -> {
+              String name = ++uploads + SpanRef.PAGE;
+              store.put(manifest.series() + "/" + name, page, page.length);
+              return name;
+            });
   }
 
   /** The test's store, with something done before each write. */

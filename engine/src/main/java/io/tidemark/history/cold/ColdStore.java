@@ -61,6 +61,9 @@ public final class ColdStore {
   /** However small the cache is, it has the way down the index to one block. */
   private static final int MIN_CACHED = 8;
 
+  /** Below the pages, that way has a piece's index and a stretch of its blocks. */
+  private static final int STEPS_BELOW_PAGES = 2;
+
   /** Bytes may be harmed on their way, so an object is damaged only if so many reads are alike. */
   private static final int READS = 3;
 
@@ -97,6 +100,7 @@ public final class ColdStore {
   private Executor ahead = Runnable::run;
   private ToIntFunction<SeriesKind> readers = kind -> Integer.MAX_VALUE;
   private long cachedBytes;
+  private int minCached = MIN_CACHED;
   private volatile String root = "";
   private volatile Supplier<ClusterNews> news = () -> ClusterNews.withoutKeys(ClusterTimes.UNKNOWN);
   private volatile boolean honoursConditions;
@@ -443,10 +447,17 @@ public final class ColdStore {
     return value;
   }
 
+  /** With one place too few, a reader would fetch all of the way again for each block. */
+  void keepWayDownFrom(int level) {
+    synchronized (cache) {
+      minCached = Math.max(minCached, level + STEPS_BELOW_PAGES);
+    }
+  }
+
   private void remember(String key, Object value, long bytes) {
     synchronized (cache) {
       cachedBytes += cache.put(key, new Cached(value, bytes)) == null ? bytes : 0;
-      while (cachedBytes > cacheBytes && cache.size() > MIN_CACHED) {
+      while (cachedBytes > cacheBytes && cache.size() > minCached) {
         forget(cache.keySet().iterator().next());
       }
     }

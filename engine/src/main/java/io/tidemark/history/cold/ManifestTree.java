@@ -305,6 +305,7 @@ public final class ManifestTree {
   }
 
   private List<SpanRef> children(SpanRef page) {
+    store.keepWayDownFrom(page.level());
     return store
         .cached(
             manifest.folder() + page.name(),
