@@ -14,4 +14,6 @@ With the piece's index and its blocks, the way then had nine steps, and each pus
 
 **Fix.** The least number of places grows with the highest page that has been read. Up to six levels nothing changes.
 
+**What is left.** With only this change the seed shows its logs whole, and then overruns the later limit for storing all, which is [an open bug](reading-finals-seed-92008.md).
+
 **Test.** `ColdUploadTest.theSmallestCacheHasTheWayDownADeepTree`.

@@ -17,4 +17,8 @@ In a copy of the simulation that allows 120 s, the seed passes.
 
 All four still failed early in the work on 0.5.0, when 92008 itself passed. Some changes later, 77200184 and 77200406 passed too, and 77200064 still failed.
 
+Seed 5215 at 48c0db3ce overruns the limit for storing all too, once [its reads are mended](deep-index-outgrows-the-cold-cache.md), and passes with 120 s allowed. There we traced it.
+Some seconds of three partitions' windows needed a second author. `Witnesses` asks for one piece of them at a time, which is 8 KB in that seed, and a node runs one recomputation at a time. So each took 1.5 to 7 s, for about a second of windows.
+Asking for all of a copied stretch at once has not been tried.
+
 **Test.** `TinyMemoryWithColdStoreTest`, expected to fail, runs 77200064.
