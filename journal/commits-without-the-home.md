@@ -51,3 +51,10 @@ So the election is within 6 ms of one round trip there, and we removed no step.
 - **A killed process closes its sockets only after the kernel has freed its memory.** We measured 185 ms for each GB of small pages, and 9.5 for each GB of huge ones. On a real machine with a heap of several GB, the first peer found the port closed after 147 ms.
   So on a host without huge pages, a kill of a large node is noticed no sooner than a silence.
 - A hub that loses a holder then reads over quiet links, [which took seconds to open](rising-links.md).
+
+## A second reading
+
+An independent tester checked the argument against the code, and found no gap. A follower can only have a configuration that its leader has saved, and a leader could already commit without its own disk.
+The model leaves out unsynced writes, so those were tried on real processes and file systems, with three holders and with five, in seven rounds each.
+A leader's syncs were slowed and hung, and then it lost power: alone, with another holder, with all nodes, or while a holder had been paused for longer than `away_after`. Once another holder's disk was emptied too.
+No confirmed event was lost among 56,000, every final was right, and the audits passed. Nothing shows how many entries a follower committed ahead of its leader, and `recover lost` was not tried.

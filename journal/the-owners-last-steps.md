@@ -73,3 +73,9 @@ So totals go first, except in a window of over a million events. That mix was no
 - **The totals are encoded after the window's end,** in 5 ms. Few keys change in its last step, so encoding earlier and patching those should leave about 1. Not built.
 - **A resend whose first copy has left the memory** holds the frontier until the disk has answered. The probe has no such resends.
 - **Pauses.** A collection at a window's end adds its whole length.
+
+## A second reading
+
+An independent tester read these changes, and judged 45 million events by brute force, in seven runs on real processes with pauses, cuts and power cuts. Every final was right, and no owners' digests differed.
+The runs had a key with up to 97% of the events, 9% of repeats, stamps of their own up to 500 ms wide, graces up to 12 s, `match_device`, `within` from 10 to 150 ms, and 24 MB of memory.
+Early jobs were seen to fork in only one run, whose stamps were spread over 9 s. With 150,000 punctual events a second, a stretch is too small for that.

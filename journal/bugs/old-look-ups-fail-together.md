@@ -28,3 +28,6 @@ That is one run after the fix, on four cores that also ran other work.
 
 **Tests.** In `SharedSearchTest`: `aFewSavedEventsAreFoundNoSlowerTogetherThanOneAfterAnother`, `aSavedEventCostsAFewWindowsAndNotTwoHorizons` and `aLookUpThatIsAskedAgainGoesOnWhereItWasWithdrawn`. They count reads of the disk in place of time.
 The first now reads once before it counts. Its first half used to pay four reads for opening the files, which had not mattered at 287 against 132.
+
+**A second reading.** An independent tester asked for saved events of any age from six readers at once, which often gave up after 5 or 20 ms and asked again, while nodes were paused and lost power.
+None of them was told that its event was not there, and 13,970 look-ups were answered. Another 7,417 final look-ups were judged in lighter runs, one with `keep` and a cold store. All were right.
