@@ -33,6 +33,9 @@ public final class FreshReader {
   /** Once owners have refused a query, no read begins until fewer keys than this are under way. */
   private static final int FEW_KEYS = 1_024;
 
+  /** While all reads fail and many are under way, one fails at least this often. */
+  private static final long FAILING_MICROS = 4 * PATIENCE_MICROS;
+
   private static final long ANY_VIEW = Long.MIN_VALUE;
 
   private static final Answer MISFIT =
@@ -65,7 +68,7 @@ public final class FreshReader {
   private boolean isDraining;
 
   /** While all reads fail, each costs many asks. A few are enough to show when that has passed. */
-  private boolean areAllFailing;
+  private long allFailUntilMicros = Micros.BEGINNING;
 
   private long succeededAtMicros = Micros.BEGINNING;
 
@@ -87,6 +90,7 @@ public final class FreshReader {
   public void start(FreshRead read, Runnable done) {
     read.begin(done);
     isDraining &= openKeys >= FEW_KEYS;
+    boolean areAllFailing = reads.loop().nowMicros() < allFailUntilMicros;
     boolean isHeldBack = isDraining || (areAllFailing && openKeys >= FEW_KEYS);
     if (isHeldBack || openKeys >= mostKeys) {
       Answer why = isHeldBack ? Query.FreshKeys.BUSY : full;
@@ -162,9 +166,10 @@ public final class FreshReader {
     }
     openKeys -= parts.size();
     isDraining |= answer.equals(Query.FreshKeys.BUSY);
-    areAllFailing |=
-        answer instanceof Answer.Unavailable
-            && succeededAtMicros < reads.loop().nowMicros() - PATIENCE_MICROS;
+    long now = reads.loop().nowMicros();
+    if (answer instanceof Answer.Unavailable && succeededAtMicros < now - PATIENCE_MICROS) {
+      allFailUntilMicros = now + FAILING_MICROS;
+    }
     if (answer instanceof Answer.FreshResults fresh) {
       takeResults(parts, fresh.results());
     } else {
@@ -182,7 +187,7 @@ public final class FreshReader {
       if (results.get(i).isPresent()) {
         part.read().take(part.place(), results.get(i).get());
         if (part.read().isOver() && part.read().failure() == null) {
-          areAllFailing = false;
+          allFailUntilMicros = Micros.BEGINNING;
           succeededAtMicros = reads.loop().nowMicros();
         }
       } else if (!part.read().isOver()) {

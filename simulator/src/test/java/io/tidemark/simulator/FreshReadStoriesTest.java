@@ -389,6 +389,26 @@ class FreshReadStoriesTest {
     assertThat(whenLate).isLessThan(inCalm * 3 / 2);
   }
 
+  @Test
+  void aReadThatFailedInAnOutageGetsNoReadRefusedAfterIt() {
+    ViewOutline view = create("burst", 1, 60, DEVICE);
+    Cancellable cut = world.network().isolate(0);
+    world.runFor(3 * SECOND);
+    FreshRead failed = begin(0, null, "d", view);
+    world.runFor(6 * SECOND);
+    assertThat(failed.failure()).isInstanceOf(Answer.Unavailable.class);
+    cut.cancel();
+    story.awaitWhole();
+    world.runFor(5 * SECOND);
+
+    List<FreshRead> burst =
+        IntStream.range(0, 2_000).mapToObj(card -> begin(0, null, "d" + card, view)).toList();
+    world.runFor(3 * SECOND);
+
+    assertThat(burst).extracting(FreshRead::failure).containsOnlyNulls();
+    assertThat(burst).allMatch(read -> count(read.results().get(0)) == 0);
+  }
+
   private long asksForTailsOfTwentyReads(ViewOutline view) {
     long[] asks = {0};
     int askForTails = 4;
