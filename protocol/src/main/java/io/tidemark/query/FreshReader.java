@@ -38,6 +38,11 @@ public final class FreshReader {
 
   private static final long ANY_VIEW = Long.MIN_VALUE;
 
+  private static final Answer FULL =
+      new Answer.Unavailable(
+          "Fresh reads of %d keys are under way, which is the limit. Read fewer at a time."
+              .formatted(MOST_KEYS));
+
   private static final Answer MISFIT =
       new Answer.Unavailable("An owner's answer does not fit the keys that it was asked for.");
 
@@ -52,14 +57,15 @@ public final class FreshReader {
   private static final class Batch {
     final List<Part> parts = new ArrayList<>();
     long bytes;
+    long sentAtMicros;
     Cancellable asking = Cancellable.NOTHING;
   }
 
   private final HedgedReads reads;
   private final Map<Target, Batch> gathered = new LinkedHashMap<>();
   private @Nullable Cancellable nextSend;
-  private final int mostKeys;
-  private final Answer full;
+  private final int mostLateKeys;
+  private final Answer fullAndLate;
   private final Set<Batch> open = new LinkedHashSet<>();
 
   /** Those that are gathered or asked for. */
@@ -77,23 +83,22 @@ public final class FreshReader {
     this(reads, MOST_KEYS);
   }
 
-  public FreshReader(HedgedReads reads, int mostKeys) {
+  /** It takes more than {@code mostLateKeys} only while no query is late. */
+  public FreshReader(HedgedReads reads, int mostLateKeys) {
     this.reads = reads;
-    this.mostKeys = mostKeys;
-    full =
+    this.mostLateKeys = mostLateKeys;
+    fullAndLate =
         new Answer.Unavailable(
-            "Fresh reads of %d keys are under way, which is the limit. Read fewer at a time."
-                .formatted(mostKeys));
+            "Fresh reads of at least %d keys are under way, and some are late. Read fewer at a time."
+                .formatted(mostLateKeys));
   }
 
   /** Calls back once, in a later turn, when the read has all its results or a failure. */
   public void start(FreshRead read, Runnable done) {
     read.begin(done);
     isDraining &= openKeys >= FEW_KEYS;
-    boolean areAllFailing = reads.loop().nowMicros() < allFailUntilMicros;
-    boolean isHeldBack = isDraining || (areAllFailing && openKeys >= FEW_KEYS);
-    if (isHeldBack || openKeys >= mostKeys) {
-      Answer why = isHeldBack ? Query.FreshKeys.BUSY : full;
+    Answer why = whyRefused();
+    if (why != null) {
       // A caller that tries again at once must not keep the loop from the answers.
       reads.loop().schedule(GATHER_MICROS, () -> read.end(why));
       return;
@@ -101,6 +106,18 @@ public final class FreshReader {
     for (int place = 0; place < read.keys.size(); place++) {
       gather(new Part(read, place), ANY_VIEW);
     }
+  }
+
+  private @Nullable Answer whyRefused() {
+    long now = reads.loop().nowMicros();
+    if (isDraining || (now < allFailUntilMicros && openKeys >= FEW_KEYS)) {
+      return Query.FreshKeys.BUSY;
+    } else if (openKeys >= MOST_KEYS) {
+      return FULL;
+    }
+    boolean isLate =
+        !open.isEmpty() && open.iterator().next().sentAtMicros < now - HedgedReads.HEDGE_MICROS;
+    return isLate && openKeys >= mostLateKeys ? fullAndLate : null;
   }
 
   private void gather(Part part, long view) {
@@ -129,6 +146,7 @@ public final class FreshReader {
   private void send(Target target, List<Part> parts) {
     Batch batch = new Batch();
     batch.parts.addAll(parts);
+    batch.sentAtMicros = reads.loop().nowMicros();
     open.add(batch);
     batch.asking =
         reads.ask(

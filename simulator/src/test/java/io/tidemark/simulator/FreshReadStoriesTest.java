@@ -409,6 +409,28 @@ class FreshReadStoriesTest {
     assertThat(burst).allMatch(read -> count(read.results().get(0)) == 0);
   }
 
+  @Test
+  void aNodeTakesManyKeysAtOnceUnlessItsReadsAreLate() {
+    ViewOutline view = create("wide", 1, 60, DEVICE);
+    readers.put(0, new FreshReader(nodes.reads(0, false), 10));
+    List<FreshRead> inCalm =
+        IntStream.range(0, 100).mapToObj(card -> begin(0, null, "d" + card, view)).toList();
+    world.runFor(SECOND);
+    assertThat(inCalm).extracting(FreshRead::failure).containsOnlyNulls();
+
+    for (int node = 0; node < 6; node++) {
+      for (int partition = 0; partition < world.layout().partitions(); partition++) {
+        var unused = world.machine(node).disk().stall("owner-fresh-" + partition);
+      }
+    }
+    IntStream.range(0, 10).forEach(card -> begin(0, null, "d" + card, view));
+    world.runFor(300 * MILLI);
+    FreshRead oneMore = begin(0, null, "d", view);
+    world.runFor(10 * MILLI);
+
+    assertThat(String.valueOf(oneMore.failure())).contains("some are late");
+  }
+
   private long asksForTailsOfTwentyReads(ViewOutline view) {
     long[] asks = {0};
     int askForTails = 4;

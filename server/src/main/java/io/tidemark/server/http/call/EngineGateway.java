@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The way from any thread onto the node's loop, with the answers as futures. */
 public final class EngineGateway implements EventIntake {
-  /** Of one token. More would only wait, and make this node's loop late for events. */
+  /** Of one token whose reads are late. More would only wait, and delay this node's events. */
   private static final int MOST_FRESH_KEYS = (int) (1_024 * Math.max(2, SharedThreads.cores()));
 
   public static final ChangeOutcome OVERTAKEN =
