@@ -2,6 +2,7 @@ package io.tidemark.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class ReadShareTest {
@@ -49,6 +50,41 @@ class ReadShareTest {
       pace.run();
     }
     assertThat(nowNanos / MILLI).isBetween(49_900L, 50_000L);
+  }
+
+  /** The other thread is a fresh read's, or else that of another view which is behind. */
+  @Test
+  void aViewThatIsBehindCatchesUpBesideAFloodOfFreshReads() {
+    assertThat(millisForFiftyJobsOfALateView(false)).isLessThan(3_000);
+
+    long besideReads = millisForFiftyJobsOfALateView(true);
+
+    KnownBug.expectFailure(
+        "fresh-read-flood-delays-alerts", () -> assertThat(besideReads).isLessThan(6_000));
+  }
+
+  /** Each job takes 5 ms, as do those of another thread that always has one more. */
+  private long millisForFiftyJobsOfALateView(boolean isOtherUrgent) {
+    long[] slept = {0};
+    share = new ReadShare(0.25, () -> nowNanos, () -> cpuNanos, nanos -> slept[0] = nanos);
+    long began = nowNanos;
+    long viewWakesAt = began;
+    long otherWakesAt = began;
+    for (int jobs = 0; jobs < 50; ) {
+      boolean isView = viewWakesAt <= otherWakesAt;
+      nowNanos = Math.min(viewWakesAt, otherWakesAt);
+      Runnable pace = isView || !isOtherUrgent ? share.begin() : share.beginUrgent();
+      cpuNanos += 5 * MILLI;
+      pace.run();
+      long wakesAt = nowNanos + 5 * MILLI + slept[0];
+      if (isView) {
+        viewWakesAt = wakesAt;
+        jobs++;
+      } else {
+        otherWakesAt = wakesAt;
+      }
+    }
+    return (nowNanos - began) / MILLI;
   }
 
   private long millisToWork(int millis) {
