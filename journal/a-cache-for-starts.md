@@ -67,3 +67,10 @@ The host was busy in the first two. Nothing was shed, and every answer was right
 **They do refuse more:** about twice as many copies in all, and more in 10 of 12 pairs. Receipts took about as long, so the same events waited about as long, and were tried more often. The client's retries have not changed, and CPU is no higher.
 
 The one change to steering since is "Excuse an owner's backlog only for the ground that it gains". 0.4.0 excused owners wholly after a stall, and cold nodes stall. We suspect that change, but have not shown it.
+
+## A second reading
+
+A node started from the cache. It started without it under `_JAVA_OPTIONS=-Xshare:off`, JMX, a debugger's agent, uncompressed pointers and Java 17, and from a copy of `lib/` at another path. The package's scripts were only read, and showed no fault.
+
+The refusals of cold nodes could not be judged on four cores, where compiling alone overloads six nodes: receipts took 5 to 15 s at the median in both builds.
+In four pairs at 70,000 to 100,000 events a second, without the cache, 0.4.0 refused 68,000, 0, 0 and 0 as `overloaded`, and the newer build 0, 0, 0 and 143,000. That neither shows the difference nor clears the suspect.

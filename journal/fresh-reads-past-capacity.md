@@ -53,3 +53,9 @@ Our guess is that fresh reads, which count as urgent in the views' share of the 
 - A read still costs [a hundred times its roofline](fresh-reads.md#what-a-read-costs), and shares the views' cores.
 - A Java client may have 32,768 keys under way. On small nodes that is seconds of work, so in a flood its reads are answered in full number, but late.
 - Jobs that want one kept key wait for each other, also while the first reads its whole window from the disk. That is once for each key, unless it goes unread for 16 steps. It was read in the code, and not seen in a run.
+
+## A second reading
+
+Twelve callers read 128 keys at a time over HTTP while one of six nodes was paused and another killed. None was refused or got a wrong count, and the slowest call took 0.5 s, as with 0.4.0.
+Two bounds refused reads that nodes could have answered, and were changed: [the node's limit](bugs/wide-scorer-is-refused.md), and [that for reads which all fail](bugs/old-failure-refuses-fresh-reads.md).
+With both changes, 2,000 readers of 256 keys still left three nodes of one core all their 10,000 events a second, and finals were at most 0.1 s late.
