@@ -11,3 +11,8 @@
 **Cost.** One wait of up to 3 s in a stall of over three horizons. Stamped rows don't wait, as at the start.
 
 **Test.** `PrefixClaimTest.aPipeThatWasSuspendedStopsIfAnotherRunHasItsPrefixNow`.
+
+## A second reading
+
+The woken pipe stopped, unless [both inputs began with an equal row](woken-pipe-takes-another-for-its-repeat.md).
+By reading, one whose new question gets no answer in 3 s goes on, and does not say so at its end.

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * and has a time of its own or that of {@code --sent}.
  *
  * <p>In an entry, {@code ids} names the run, {@code round} its file or else is 0, {@code events} is
- * a hash of its first event, and {@code saved} is not 0 once it has ended with no copy on its way.
+ * a hash of its first event, {@code sent} is not 0 if it was given {@code --sent}, and {@code
+ * saved} is not 0 once it has ended with no copy on its way.
  */
 final class PrefixClaim implements AutoCloseable {
   /** The entries of one prefix, as {@link FileTable} gives those of a file. */
@@ -89,7 +90,7 @@ final class PrefixClaim implements AutoCloseable {
   private boolean admits(Event event, long file) {
     Claim own = claim;
     if (own == null) {
-      var entry = new FileProgress(FileFingerprint.of(event), run, file, 0, 0, 0, 0, 0);
+      var entry = entryOf(FileFingerprint.of(event), file, 0);
       var first = new Claim(entry, event);
       claim = first;
       notes.execute(() -> keep(first));
@@ -100,6 +101,10 @@ final class PrefixClaim implements AutoCloseable {
       renewIfLapsed(own);
     }
     return !isTaken;
+  }
+
+  private FileProgress entryOf(long firstEvent, long file, long ending) {
+    return new FileProgress(firstEvent, run, file, 0, 0, hasSent ? 1 : 0, ending, 0);
   }
 
   boolean isTaken() {
@@ -159,8 +164,7 @@ final class PrefixClaim implements AutoCloseable {
   private boolean isFree(FileHistory known, Claim wanted) {
     FileProgress own = wanted.entry();
     Event first = wanted.first();
-    // After a lapse, it is the other run that may be the repeat.
-    boolean mayBeRepeat = hasAnswer() || hasSent || !FileSender.isUntimed(first);
+    boolean isTimed = hasSent || !FileSender.isUntimed(first);
     long fromMicros =
         first.stamp() == null
             ? known.nowMicros()
@@ -179,6 +183,8 @@ final class PrefixClaim implements AutoCloseable {
               + settings.maxUncertaintyMicros()
               + (ending == ENDED ? 0 : renewalMicros() + settings.horizonMicros());
       boolean isSameFile = own.round() != 0 && other.round() == own.round();
+      // After a lapse, it is the other run that may be the repeat.
+      boolean mayBeRepeat = isTimed || (hasAnswer() && other.sent() != 0);
       if (other.ids() != run
           && ending != ENDED_WITH_NOTHING_SAVED
           && !isSameFile
@@ -213,7 +219,7 @@ final class PrefixClaim implements AutoCloseable {
   /** Without this note, the prefix is only kept for longer. */
   private boolean noteEnd(FileProgress entry, long ending) {
     try {
-      table.add(new FileProgress(entry.events(), run, entry.round(), 0, 0, 0, ending, 0));
+      table.add(entryOf(entry.events(), entry.round(), ending));
       return true;
     } catch (IOException e) {
       return false;

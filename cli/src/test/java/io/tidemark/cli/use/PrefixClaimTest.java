@@ -137,6 +137,17 @@ class PrefixClaimTest {
     }
   }
 
+  @Test
+  void itAlsoStopsIfThatRunMerelyBeganWithAnEqualRow() {
+    try (PrefixClaim first = claim("30s", false)) {
+      assertThat(first.admits(ROW)).isTrue();
+      nowMicros += 106 * SECOND;
+      assertThat(passes(ROW, false, true)).isTrue();
+
+      assertThat(first.admits(OTHER)).isFalse();
+    }
+  }
+
   private boolean passes(Event first, boolean hasSent, boolean isSettled) {
     try (PrefixClaim claim = claim("30s", hasSent)) {
       claim.admits(first);
