@@ -78,3 +78,13 @@ A fixed room for new objects costs a very small heap more collections. Six nodes
 | 0.4.0 | 341 to 448 | 62 s |
 | Now, in two runs | 559 to 698 | over 85 s, when the run ended |
 | Now, with `-XX:NewSize=9m` in place of `-Xmn13m` | 387 to 500 | 83 s |
+
+That was then tried on 32 cores with `stall-in-small-heaps.json`, just before this change and just after it. Five clusters of one version ran at once, and kept about 22 cores busy. All ten passed, with no final missing, so the flags stayed.
+
+| For each seed | Before | After |
+|---|---|---|
+| 307 MB: the slowest window, s | 98, 99, 93 | 92, 93, 94 |
+| 307 MB: refused as `overloaded` | 0, 0, 736 | **18,295, 69,471**, 0 |
+| 110 MB at 20,000 a second: the slowest window, s | 90, 91 | 87, 89 |
+
+The refusals are at most 1% of a run's events. One round on shared cores can't say whether they come from this change.

@@ -14,3 +14,8 @@ The fix's own test had no history from before the snapshots to look at.
 By reading, a lane that had also gone back unnoticed before the heir left, and of whose earlier life no trail shares an entry, is now cut too late.
 
 **Test.** `NewIdentityTest.aParentThatIsChosenOverItsHeirKeepsItsPast`.
+
+## A second reading
+
+The case held in a rerun. The remote case was read, and not run. It would be a wrong answer: the windows between the older rollback and the cut stay `final` without the lost events.
+They were so before the heir left, too. What is new is that the heir's date wins over a later finding without a date, which alone would have given up the whole lane. A remedy is to mark the heir's date as one that yields to such a finding.

@@ -12,3 +12,7 @@ The addresses are those that the client has for events, so it need not ask the s
 **Cost.** Up to four more reads while a node is slow. `TidemarkClient` has one more method, `addresses`.
 
 **Test.** `FileTableTest`.
+
+## A second reading
+
+In a rerun, the second pipe was refused after 3.4 s. By reading, behind a gateway only the given addresses are asked at once.

@@ -9,3 +9,7 @@
 **Fix.** It does now, and others pass over a run that has surely saved nothing. A row whose outcome is unknown still keeps the prefix.
 
 **Test.** `PrefixClaimTest.aRunThatHasSurelySavedNothingLeavesItsPrefixFree`.
+
+## A second reading
+
+The case held in a rerun. By reading, a row whose fate is unknown, or that an earlier run of the file had saved, still keeps the prefix.
