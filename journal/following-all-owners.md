@@ -69,3 +69,8 @@ One wait was removed without a figure of its own: an owner's final no longer wai
 - In steady seconds of the real run, the readers in us-west and Singapore had totals 7 to 20 ms after their last owner. The steps above and three wake-ups account for about that. A result has 14 bytes, of which half are its key, so we did not try compression.
 - Far regions seemed to lose 30 to 40 ms beyond distance in that run. But its machines' clocks differed by about as much, so that is neither shown nor ruled out.
 - Neither change has been run on separate machines.
+
+## A second reading
+
+144 subscriptions, to all keys and to shares in all six regions, read the same windows: a third with 0.4.0's client, and a third from a process that was stopped at random. Six nodes had gateways before them. The hubs' nodes were stopped at random, one was killed, one slowed and cut off, and a gateway was killed.
+All got each of 53 windows once, in order, and with the same results. So they did with nine nodes on overloaded cores. No reader's link was narrowed.

@@ -46,3 +46,8 @@ Each node's log changed back and forth between the busy merchant's partition and
 - A merchant's flood still [delays the others' receipts](bugs/flood-saves-less-than-capacity.md), since its events queue in links that they share.
 - In the first seconds of a flood the limit is 15 to 35% below the capacity.
 - No controller was removed. Each limit, and each check of health, is still there.
+
+## A second reading
+
+Six nodes in one process, which shared four cores with the generator, went from 60,000 to 1.3 million events a second, for 29 s. Up to 6.8 million events waited at the producers, while totals took 402 ms at the median and 1,649 at most, and did not grow later. Nothing was shed or wrong. That is one run.
+One changed test is looser, on purpose: `IntakeSteeringTest` now gives a general lag of 450 ms 5 s to cause refusals, where it gave 2.
