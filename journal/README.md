@@ -122,6 +122,7 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [stand-in-owners.md](stand-in-owners.md) | How does another node take over a key, and get its history? |
 | [standing-in-at-the-peak.md](standing-in-at-the-peak.md) | Should a busy node stand in for an owner that is only being restarted? |
 | [a-cache-for-starts.md](a-cache-for-starts.md) | How does a node answer sooner after its start? |
+| [spreading-snapshots.md](spreading-snapshots.md) | Why did one busy node send every snapshot? |
 | [snapshots.md](snapshots.md) | Why does a new owner copy events from another, and not replay the lanes? |
 | [listening-while-catching-up.md](listening-while-catching-up.md) | Why does an owner open its feeds before it copies, and a stand-in copy nothing? |
 | [catching-up-under-load.md](catching-up-under-load.md) | Why did catching up stall a busy cluster, and when does it still? |

@@ -364,6 +364,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [damaged-start-loses-votes](bugs/damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
 - [data-row-taken-for-header](bugs/data-row-taken-for-header.md): A valid payment was taken for a header
 - [dead-peer-connection-never-redialled](bugs/dead-peer-connection-never-redialled.md): A connection that delivered nothing was never replaced
+- [deep-index-outgrows-the-cold-cache](bugs/deep-index-outgrows-the-cold-cache.md): A reader fetched the whole index again for each block of the cold store
 - [deleted-parent-stops-uploads](bugs/deleted-parent-stops-uploads.md): Deleting an ended parent's folder stops its heir's uploads
 - [deleted-topic-hangs-the-sink](bugs/deleted-topic-hangs-the-sink.md): A topic that was deleted during a rebalance hung the sink
 - [deleted-topic-leaves-a-hold](bugs/deleted-topic-leaves-a-hold.md): Deleting one of a Kafka sink's topics often left a hold that stopped all finals
@@ -441,6 +442,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [forwarded-asks](bugs/forwarded-asks.md): One token filled an owner's heap with asks that other nodes forwarded
 - [frames-of-a-follow-pass-each-other](bugs/frames-of-a-follow-pass-each-other.md): A cancel passed its follow, and a small push a large one
 - [frequent-files-fill-the-table](bugs/frequent-files-fill-the-table.md): A job that sends a file every few seconds fills the table of keys
+- [fresh-read-flood-delays-alerts](bugs/fresh-read-flood-delays-alerts.md): A flood of fresh reads makes alerts many seconds late
 - [fresh-read-skips-to-tomorrow](bugs/fresh-read-skips-to-tomorrow.md): After a daily view was replaced, fresh reads gave tomorrow's window
 - [fresh-reads-collapse](bugs/fresh-reads-collapse.md): Too many fresh reads make nearly all of them fail, and alerts late
 - [fresh-reads-fail-after-new-rule](bugs/fresh-reads-fail-after-new-rule.md): With `grace`, fresh reads of a new view failed for that long
@@ -453,6 +455,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [full-disk-with-a-slow-link-fills-up](bugs/full-disk-with-a-slow-link-fills-up.md): A full disk behind a slow link took all entries again
 - [full-xfs-disk-blocks-a-restart](bugs/full-xfs-disk-blocks-a-restart.md): On XFS, a disk that another program had filled still kept a restarted node out
 - [gap-split-between-files](bugs/gap-split-between-files.md): A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files
+- [garbled-reads-count-as-a-loss](bugs/garbled-reads-count-as-a-loss.md): Garbled reads made a node replace stored windows by poorer ones
 - [gateway-does-not-retry-fresh-reads](bugs/gateway-does-not-retry-fresh-reads.md): A gateway did not treat `POST /v1/views/read` as a read
 - [gateway-garbles-unescaped-keys](bugs/gateway-garbles-unescaped-keys.md): A gateway gave final zeros for a key that was not ASCII
 - [gateway-hides-the-callers-address](bugs/gateway-hides-the-callers-address.md): No log had the address of a call that came through a gateway
@@ -658,6 +661,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [old-alerts-stop-the-live-view](bugs/old-alerts-stop-the-live-view.md): A reader of old alerts stopped the view for everyone
 - [old-client-skips-a-put-off-window](bugs/old-client-skips-a-put-off-window.md): A Java client of 0.4.0 skipped a window where two statements came in one second
 - [old-damaged-journals-exhaust-heap-at-start](bugs/old-damaged-journals-exhaust-heap-at-start.md): Old damaged journals exhausted the heap at a start
+- [old-failure-refuses-fresh-reads](bugs/old-failure-refuses-fresh-reads.md): A fresh read that failed in an outage got reads refused long after it
 - [old-havings-are-computed-for-ever](bugs/old-havings-are-computed-for-ever.md): Every aggregate that a view's `HAVING` had ever had was computed for each new event
 - [old-java-reader-skips-a-views-first-window](bugs/old-java-reader-skips-a-views-first-window.md): With long windows, a Java reader of 0.2.0 skipped a new view's first alerts
 - [old-look-ups-fail-together](bugs/old-look-ups-fail-together.md): Look-ups of old events fail when several are open at once
@@ -716,6 +720,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [planned-restart-outlier](bugs/planned-restart-outlier.md): A planned stop just before a final made that final late
 - [position-hangs-after-close](bugs/position-hangs-after-close.md): `ResultStream.position()` never completed once the client was closed
 - [power-cut-drops-pooled-change](bugs/power-cut-drops-pooled-change.md): A power cut after an accepted loss dropped a change of members, on some nodes or on all
+- [prefix-is-unchecked-beside-a-cut-node](bugs/prefix-is-unchecked-beside-a-cut-node.md): With one node cut off, two pipes with one prefix still lost rows
 - [preview-counts-resend-again](bugs/preview-counts-resend-again.md): In a stall, a resend counted again in provisional results
 - [preview-gives-up-window-as-zeros](bugs/preview-gives-up-window-as-zeros.md): A window was read as zeros at the moment when a preview gave it up
 - [preview-of-long-window-exhausts-heap](bugs/preview-of-long-window-exhausts-heap.md): With a long window, a short standstill ran the owners out of memory
@@ -812,6 +817,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [restore-with-new-file-voids-checkpoints](bugs/restore-with-new-file-voids-checkpoints.md): After a restore with a new cluster file, earlier checkpoints failed as damage
 - [restored-holder-hears-nobody](bugs/restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
 - [restored-joiner-stays-joining](bugs/restored-joiner-stays-joining.md): A joining node stayed joining after a restore
+- [resume-limit-counts-the-stores-outage](bugs/resume-limit-counts-the-stores-outage.md): A seed asked for finals while their only entries were in a store that was out
 - [resumed-sink-sleeps-for-a-minute](bugs/resumed-sink-sleeps-for-a-minute.md): After a pause on a quiet topic, the Kafka sink stopped moving its holds
 - [resumed-span-ends-early-at-a-longer-step](bugs/resumed-span-ends-early-at-a-longer-step.md): A resumed span of alerts got 204 long before its `to`
 - [resumed-stream-begins-without-an-id](bugs/resumed-stream-begins-without-an-id.md): A resumed stream of results could begin without an id
@@ -834,6 +840,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [rot-and-backup-lose-event](bugs/rot-and-backup-lose-event.md): Rot on one holder and a restored backup on the other lost a saved event
 - [rot-in-last-write-loses-event](bugs/rot-in-last-write-loses-event.md): Damage to the last write before a power cut lost a saved event
 - [rule-on-unknown-kind-never-alerts](bugs/rule-on-unknown-kind-never-alerts.md): A rule on a misspelt kind was accepted, and never alerted
+- [run-that-saved-nothing-keeps-its-prefix](bugs/run-that-saved-nothing-keeps-its-prefix.md): A run whose rows were all refused kept its prefix
 - [salvage-skips-owner-without-frontier](bugs/salvage-skips-owner-without-frontier.md): The salvage left out an owner that had started during the stall
 - [scripted-found](bugs/scripted-found.md): A script that runs `found` on empty disks gets final zeros for times that had events
 - [second-ballot-brings-back-a-lost-statement](bugs/second-ballot-brings-back-a-lost-statement.md): A second ballot could bring back a statement that its record called lost
@@ -1016,6 +1023,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [subscription-from-min-value-is-silent](bugs/subscription-from-min-value-is-silent.md): A subscription from `Long.MIN_VALUE` gave nothing, and never ended
 - [subscription-never-learns-of-keep](bugs/subscription-never-learns-of-keep.md): While an owner was dead, a subscription that `keep` had overtaken hung in silence
 - [sum-overflows-silently](bugs/sum-overflows-silently.md): A sum that passed 64 bits was given as a final, negative total
+- [suspended-pipe-loses-its-prefix](bugs/suspended-pipe-loses-its-prefix.md): A pipe that woke from a suspension went on with a prefix that was another's
 - [tail-by-url-never-moves](bugs/tail-by-url-never-moves.md): `tail` and `views alerts` with one `--url` never moved to another node
 - [tail-keeps-to-replaced-nodes](bugs/tail-keeps-to-replaced-nodes.md): `tail --dir` never found the nodes that had replaced all those it knew
 - [tail-of-empty-key-follows-all](bugs/tail-of-empty-key-follows-all.md): `tail ""` followed all keys
@@ -1080,10 +1088,12 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [whole-without-the-oldest-windows-neighbours](bugs/whole-without-the-oldest-windows-neighbours.md): A node was whole while it lacked the windows just before the oldest kept one
 - [whole-without-the-only-finals-of-lost-times](bugs/whole-without-the-only-finals-of-lost-times.md): After `--accept-loss`, nodes were `whole` without the finals of those times
 - [wide-events-cannot-be-listed](bugs/wide-events-cannot-be-listed.md): A list of events with 64 full fields was refused, and its reading had no limit in bytes
+- [wide-scorer-is-refused](bugs/wide-scorer-is-refused.md): A node with room to spare refused a scorer's wide reads
 - [wide-stamp-exhausts-heap](bugs/wide-stamp-exhausts-heap.md): With a wide `max_uncertainty` and a short window, one event exhausted the heap
 - [window-called-lost-is-passed-later](bugs/window-called-lost-is-passed-later.md): A window that was called lost for good was later passed by a stream of finals
 - [window-of-the-cut-is-final-zero](bugs/window-of-the-cut-is-final-zero.md): After an accepted loss, the window of the cut was a final zero, and a wide surviving event was withheld
 - [woken-node-gives-old-totals](bugs/woken-node-gives-old-totals.md): A node that woke from a suspension gave old windows as the open ones
+- [woken-pipe-takes-another-for-its-repeat](bugs/woken-pipe-takes-another-for-its-repeat.md): A pipe that woke from a suspension took another run for its own repeat
 - [wrong-clocks-deny-saved-event](bugs/wrong-clocks-deny-saved-event.md): Wrong clocks could make a look-up deny a saved event
 - [wrong-final-from-paused-stand-in](bugs/wrong-final-from-paused-stand-in.md): A stand-in that had been paused gave a second, wrong final
 - [wrong-final-while-owner-warms-up](bugs/wrong-final-while-owner-warms-up.md): A final changed while an owner fetched its last two horizons again
