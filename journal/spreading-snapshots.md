@@ -42,3 +42,7 @@ Six simulated nodes [pay for their work](charging-for-work.md), at 550,000 event
 - The stand-in still gets its share. In the last row its three streams rested for 4 to 6 s each, and ended last.
 - The archives are read before the copy begins, which took 5.5 s on separate machines.
 - Neither change has been timed on separate machines.
+
+## A second reading
+
+An independent tester read both changes, ran neither, and found no fault. A copy stays with its source when the order changes, and its checker is never that source. No test checks the rotation itself.

@@ -28,3 +28,7 @@ Manifests were already judged that way. The seed at that commit passes with only
 **Cost.** Up to nine more requests for an object that keeps reading differently.
 
 **Tests.** `HarmedColdStoreTest.garbledReadsDoNotReplaceAnIncompleteWindowWhoseEntriesAreLost`, in which all three owners lost the event before, and `ColdLossTest.objectsThatAreOnlyHarmedOnTheirWayDoNotCountAsLost`.
+
+**A second reading.** An independent tester showed what is left on three real nodes, three times, and once with 0.4.0. A second loss had taken the entries of an incomplete window, whose sum was 1,200.
+With the objects of its archive moved away, all owners answered 0 within seconds. That stayed after the objects were put back, and after a restart. With the objects left in place it stayed 1,200.
+`AcceptedLosses.onlyInArchives` protects only final windows. One of those gave 503 while its object was away, and was right after the restart. Garbled reads were judged only by reading, which found no fault.

@@ -32,3 +32,8 @@ The first row is one run each, on three cores.
 **What is left.** The sound lanes' events still come twice, once in the salvage. And if a second loss follows before the stall's windows are stored, each node's `losses/owned` adds a copy.
 
 **Test.** `LossAfterStallTest` allows an owner about one pass of repeats. `OwnersInStepTest` has a stall of twenty times the memory.
+
+**A second reading.** An independent tester ran six real nodes with `memory_mb` at 16 and at 4, and about 80,000 saved events each time, with resends and with ids shared between keys.
+One owner was cut off just before three nodes were killed, so that about 1,900 events of the lost lane were on only one of two surviving owners. The second run cut off the other owner.
+After `recover lost`, every owner listed each event of its keys that a survivor had shown or confirmed, and listed it once. A Java subscriber had the same totals. The run at 30,000 events a second was not repeated.
+The subscriber of that run had stopped at the incomplete windows because it did not ask for them. As documented, such a subscription ended with `Lost` here, and one with `withIncomplete()` went through them.

@@ -21,3 +21,7 @@ The check was wrong here, and the nodes were not changed.
 **What is left.** A node reviews its series one at a time, which adds to [the wait for a slow store](slow-store-prolongs-a-loss.md).
 
 **Test.** `ResumeLimitTest`. One story has the store down for 40 s. In the other it is down for 5 s and useless after that, and the check fails after 35 s.
+
+**A second reading.** An independent tester read the change. Stalls in which no node waits for entries are judged as before. It is looser than it need be in two ways.
+If one node waits for entries at the limit, all nodes get the added time, whatever they wait for. And a store that stays down keeps the check from ever ending.
+The manual says that no final waits for the store, and does not name this exception.
