@@ -197,8 +197,8 @@ final class PrefixClaim implements AutoCloseable {
   }
 
   /**
-   * For a run that sends no more. Gives the reason if the cluster has never said whose the prefix
-   * is.
+   * For a run that sends no more. Gives the reason if the cluster has not said whose the prefix is,
+   * at the start or after a lapse.
    *
    * @param isSettled whether no copy can be on its way
    */
@@ -213,7 +213,7 @@ final class PrefixClaim implements AutoCloseable {
       long ending = hasSaved ? ENDED : ENDED_WITH_NOTHING_SAVED;
       awaitBriefly(CompletableFuture.supplyAsync(() -> noteEnd(own.entry(), ending), notes));
     }
-    return hasAnswer() ? Optional.empty() : Optional.of(trouble);
+    return isTaken || (hasAnswer() && !hasLapsed()) ? Optional.empty() : Optional.of(trouble);
   }
 
   /** Without this note, the prefix is only kept for longer. */

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
 import io.tidemark.server.http.ingest.FileProgress;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,12 +25,13 @@ class PrefixClaimTest {
   private final List<FileHistory.Entry> entries = new CopyOnWriteArrayList<>();
   private volatile long nowMicros = 1_000 * SECOND;
   private volatile boolean isStalled;
+  private final AtomicInteger readsToFail = new AtomicInteger();
 
   private final PrefixClaim.Table table =
       new PrefixClaim.Table() {
         @Override
         public FileHistory read() throws IOException {
-          if (isStalled) {
+          if (isStalled || readsToFail.getAndDecrement() > 0) {
             throw new IOException("Stalled.");
           }
           return new FileHistory(nowMicros, 0, "till", List.copyOf(entries));
@@ -145,6 +148,34 @@ class PrefixClaimTest {
       assertThat(passes(ROW, false, true)).isTrue();
 
       assertThat(first.admits(OTHER)).isFalse();
+    }
+  }
+
+  @Test
+  void aPipeThatWakesInAStallSaysThatItsPrefixIsUnconfirmed() {
+    try (PrefixClaim first = claim("30s", false)) {
+      assertThat(first.admits(ROW)).isTrue();
+      nowMicros += 106 * SECOND;
+      isStalled = true;
+
+      assertThat(first.admits(OTHER)).isTrue();
+      assertThat(first.finish(true, true)).isPresent();
+    }
+  }
+
+  @Test
+  void noRowGoesOutWhileAWokenPipeCannotTellWhoseItsPrefixIs() {
+    try (PrefixClaim first = claim("30s", false)) {
+      assertThat(first.admits(ROW)).isTrue();
+      nowMicros += 106 * SECOND;
+      assertThat(passes(OTHER, false, true)).as("the run that takes the prefix").isTrue();
+
+      // This stall ends by itself, so a row that waits for the answer is refused in the end.
+      readsToFail.set(5);
+      boolean goesOut = first.admits(ROW);
+
+      KnownBug.expectFailure(
+          "woken-pipe-is-silent-in-a-stall", () -> assertThat(goesOut).isFalse());
     }
   }
 
