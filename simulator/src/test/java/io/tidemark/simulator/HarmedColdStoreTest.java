@@ -14,6 +14,7 @@ import io.tidemark.lane.store.Journal;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.recovery.identity.ClusterDescription;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedStore;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,9 +78,8 @@ class HarmedColdStoreTest extends LossStories {
     }
   }
 
-  /** Computed again, the window would be as incomplete as before, but without the event. */
-  @Test
-  void garbledReadsDoNotReplaceAnIncompleteWindowWhoseEntriesAreLost() throws IOException {
+  /** Returns an incomplete window with a sum of 7, whose event only the store's archive has. */
+  private long saveAndLoseTheEntry() throws IOException {
     bootWithAStore(4);
     int lane = laneOnOwnersOfKey();
     loseAndAccept(ownersOfKey());
@@ -94,20 +95,49 @@ class HarmedColdStoreTest extends LossStories {
     for (int owner : ownersOfKey()) {
       assertThat(leftToStore(owner).contains(window)).isTrue();
     }
+    return window;
+  }
 
-    world.store().garbleReadsOf(name -> name.contains(archive() + "/data/"));
+  private void restartAndKeepReading(long window) {
     world.machines().forEach(SimulatedMachine::kill);
     world.machines().forEach(SimulatedMachine::start);
     for (int ask = 0; ask < 10; ask++) {
       world.runFor(3 * SECOND);
       result(window);
     }
+  }
+
+  /** Computed again, the window would be as incomplete as before, but without the event. */
+  @Test
+  void garbledReadsDoNotReplaceAnIncompleteWindowWhoseEntriesAreLost() throws IOException {
+    long window = saveAndLoseTheEntry();
+
+    world.store().garbleReadsOf(name -> name.contains(archive() + "/data/"));
+    restartAndKeepReading(window);
     world.store().garbleReadsOf(name -> false);
     awaitWhole();
 
     assertIncomplete(window, 7);
     assertThatUploadsGoOn();
     assertIncomplete(window, 7);
+  }
+
+  @Test
+  void anIncompleteWindowKeepsItsEventsOnceItsObjectsAreBack() throws IOException {
+    long window = saveAndLoseTheEntry();
+    var away = new TreeMap<>(world.store().objects());
+    away.keySet().removeIf(name -> !name.contains(archive() + "/data/"));
+
+    assertThat(world.store().objects().keySet().removeAll(away.keySet())).isTrue();
+    restartAndKeepReading(window);
+    world.store().objects().putAll(away);
+    awaitWhole();
+    assertThatUploadsGoOn();
+
+    List<Long> sums =
+        Arrays.stream(ownersOfKey()).mapToObj(owner -> settledSum(window, owner)).toList();
+    KnownBug.expectFailure(
+        "returned-object-loses-to-a-poorer-window", () -> assertThat(sums).containsOnly(7L));
   }
 
   @Test
