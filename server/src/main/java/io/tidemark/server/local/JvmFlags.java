@@ -196,11 +196,14 @@ public final class JvmFlags {
 
   /**
    * Linux counts a heap's first size as promised, touched or not. It refuses more than the machine
-   * has, and under strict accounting usually more than half of that.
+   * has, and under strict accounting usually more than half of that. {@code ulimit -d} counts it
+   * too.
    */
   private static boolean isGrantedAtOnce(long heapMib) {
     return heapMib < machineMib()
-        && kernelSetting("/proc/sys/vm/overcommit_memory").filter("2"::equals).isEmpty();
+        && kernelSetting("/proc/sys/vm/overcommit_memory").filter("2"::equals).isEmpty()
+        && kernelLines("/proc/self/limits").stream()
+            .noneMatch(line -> line.matches("Max data size +\\d.*"));
   }
 
   /**
@@ -244,10 +247,14 @@ public final class JvmFlags {
   }
 
   private static Optional<String> kernelSetting(String path) {
+    return kernelLines(path).stream().findFirst();
+  }
+
+  private static List<String> kernelLines(String path) {
     try {
-      return Files.readAllLines(Path.of(path)).stream().findFirst();
+      return Files.readAllLines(Path.of(path));
     } catch (IOException e) {
-      return Optional.empty();
+      return List.of();
     }
   }
 }

@@ -1,12 +1,17 @@
 package io.tidemark.server.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,6 +31,25 @@ class JvmFlagsTest {
 
     assertThat(heap.maxMib()).hasValue(maxMib);
     assertThat(heap.startMib()).hasValue(startMib);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aHeapStartsSmallUnderALimitOnData() throws IOException {
+    var launcher =
+        new ProcessBuilder(
+                "/bin/sh",
+                "-c",
+                "ulimit -d 4000000 && exec \"$0\" -Xmx64m -cp \"$1\" \"$2\"",
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                System.getProperty("java.class.path"),
+                JvmFlags.class.getName())
+            .redirectErrorStream(true);
+    launcher.environment().put("TIDEMARK_JAVA_OPTS", "-Xmx6g");
+
+    try (var said = launcher.start().getInputStream()) {
+      assertThat(new String(said.readAllBytes(), UTF_8)).contains("-Xmx6144m", "-Xms1024m");
+    }
   }
 
   @Test
