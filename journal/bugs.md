@@ -421,6 +421,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [finals-of-one-window-exhaust-heap](bugs/finals-of-one-window-exhaust-heap.md): The finals of one window could run a partition's owners out of memory
 - [first-heap-is-touched-but-for-survivors](bugs/first-heap-is-touched-but-for-survivors.md): The first heap was touched, except where the collector copies to
 - [first-window-end-is-the-old-versions](bugs/first-window-end-is-the-old-versions.md): A new threshold was listed with the old one's first window
+- [fixed-heap-exceeds-a-data-limit](bugs/fixed-heap-exceeds-a-data-limit.md): A node did not start under a limit on its data
 - [fixed-heap-is-refused](bugs/fixed-heap-is-refused.md): A node did not start where Linux would not promise its whole heap
 - [flood-costs-lane](bugs/flood-costs-lane.md): One token's flood of costly queries gets another's events refused for a moment
 - [flood-saves-less-than-capacity](bugs/flood-saves-less-than-capacity.md): A flood misses its bars
@@ -619,6 +620,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [loss-marks-windows-that-a-survivor-served](bugs/loss-marks-windows-that-a-survivor-served.md): An accepted loss marked a few windows that a survivor still served as final
 - [loss-passes-for-removal-after-upgrade](bugs/loss-passes-for-removal-after-upgrade.md): A loss passed for a removal after an upgrade
 - [loss-withholds-windows-before-it](bugs/loss-withholds-windows-before-it.md): An accepted loss withheld windows that end before the times it names
+- [lost-copy-delays-a-window](bugs/lost-copy-delays-a-window.md): A lost packet delays a window if its copy is lost too
 - [lost-description-goes-unnoticed](bugs/lost-description-goes-unnoticed.md): A store that had lost its description counted as healthy
 - [lost-disk-brings-back-members](bugs/lost-disk-brings-back-members.md): A disk that was given up brought back a change to the members
 - [lost-event-read-as-zero-in-open-window](bugs/lost-event-read-as-zero-in-open-window.md): After an accepted loss, a key whose event was lost was a final zero if its window was still open
@@ -826,6 +828,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [resumed-stream-skips-new-view](bugs/resumed-stream-skips-new-view.md): A stream of alerts that resumed after `CREATE OR REPLACE` skipped up to a day
 - [retention-deletes-an-old-records-letter](bugs/retention-deletes-an-old-records-letter.md): Kafka's retention deleted the dead letter of an old record at once
 - [retried-batch-damages-the-journal](bugs/retried-batch-damages-the-journal.md): A batch that waited for `mark_dir` was written again, and a crash then left damage
+- [returned-object-loses-to-a-poorer-window](bugs/returned-object-loses-to-a-poorer-window.md): An object that is put back loses to a poorer window
 - [returning-nodes-catch-up-late](bugs/returning-nodes-catch-up-late.md): Nodes that returned after a long stall gave no finals for over a minute
 - [revert-past-a-loss-ignores-the-store](bugs/revert-past-a-loss-ignores-the-store.md): A revert to before an accepted loss gave a final 0, though the cold store had the event
 - [reverted-claims-other-machines](bugs/reverted-claims-other-machines.md): `recover reverted` claimed the folders of other machines
@@ -1093,6 +1096,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [window-called-lost-is-passed-later](bugs/window-called-lost-is-passed-later.md): A window that was called lost for good was later passed by a stream of finals
 - [window-of-the-cut-is-final-zero](bugs/window-of-the-cut-is-final-zero.md): After an accepted loss, the window of the cut was a final zero, and a wide surviving event was withheld
 - [woken-node-gives-old-totals](bugs/woken-node-gives-old-totals.md): A node that woke from a suspension gave old windows as the open ones
+- [woken-pipe-is-silent-in-a-stall](bugs/woken-pipe-is-silent-in-a-stall.md): A pipe that wakes in a stall loses rows
 - [woken-pipe-takes-another-for-its-repeat](bugs/woken-pipe-takes-another-for-its-repeat.md): A pipe that woke from a suspension took another run for its own repeat
 - [wrong-clocks-deny-saved-event](bugs/wrong-clocks-deny-saved-event.md): Wrong clocks could make a look-up deny a saved event
 - [wrong-final-from-paused-stand-in](bugs/wrong-final-from-paused-stand-in.md): A stand-in that had been paused gave a second, wrong final

@@ -60,7 +60,7 @@ Six nodes at 1.5 million a second of `everyday.json` for 55 s, on 32 idle cores,
 ## What it costs
 
 - A node no longer gives memory back after a peak, until it is restarted.
-- An idle node with a machine to itself takes about 0.3 GB more.
+- An idle node with a machine to itself takes more. By the flags that is 0.3 GB, and on [real machines](what-a-window-waits-for.md) the largest node took 0.2 to 1.6 GB more than under 0.4.0.
 - On one machine it took 2 to 3% more CPU in the two quiet pairs.
 - Before Linux 5.14, and on other systems, nothing is touched ahead, not even the first gigabyte.
 
