@@ -440,3 +440,10 @@ A reader who had written none of these changes compared each with the test that 
 | Statements that are repeated after a 503 | In their answers, yes. They no longer show that the first call succeeds while a node is cut off. `StatementsTest` requires that in simulated time |
 
 The second survey of `members remove --gone` had [a hole](bugs/gone-takes-silence-for-safety.md).
+
+## A first alert whose sum is null
+
+`ReadmeTest.eachRecipeOfTheCookbookPrintsWhatIsShown` failed once in CI. The payments' stamp lay across a second's end, with its middle after it. So the first alert was `possible`, and its best estimate
+had no payment: `total=null (0 to 510000)`. That is right, and the test allowed for a number there, but not for `null`. It still requires the upper bound.
+
+Wider clocks did not show it in four runs, since nodes narrow them. Giving each payment a time 1 ms after a second's end, or 1 ms before it, showed it at once. Every recipe was run both ways, and no other depends on it.

@@ -99,14 +99,15 @@ class ReadmeTest {
 
   /**
    * The window, the owner that answers and all that follows from the stamp differ between runs. Of
-   * a first alert, only the upper bounds are always the same.
+   * a first alert, only the upper bounds are always the same: if the stamp lies across a window's
+   * end, the best estimate may have none of the payments, and its sum is then null.
    */
   private static String withoutWhatVaries(String text) {
     return text.replaceAll("\\s", "")
         .replaceAll("\"(window\\w*|computed_by|sum_low|certain|digest|value|low)\":[^,}]*", "$1")
         .replaceAll("\\d{4}-[\\d:T-]+\\.\\d{3}Z", "")
         .replaceAll("(possible|likely)(final|\",\"values)", "certain$2")
-        .replaceAll("=\\d+\\(\\d+to(\\d+)\\)", "=$1");
+        .replaceAll("=(?:\\d+|null)\\(\\d+to(\\d+)\\)", "=$1");
   }
 
   private void start(String script) throws IOException {
