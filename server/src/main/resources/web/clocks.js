@@ -1,4 +1,4 @@
-// Every node's clock as an interval about the median of them all, a column to a region. The pale
+// Every node's clock as an interval about the time that the nodes believe, a column to a region. The pale
 // bar is what the node's own clock claims, and the solid one what is left after narrowing.
 import { duration, html, offset, say, some, svg } from "./dom.js";
 import { redraw } from "./redraw.js";
@@ -18,12 +18,15 @@ export function showClocks(nodes) {
     .filter((node) => node.clock?.trusted)
     .flatMap((node) => [-node.clock.earliest, node.clock.latest]);
   const reach = Math.ceil(Math.max(SCALE_STEP, ...ends) / SCALE_STEP) * SCALE_STEP;
-  redraw("clocks", regions.map((region) => drawRegion(region, rows, reach)));
-  const troubled = nodes.filter((node) => toneOf(node) !== "good");
+  const middle = ends.length > 0 ? "median" : "last believed";
+  redraw("clocks", regions.map((region) => drawRegion(region, rows, reach, middle)));
+  // If most clocks have jumped, the right ones are untrusted too, and must not be named first.
+  const error = (node) => (node.answered ? Math.floor(Math.abs(node.clock.earliest + node.clock.latest) / 2e6) : Number.MAX_VALUE);
+  const troubled = nodes.filter((node) => toneOf(node) !== "good").sort((one, other) => error(other) - error(one));
   say("clocks-note", some(troubled.map(describe), 6));
 }
 
-function drawRegion({ name, nodes }, rows, reach) {
+function drawRegion({ name, nodes }, rows, reach, middle) {
   const labelled = rows <= MOST_LABELLED;
   const pitch = labelled ? 28 : Math.max(3, Math.min(12, Math.floor(COLUMN_HEIGHT / rows)));
   const bottom = rows * pitch + 4;
@@ -40,7 +43,7 @@ function drawRegion({ name, nodes }, rows, reach) {
       svg("line", { class: "truth", x1: "50%", x2: "50%", y1: 0, y2: bottom }),
       svg("line", { class: "axis", x1: 0, x2: "100%", y1: bottom, y2: bottom }),
       label(0, "start", `−${duration(reach)}`),
-      label("50%", "middle", "median"),
+      label("50%", "middle", middle),
       label("100%", "end", `+${duration(reach)}`),
     ),
   );

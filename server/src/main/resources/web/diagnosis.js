@@ -18,6 +18,11 @@ export function showDiagnosis({ summary, stalled, incidents }) {
   }
 }
 
+export function showNoDiagnosis() {
+  showTag("the nodes' state is unknown", "warning");
+  byId("diagnosis").hidden = true;
+}
+
 function draw({ problem, cause, data, steps }, tone) {
   const items = steps.map(({ text, command }) => html("li", {}, text, command ? html("pre", {}, command) : ""));
   return html(

@@ -20,12 +20,12 @@ export function say(id, text) {
 
 export const count = (number) => Math.round(number).toLocaleString("en-US");
 
-// A browser's numbers round a larger one, so its last digits are not shown.
-export const whole = (value) => (Number.isSafeInteger(value) ? count(value) : `about ${value.toPrecision(6)}`);
+export const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 
 // Characters that would turn the text around them, or not show at all, are spelled out.
+// So is all white space but one plain space between words.
 const spelled = (text) =>
-  text.replace(/[\p{Bidi_Control}\p{Cc}\p{Zl}\p{Zp}]/gu, (one) =>
+  text.replace(/[\p{Bidi_Control}\p{Cc}\u200b\u2060\ufeff]|(?! )\p{Z}|(?<=^| ) | $/gu, (one) =>
     `‹U+${one.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}›`);
 
 // A key or an id. One in Hebrew or Arabic must not reorder the figures beside it either.

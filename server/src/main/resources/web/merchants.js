@@ -1,6 +1,7 @@
 // The busiest merchants, and one merchant's window.
 import { get, getEvents } from "./api.js";
-import { byId, count, fitsInPath, html, named, say, timeOfDay, whole } from "./dom.js";
+import { byId, count, counted, fitsInPath, html, named, say, timeOfDay } from "./dom.js";
+import { exactly } from "./numbers.js";
 import { drawWindow } from "./picture.js";
 import { redraw } from "./redraw.js";
 import { isoTime, parseTime } from "./times.js";
@@ -37,7 +38,7 @@ function rowOf({ key, window, totals, pairs }) {
     isWindowTyped = false;
     choose(key, window);
   });
-  const cells = [count(totals.count), whole(totals.sum), count(totals.signals), count(pairs.likely)];
+  const cells = [count(totals.count), exactly(totals.sum), count(totals.signals), count(pairs.likely)];
   return html("tr", {}, ...[button, ...cells].map((cell) => html("td", {}, cell)));
 }
 
@@ -59,6 +60,12 @@ async function load(choice) {
   }
 }
 
+// The cluster's first window, and the oldest that it keeps, have none before them.
+function noneIfAbsent(error) {
+  if (![404, 410].includes(error.status)) throw error;
+  return { events: [] };
+}
+
 async function loadWindow(choice) {
   const { key, window, authorization } = choice;
   const path = (start) => `/v1/windows/${start}/keys/${encodeURIComponent(key)}`;
@@ -69,7 +76,7 @@ async function loadWindow(choice) {
   const [result, page, before, inside, after] = await Promise.all([
     get(path(window)),
     get(`${path(window)}/pairs?${which}`),
-    get(`${path(window - windowMicros)}/events`),
+    get(`${path(window - windowMicros)}/events`).catch(noneIfAbsent),
     get(`${path(window)}/events?limit=${MOST_EVENTS}`),
     get(`${path(window + windowMicros)}/events?limit=${MOST_EVENTS}`),
   ]);
@@ -110,8 +117,8 @@ function showResult({ key, window, totals, pairs, computed_by, complete_before }
       "p",
       {},
       tag("totals", totals.status),
-      ` ${count(totals.count)} authorizations for ${whole(totals.sum)} cents (with perfect clocks, ` +
-        `${whole(totals.sum_low)} to ${whole(totals.sum_high)}), and ${count(totals.signals)} signals`,
+      ` ${counted(totals.count, "authorization")} for ${exactly(totals.sum)} cents (with perfect clocks, ` +
+        `${exactly(totals.sum_low)} to ${exactly(totals.sum_high)}), and ${counted(totals.signals, "signal")}`,
     ),
     html(
       "p",
@@ -167,6 +174,7 @@ byId("merchant-form").addEventListener("submit", (event) => {
   const typed = byId("window").value.trim();
   isWindowTyped &&= typed !== "";
   try {
+    if (windowMicros === 0) throw new Error("The cluster has not answered this page yet.");
     const time = typed ? parseTime(typed, chosen?.window ?? frontier) : frontier - windowMicros;
     choose(byId("key").value, time - (time % windowMicros));
   } catch (error) {

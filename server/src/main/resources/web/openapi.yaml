@@ -411,7 +411,7 @@ paths:
       summary: Asks every node how it is. This takes up to 1.2 seconds.
       responses:
         "200":
-          description: The nodes. Their clocks are given relative to their median.
+          description: The nodes. Their clocks are given relative to the median of the trusted ones, or else to the time that was last believed.
           content: {application/json: {schema: {$ref: "#/components/schemas/Members"}}}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -1174,6 +1174,7 @@ components:
         regions: {type: object, additionalProperties: {$ref: "#/components/schemas/Gateways"}, description: The six sums above for each region.}
         worst: {type: array, maxItems: 10, items: {$ref: "#/components/schemas/Gateway"}, description: "The outvoted, and then by the share stamped again."}
         unanswered: {type: array, items: {type: string}, description: The nodes that are not in these sums.}
+        had_gateways: {type: boolean, description: Whether any has connected to one of these nodes since that started.}
         links: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
     Gateway:
       type: object
@@ -1207,6 +1208,7 @@ components:
         ready: {type: boolean}
         not_ready: {type: array, items: {type: string}, description: Why not.}
         gateway_links: {type: integer, description: How many gateways are connected to this node.}
+        had_gateways: {type: boolean, description: Whether any has connected since it started.}
         found_code: {type: [string, "null"], description: "What `/v1/found` needs. Null unless the node waits for a cluster to be founded."}
         identity: {type: [string, "null"], description: "Its cluster's, as eight hexadecimal digits. Null while it belongs to none."}
         parent: {type: [string, "null"], description: "The identity from which that one was restored. Null if it was founded."}

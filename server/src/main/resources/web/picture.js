@@ -1,5 +1,6 @@
 // One key's window: authorizations above, signals below, and a line for each pair.
-import { duration, isolated, offset, svg, whole } from "./dom.js";
+import { duration, isolated, offset, svg } from "./dom.js";
+import { exactly } from "./numbers.js";
 
 const WIDTH = 800;
 const BAND_HEIGHT = 96;
@@ -60,7 +61,7 @@ function drawPairs(pairs, above, below) {
 }
 
 function drawBar({ event, left, right, middle, y, height }, kind, window, pick) {
-  const amount = kind === "authorization" ? `, ${whole(event.amount)} cents` : "";
+  const amount = kind === "authorization" ? `, ${exactly(event.amount)} cents` : "";
   const span = `${offset(event.earliest - window)} to ${offset(event.latest - window)}`;
   const bar = svg(
     "g",

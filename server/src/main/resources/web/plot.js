@@ -1,5 +1,6 @@
 // One aggregate of one key over time: its value as a line, its bounds as a band, and its grades below.
-import { svg, timeOfDay, whole } from "./dom.js";
+import { svg, timeOfDay } from "./dom.js";
+import { exactly } from "./numbers.js";
 
 const WIDTH = 800;
 const LEFT = 52;
@@ -8,10 +9,10 @@ const BOTTOM = 188;
 const GRADE_HEIGHT = 8;
 const short = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 
-const number = (value) => (Number.isInteger(value) ? whole(value) : String(value));
-
-export const withBounds = ({ value, low, high }) =>
-  number(value) + (low === value && high === value ? "" : ` (${number(low)} to ${number(high)})`);
+export function withBounds(bounds) {
+  const [value, low, high] = [bounds.value, bounds.low, bounds.high].map(exactly);
+  return low === value && high === value ? value : `${value} (${low} to ${high})`;
+}
 
 // Each result is drawn over the step that ends with it, and NULL at 0. They are in order, with none missing between.
 export function drawPlot(results, name, step) {

@@ -14,7 +14,7 @@ export function lagLimits({ settings }) {
   return { grace, stalled: grace + settings.pace * STALLED_MICROS };
 }
 
-// `nodes` is the last survey of the cluster, or null before the first.
+// `nodes` is the last survey of the cluster, or null if there is none of the present.
 export function showStatus(status, nodes) {
   document.title = `Tidemark – ${status.node}`;
   say("node", `as seen from ${status.node}`);
@@ -71,6 +71,7 @@ function lagNote(ahead, stalled, grace) {
 
 export function showTag(text, tone) {
   say("ready", text);
+  delete byId("ready").dataset.old;
   byId("ready").className = `tag ${tone}`;
 }
 

@@ -1,6 +1,6 @@
 // The views, the chosen one's alerts, and one of its keys over time.
 import { get, getEvents } from "./api.js";
-import { byId, count, duration, fitsInPath, html, isolated, named, say, timeOfDay } from "./dom.js";
+import { byId, counted, duration, fitsInPath, html, isolated, named, say, timeOfDay } from "./dom.js";
 import { drawPlot, withBounds } from "./plot.js";
 import { offerRaised } from "./raised.js";
 import { redraw } from "./redraw.js";
@@ -10,6 +10,7 @@ import { isoTime } from "./times.js";
 const RECENT_MICROS = 10 * 60e6;
 const MOST_WINDOWS = 90;
 const READS_AT_ONCE = 3;
+const RETRY_MS = 3000;
 const MOST_ALERTS = 100;
 
 let listed = "";
@@ -20,6 +21,7 @@ let plot = null;
 
 export async function refreshViews() {
   const views = await get("/v1/views");
+  byId("no-views").hidden = true;
   byId("views-part").hidden = views.length === 0;
   if (JSON.stringify(views) !== listed) {
     listed = JSON.stringify(views);
@@ -27,6 +29,13 @@ export async function refreshViews() {
     chooseView(views.find((view) => view.name === feed?.view.name) ?? views[0]);
   }
   if (feed) describe(feed.view);
+}
+
+// A page that has no list yet must not pass for one of a cluster without views.
+export function showViewsTrouble(error) {
+  const isListed = !byId("views-part").hidden;
+  say(isListed ? "views-note" : "no-views-note", error.message);
+  byId("no-views").hidden = isListed;
 }
 
 function button(text, onClick) {
@@ -98,7 +107,7 @@ function extentOf({ view, alerts, seen, from }) {
   const since = `since ${timeOfDay(Math.max(from, began))} UTC.`;
   const quiet = view.per_event ? "No event has had a grade" : "No grade has changed";
   const part = alerts.length < seen ? `The newest ${alerts.length} of ` : "";
-  const listed = seen === 0 ? quiet : `${part}${count(seen)} ${seen === 1 ? "alert" : "alerts"}`;
+  const listed = seen === 0 ? quiet : part + counted(seen, "alert");
   const earlier = view.version > 1 || from > view.first_window_end ? " Earlier alerts are not listed, even if they still stand." : "";
   return `${listed} ${since}${earlier}`;
 }
@@ -123,7 +132,7 @@ function showEvent({ id, key, status, grade, values }) {
 }
 
 function chooseKey(key) {
-  plot = { view: feed.view, key: key.map(String), results: new Map(), oldest: feed.view.since + 1 };
+  plot = { view: feed.view, key: key.map(String), results: new Map(), oldest: feed.view.since + 1, retryAtMs: 0 };
   key.forEach((value, place) => (byId("plot-key").children[place].value = value));
   ["plot", "plot-result", "plot-note"].forEach((id) => say(id, ""));
 }
@@ -142,17 +151,23 @@ export async function refreshPlot() {
     .filter((end) => end >= oldest);
   for (const [end, result] of results) if (!earlier.includes(end) || !isAlike(result, newest)) results.delete(end);
   if (newest.status !== "provisional") results.set(newest.window_end, newest);
-  const missing = earlier.filter((end) => !results.has(end));
-  // An owner that has just started lacks the earlier windows, so the plot begins after the first that fails.
+  const missing = performance.now() < asked.retryAtMs ? [] : earlier.filter((end) => !results.has(end));
+  const beginAfter = (end) => (asked.oldest = Math.max(asked.oldest, end + 1));
   const read = (end) =>
-    get(`${path}?window_end=${end}&wait=1s`)
-      .catch(() => null)
-      .then((result) => {
-        if (!result || !isAlike(result, newest)) asked.oldest = Math.max(asked.oldest, end + 1);
+    get(`${path}?window_end=${end}&wait=1s`).then(
+      (result) => {
+        if (!isAlike(result, newest)) beginAfter(end);
         else if (result.status !== "provisional") results.set(end, result);
         // Finals are late. The next turn goes on from here.
         else missing.length = 0;
-      });
+      },
+      (error) => {
+        if ([400, 404, 410].includes(error.status)) return beginAfter(end);
+        // An owner that has just started lacks the earlier windows, and must not be asked for them in every turn.
+        asked.retryAtMs = performance.now() + RETRY_MS;
+        missing.length = 0;
+      },
+    );
   while (asked === plot) {
     const gap = earlier.find((end) => !results.has(end)) ?? 0;
     showPlot([newest, ...earlier.filter((end) => end > gap).map((end) => results.get(end))].reverse());

@@ -163,6 +163,15 @@ public final class CheckedClock implements Clock {
     return guard.jumpMicros();
   }
 
+  /** Whether this node's own clock is among those that have jumped. */
+  public boolean sharesJump() {
+    Stamp reading = host.clock().read();
+    return reading != null
+        && agreed != null
+        && jumpMicros() != 0
+        && Math.abs(reading.midpoint() - estimateMicros()) > Math.abs(jumpMicros()) / 2;
+  }
+
   /**
    * Believes the jump that most clocks have made. The other nodes follow as they hear of it.
    *
@@ -228,6 +237,11 @@ public final class CheckedClock implements Clock {
     long error = reading.midpoint() - host.loop().nowMicros() - agreed.middleMicros();
     return "This node's clock is about %d ms %s its peers'"
         .formatted(Math.abs(error) / Micros.MILLI, error > 0 ? "ahead of" : "behind");
+  }
+
+  @Override
+  public boolean isDistrustShared() {
+    return jumpMicros() != 0;
   }
 
   /** Whether nothing is known against this clock, and no majority has confirmed it yet. */

@@ -25,6 +25,11 @@ public interface Clock {
   /** Why {@link #trusted} is null, for a refusal's detail. */
   String distrustReason();
 
+  /** Whether that reason holds on the other nodes too. */
+  default boolean isDistrustShared() {
+    return false;
+  }
+
   /**
    * A time that has surely passed, for frontiers to follow: the clock's {@code earliest} while it
    * is trusted, else what most peers' clocks say, else {@link Micros#BEGINNING}. It may step back.

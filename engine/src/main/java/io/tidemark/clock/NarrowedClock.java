@@ -176,6 +176,11 @@ public final class NarrowedClock implements Clock {
   }
 
   @Override
+  public boolean isDistrustShared() {
+    return checked.isDistrustShared();
+  }
+
+  @Override
   public long passedMicros() {
     Stamp now = trusted();
     return now == null ? checked.passedMicros() : confirmed(now.earliest());

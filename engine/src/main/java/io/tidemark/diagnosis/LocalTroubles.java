@@ -54,20 +54,34 @@ final class LocalTroubles {
   }
 
   private void findClocks() {
-    add(
-        "clocks-jumped",
-        Kind.CLOCKS_JUMPED,
-        "most clocks have jumped, so no events are taken at ",
-        new Step("If they are wrong, repair them. Don't restart all nodes meanwhile."),
-        new Step(
-            "Only if they are right now, close the windows that they passed, for good:",
-            commands.tidemark("clock accept")));
+    findJump();
     add("clock", Kind.CLOCK_WRONG, "untrusted clock, so no events are taken at ", REPAIR_CLOCK);
     // Until all have answered for a while, an unchecked clock only waits for its peers.
     if (evidence.silent().isEmpty()
         && evidence.with(Kind.CLOCK_WRONG).isEmpty()
         && evidence.answering(one -> one.uptimeMicros() < Timing.GIVE_UP_MICROS).isEmpty()) {
       add("clock", Kind.CLOCK_UNCHECKED, "too few clocks agree with those of ", REPAIR_CLOCK);
+    }
+  }
+
+  /** Nodes whose clocks have stayed refuse events too, and there is nothing to repair on them. */
+  private void findJump() {
+    List<Integer> refusing = evidence.with(Kind.CLOCKS_JUMPED);
+    List<Integer> jumped = evidence.namedBy(Kind.CLOCKS_JUMPED);
+    if (!refusing.isEmpty()) {
+      found.add(
+          new Incident(
+              "clocks-jumped",
+              jumped,
+              "most clocks have jumped, so no events are taken"
+                  + (jumped.isEmpty() ? "" : ": those of " + evidence.some(jumped)),
+              evidence.symptom(refusing.get(0), Kind.CLOCKS_JUMPED).text(),
+              Risk.NONE,
+              List.of(
+                  new Step("If they are wrong, repair them. Don't restart all nodes meanwhile."),
+                  new Step(
+                      "Only if they are right now, close the windows that they passed, for good:",
+                      commands.tidemark("clock accept")))));
     }
   }
 

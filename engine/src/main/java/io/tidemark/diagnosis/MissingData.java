@@ -52,7 +52,9 @@ record MissingData(Evidence evidence, Commands commands) {
       lostEntries().ifPresent(incidents::add);
     }
     List<Integer> goneBack = evidence.with(Kind.LANE_GONE_BACK);
-    if (!goneBack.isEmpty()) {
+    if (!goneBack.isEmpty() && !evidence.with(Kind.HEIR_FOUND).isEmpty()) {
+      incidents.add(leftBehind(goneBack));
+    } else if (!goneBack.isEmpty()) {
       incidents.add(
           reported(
               "lane-gone-back",
@@ -74,6 +76,26 @@ record MissingData(Evidence evidence, Commands commands) {
                   new Step("If no disk has them:", commands.tidemark("recover")))));
     }
     return incidents;
+  }
+
+  /** These disks may be just as they were left, and the heir may be running elsewhere. */
+  private Incident leftBehind(List<Integer> nodes) {
+    String heir =
+        evidence.symptom(evidence.with(Kind.HEIR_FOUND).get(0), Kind.HEIR_FOUND).subject();
+    return new Incident(
+        "lane-gone-back",
+        nodes,
+        "the cluster has gone on as %s, without %s".formatted(heir, evidence.some(nodes)),
+        evidence.quote(nodes.get(0), Kind.LANE_GONE_BACK)
+            + " The cold store has that heir of these folders' identity. They were reverted, or switched off while it gave them up, and lack its events.",
+        Risk.AT_RISK,
+        List.of(
+            new Step(
+                "If a node of %s is left, start it, and let these nodes reach it.".formatted(heir)),
+            new Step(
+                "If none is, stop these nodes, mark their folders with 'recover reverted', start them, and run 'recover backup --identity %s'. See:"
+                    .formatted(heir),
+                Commands.RECOVER_HELP)));
   }
 
   private Incident reported(String code, Kind kind, String problem, Step... steps) {

@@ -17,6 +17,7 @@ public final class ConnectedGateways {
   private final Ingest ingest;
   private final Set<GatewaySession> sessions = new LinkedHashSet<>();
   private Cancellable watch = Cancellable.NOTHING;
+  private boolean hadAny;
 
   public ConnectedGateways(Host host, NarrowedClock clock, Ingest ingest) {
     this.host = host;
@@ -38,12 +39,18 @@ public final class ConnectedGateways {
     }
     var session = new GatewaySession(host, clock, ingest, name, link, guard, this::remove);
     sessions.add(session);
+    hadAny = true;
     return session;
   }
 
   /** Whether gateways are connected, and this node has no other producers. */
   public boolean areTheOnlyProducers() {
     return !sessions.isEmpty() && !ingest.hasOwnProducers();
+  }
+
+  /** Whether one has connected since this node started. */
+  public boolean hadAny() {
+    return hadAny;
   }
 
   /** One for each connection, by name. */

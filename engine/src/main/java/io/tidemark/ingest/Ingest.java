@@ -396,7 +396,11 @@ public final class Ingest {
     }
     if (now == null) {
       return new Receipt.Refused(
-          Refusal.CLOCK_UNTRUSTED, clock.distrustReason() + ". Send to another node.");
+          Refusal.CLOCK_UNTRUSTED,
+          clock.distrustReason()
+              + (clock.isDistrustShared()
+                  ? ". No node takes events until they return, or an operator accepts that."
+                  : ". Send to another node."));
     }
     if (laneBlocker() != null) {
       // A node whose disk is full hands its lane over.

@@ -250,7 +250,9 @@ final class NodeHealth {
     identity.awaitedRecords().map(Kind.CATCHING_UP::of).ifPresent(reasons::add);
     Receipt.Refused blocker = ingest.blocker();
     if (blocker != null && !(Ingest.isForLackOfLane(blocker) && hasLentItsLane())) {
-      reasons.add(kindOf(blocker, verdict).of(blocker.detail()));
+      Kind kind = kindOf(blocker, verdict);
+      boolean hasJumped = kind == Kind.CLOCKS_JUMPED && checkedClock.sharesJump();
+      reasons.add(kind.of(blocker.detail(), hasJumped ? List.of(host.self()) : List.of()));
     }
     addTroubles(reasons);
     addLanes(reasons);

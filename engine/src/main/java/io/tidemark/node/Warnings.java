@@ -3,6 +3,7 @@ package io.tidemark.node;
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.cold.ColdStatus;
+import io.tidemark.history.cold.StoredFrontiers;
 import io.tidemark.host.Host;
 import io.tidemark.host.LinkHealth;
 import io.tidemark.host.Timing;
@@ -10,6 +11,7 @@ import io.tidemark.ingest.Holds;
 import io.tidemark.ingest.Ingest;
 import io.tidemark.lane.Frontier;
 import io.tidemark.liveview.ViewOwner;
+import io.tidemark.membership.ChangeLog;
 import io.tidemark.owner.Owner;
 import io.tidemark.route.Feeds;
 import io.tidemark.survey.Symptom;
@@ -32,7 +34,9 @@ record Warnings(
     Ingest ingest,
     Owner owner,
     ViewOwner views,
-    Supplier<Optional<ColdStatus>> cold) {
+    Supplier<Optional<ColdStatus>> cold,
+    ChangeLog changes,
+    Optional<StoredFrontiers> stored) {
   private static final long DAY_MICROS = 86_400 * Micros.SECOND;
   private static final int MAX_LANES_NAMED = 8;
 
@@ -52,6 +56,15 @@ record Warnings(
     lateFinals().ifPresent(found::add);
     ingest.overload().ifPresent(cause -> found.add(Kind.OVERLOADED.of(cause + ".")));
     cold.get().flatMap(Warnings::describe).map(Kind.COLD_STORE::of).ifPresent(found::add);
+    if (stored.isPresent() && changes.missingKeyMicros().isPresent()) {
+      found.add(
+          Kind.COLD_STORE.of(
+              "It refuses files and scripts until it has read which ones were sent. Its log names the object."));
+    }
+    stored
+        .flatMap(StoredFrontiers::heir)
+        .map(heir -> Kind.HEIR_FOUND.of("", "%08x".formatted(heir.identity())))
+        .ifPresent(found::add);
     views.load().failures().stream().limit(1).map(Kind.VIEW_FAILED::of).forEach(found::add);
     slowestView().ifPresent(found::add);
     addLinks(host.linkHealth(), found);

@@ -94,7 +94,7 @@ public final class ClusterSurvey {
             contacts,
             layout.members().length,
             CLUSTER_WAIT_MICROS,
-            seen -> done.accept(relativeToMedian(seen)));
+            seen -> done.accept(relativeToBelief(seen)));
     askDirectly(id, layout.nodes(MemberState.JOINING));
     host.loop().schedule(ASK_DIRECTLY_AFTER_MICROS, () -> askDirectly(id, layout.members()));
   }
@@ -109,9 +109,14 @@ public final class ClusterSurvey {
     poll(ASK_NODE, nodes, nodes.length, waitMicros, done);
   }
 
-  private static List<PeerStatus> relativeToMedian(Collection<PeerStatus> seen) {
-    long median = medianMicros(seen).orElse(0);
-    return seen.stream().map(one -> shifted(one, -median)).toList();
+  /** If most clocks are wrong, the median of all would make the right ones look wrong. */
+  private List<PeerStatus> relativeToBelief(Collection<PeerStatus> seen) {
+    long ours = estimateMicros.getAsLong();
+    long fallback =
+        ours == Micros.BEGINNING ? medianMicros(seen).orElse(0) : ours - host.loop().nowMicros();
+    long believed =
+        medianMicros(seen.stream().filter(PeerStatus::clockTrusted).toList()).orElse(fallback);
+    return seen.stream().map(one -> shifted(one, -believed)).toList();
   }
 
   private static OptionalLong medianMicros(Collection<PeerStatus> seen) {

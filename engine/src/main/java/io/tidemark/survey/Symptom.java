@@ -31,6 +31,7 @@ public record Symptom(Kind kind, String text, String subject, List<Integer> node
     LOSS_UNFINISHED(true),
     CLOCK_UNCHECKED(true),
     CLOCK_WRONG(true),
+    /** The node is itself, if its own clock is one of them. */
     CLOCKS_JUMPED(true),
     DISK_FULL(true),
     DISK_HUNG(true),
@@ -58,7 +59,9 @@ public record Symptom(Kind kind, String text, String subject, List<Integer> node
     /** Its messages to some peers keep waiting. */
     LINK_FULL(false),
     /** Its plan can't be read, or computing it has met a bug. */
-    VIEW_FAILED(false);
+    VIEW_FAILED(false),
+    /** The subject is the identity under which the cold store shows the cluster to have gone on. */
+    HEIR_FOUND(false);
 
     private final boolean makesUnready;
 

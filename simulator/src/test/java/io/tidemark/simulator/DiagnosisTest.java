@@ -2,6 +2,7 @@ package io.tidemark.simulator;
 
 import static io.tidemark.time.Micros.MILLI;
 import static io.tidemark.time.Micros.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Cluster;
@@ -13,6 +14,7 @@ import io.tidemark.diagnosis.Incident.Risk;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.recovery.loss.DiskLoss.Declaration;
 import io.tidemark.recovery.loss.DiskLoss.Telling;
+import io.tidemark.survey.PeerStatus;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedStore;
@@ -21,6 +23,7 @@ import io.tidemark.time.Cancellable;
 import io.tidemark.views.sql.SqlChange;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -288,6 +291,21 @@ class DiagnosisTest {
     expect("clocks-jumped", false, Risk.NONE, 0, 1, 2);
     run("clock accept");
     awaitHealth();
+  }
+
+  @Test
+  void twoOfThreeClocksJumpAndTheThirdIsNotBlamed() {
+    boot(3);
+    List.of(1, 2).forEach(node -> world.machine(node).clock().jump(3_600 * SECOND));
+    expect("clocks-jumped", false, Risk.NONE, 1, 2);
+    assertThat(incident.cause()).contains("No node takes events");
+
+    List<PeerStatus> survey = new ArrayList<>();
+    cluster.on(0, node -> node.survey(survey::addAll));
+    world.runFor(2 * SECOND);
+    assertThat(survey)
+        .extracting(one -> Math.round((double) requireNonNull(one.clock()).midpoint() / SECOND))
+        .containsExactly(0L, 3_600L, 3_600L);
   }
 
   @Test

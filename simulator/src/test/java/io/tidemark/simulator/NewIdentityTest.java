@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Proposal;
+import io.tidemark.diagnosis.Diagnosis;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Receipt;
@@ -341,6 +342,7 @@ class NewIdentityTest extends LossStories {
     world.runFor(20 * SECOND);
 
     assertThat(readFile(0)).isInstanceOf(KeyOutcome.Refused.class);
+    assertThat(diagnosis().incidents()).anyMatch(one -> one.cause().contains("refuses files"));
     if (isPutBack) {
       store.objects().get(newest)[9] ^= 1;
     } else {
@@ -590,6 +592,10 @@ class NewIdentityTest extends LossStories {
         () -> assertThat(answer).isNotInstanceOf(Answer.OneResult.class));
   }
 
+  private Diagnosis diagnosis() {
+    return BareCluster.diagnose(world, 0, nodes[0], Set.of());
+  }
+
   /** The notes go back too, and the parent's part of the store ends before the snapshots. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -601,6 +607,7 @@ class NewIdentityTest extends LossStories {
     int child = identity();
     long since = revertAfterAPayment(ofParent);
     assertThat(result(since)).isNotInstanceOf(Answer.OneResult.class);
+    assertThat(diagnosis().summary()).contains("has gone on as %08x".formatted(child));
     assertThat(refusalOf(0)).contains("several identities");
 
     if (goesOnAsTheChild) {

@@ -10,13 +10,28 @@ final class GatewaysText {
 
   private GatewaysText() {}
 
+  /** Takes the sums, or a node's status. Nodes of 0.4.0 tell only of those that are connected. */
+  static boolean areInUse(JsonNode json) {
+    return json.path("had_gateways").asBoolean()
+        || json.path("connected").asInt() + json.path("gateway_links").asInt() > 0;
+  }
+
   static void printSums(JsonNode gateways, PrintWriter out) {
-    out.printf(
-        "Gateways     %s connected, %s of them witnesses and %s outvoted; %s of their events stamped again%n",
-        gateways.get("connected"),
-        gateways.get("witnesses"),
-        gateways.get("outvoted"),
-        restamped(gateways));
+    if (gateways.path("connected").asInt() == 0) {
+      out.println("Gateways     0 connected. All have gone, so no events come that way");
+    } else {
+      out.printf(
+          "Gateways     %s connected, %s of them witnesses and %s outvoted; %s of their events stamped again%n",
+          gateways.get("connected"),
+          gateways.get("witnesses"),
+          gateways.get("outvoted"),
+          restamped(gateways));
+    }
+    int silent = gateways.path("unanswered").size();
+    if (silent > 0) {
+      out.printf(
+          "             Those of the nodes that did not answer (%s) are not counted%n", silent);
+    }
   }
 
   static void printWorst(JsonNode gateways, PrintWriter out) {

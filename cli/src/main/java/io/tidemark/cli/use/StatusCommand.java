@@ -43,13 +43,11 @@ public final class StatusCommand implements Callable<Integer> {
     JsonNode members = client.list().json();
     JsonNode nodes = members.get("nodes");
     JsonNode diagnosis = members.path("diagnosis");
+    boolean hadGateways = GatewaysText.areInUse(status);
     boolean mayHaveGateways =
-        status.path("gateway_links").asInt() > 0
-            || (status.has("gateway_links") && nodes.size() <= MAX_ASKED_FOR_GATEWAYS);
+        hadGateways || (status.has("gateway_links") && nodes.size() <= MAX_ASKED_FOR_GATEWAYS);
     Optional<JsonNode> gateways =
-        mayHaveGateways
-            ? client.gateways().filter(sums -> sums.path("connected").asInt() > 0)
-            : Optional.empty();
+        mayHaveGateways ? client.gateways().filter(GatewaysText::areInUse) : Optional.empty();
     if (options.json) {
       gateways.ifPresent(sums -> status.set("gateways", sums));
       status.set("diagnosis", diagnosis);
@@ -58,7 +56,11 @@ public final class StatusCommand implements Callable<Integer> {
       printProgress(status, options.out());
       long ready = nodes.valueStream().filter(StatusCommand::isReady).count();
       options.out().printf("Nodes        %s of %s ready%n", ready, nodes.size());
-      gateways.ifPresent(sums -> GatewaysText.printSums(sums, options.out()));
+      if (gateways.isPresent()) {
+        GatewaysText.printSums(gateways.get(), options.out());
+      } else if (hadGateways) {
+        options.out().println("Gateways     not known, since this node did not give their sums");
+      }
       printNodes(worthListing(nodes, diagnosis));
       gateways.ifPresent(sums -> GatewaysText.printWorst(sums, options.out()));
       DiagnosisText.print(diagnosis, options);
@@ -66,7 +68,10 @@ public final class StatusCommand implements Callable<Integer> {
     return nodes.valueStream().allMatch(StatusCommand::isReady) ? ExitCodes.OK : ExitCodes.NO;
   }
 
-  /** Of a large cluster, only a few of the nodes where some cause lies. */
+  /**
+   * Of a large cluster, only a few of the nodes where some cause lies, and of those that are not
+   * ready.
+   */
   private List<JsonNode> worthListing(JsonNode nodes, JsonNode diagnosis) {
     if (all || nodes.size() <= MAX_LISTED) {
       return nodes.valueStream().toList();
@@ -77,7 +82,12 @@ public final class StatusCommand implements Callable<Integer> {
             .valueStream()
             .flatMap(incident -> incident.get("nodes").valueStream().limit(MAX_NAMED))
             .toList();
-    return nodes.valueStream().filter(node -> names.contains(node.get("name"))).toList();
+    List<JsonNode> unready =
+        nodes.valueStream().filter(node -> !isReady(node)).limit(MAX_NAMED).toList();
+    return nodes
+        .valueStream()
+        .filter(node -> names.contains(node.get("name")) || unready.contains(node))
+        .toList();
   }
 
   private static void printProgress(JsonNode status, PrintWriter out) {
@@ -124,7 +134,7 @@ public final class StatusCommand implements Callable<Integer> {
     options
         .out()
         .println(
-            "CLOCK is measured against the median node's, to within half a round trip. A slow answer can hide an offset.");
+            "CLOCK is measured against the median trusted clock, or else the time that was last believed, to within half a round trip. A slow answer can hide an offset.");
   }
 
   private static String waitedFor(JsonNode status) {

@@ -381,6 +381,13 @@ class GatewaysTest {
   }
 
   @Test
+  void statusSaysThatAllGatewaysHaveGone() throws Exception {
+    gateways.kill(List.of(0, 1, 2, 3));
+
+    until(() -> tidemark("status", "--dir", dir).out().contains("Gateways     0 connected"));
+  }
+
+  @Test
   void initListsGatewaysBesideARunningClustersFile(@TempDir Path folder) throws Exception {
     succeed(
         "init", "--dir", folder, "--hosts", "a.example@london", "--gateways", "a.example@london");

@@ -8,13 +8,13 @@ import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
-import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,15 +32,19 @@ public final class StoredFrontiers {
   private final IntSupplier identity;
 
   private final Heirs heirs;
+  private Optional<Heir> heir = Optional.empty();
+
+  /** A cluster that has gone on from this one, from that time, under that identity. */
+  public record Heir(int identity, long leftAtMicros) {}
 
   /**
    * The clusters that have gone on from this one under other identities.
    *
-   * @param leftAtMicros blocks. When the last of them left that identity, or {@code BEGINNING}
+   * @param lastToLeave blocks, and takes the identity that they left
    * @param isOutlived whether this cluster has committed anything from that time on, and so has run
    *     beside its heir
    */
-  public record Heirs(IntToLongFunction leftAtMicros, LongPredicate isOutlived) {}
+  public record Heirs(IntFunction<Optional<Heir>> lastToLeave, LongPredicate isOutlived) {}
 
   public StoredFrontiers(ColdContext cold, Worker worker, IntSupplier identity, Heirs heirs) {
     this.identity = identity;
@@ -65,18 +69,26 @@ public final class StoredFrontiers {
     ask(
         () -> frontierIn(series.epoch(), series.refresh()),
         stored -> {
-          stored.ifPresent(onFrontier);
+          stored.ifPresent(onFrontier::accept);
           ask(
-              () -> heirs.leftAtMicros.applyAsLong(own),
+              () -> heirs.lastToLeave.apply(own),
               left -> {
-                long micros = left.orElse(Micros.BEGINNING);
-                if (micros > Micros.BEGINNING && !heirs.isOutlived.test(micros)) {
-                  warnOfHeir(micros);
-                  onHeir.accept(micros);
+                Optional<Heir> found =
+                    left.orElse(Optional.empty())
+                        .filter(one -> !heirs.isOutlived.test(one.leftAtMicros));
+                if (found.isPresent()) {
+                  heir = found;
+                  warnOfHeir(found.get().leftAtMicros);
+                  onHeir.accept(found.get().leftAtMicros);
                 }
                 done.accept(stored.isPresent() && left.isPresent());
               });
         });
+  }
+
+  /** The one that {@link #askFrontier} has last found to have gone on without this cluster. */
+  public Optional<Heir> heir() {
+    return heir;
   }
 
   private static void warnOfHeir(long leftAtMicros) {
@@ -85,13 +97,13 @@ public final class StoredFrontiers {
         Instant.EPOCH.plus(leftAtMicros, ChronoUnit.MICROS));
   }
 
-  private void ask(LongSupplier reading, Consumer<OptionalLong> done) {
+  private <T> void ask(Supplier<T> reading, Consumer<Optional<T>> done) {
     worker.submit(
         () -> {
           try {
-            return OptionalLong.of(reading.getAsLong());
+            return Optional.of(reading.get());
           } catch (ColdStoreException | MalformedException e) {
-            return OptionalLong.empty();
+            return Optional.<T>empty();
           }
         },
         done);

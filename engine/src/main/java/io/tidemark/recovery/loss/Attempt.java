@@ -390,7 +390,7 @@ final class Attempt {
     boolean isRestore = isRestore();
     coldReads.read(
         () ->
-            forks || heirs.leftAtMicros(own) > Micros.BEGINNING
+            forks || heirs.lastToLeave(own).isPresent()
                 ? choice.choose(ballot.word().identity(), isRestore)
                 : new IdentityChoice.Own(),
         outcome -> {

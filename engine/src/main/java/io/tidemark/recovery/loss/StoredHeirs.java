@@ -2,11 +2,14 @@ package io.tidemark.recovery.loss;
 
 import io.tidemark.history.cold.ColdStore;
 import io.tidemark.history.cold.DescriptionChooser;
+import io.tidemark.history.cold.StoredFrontiers;
 import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.MalformedException;
 import io.tidemark.wire.WireReader;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -20,10 +23,10 @@ public record StoredHeirs(
     ColdStore store, LossRecords records, Function<WireReader, RecordsNotice> decoder) {
 
   /**
-   * The last time at which an heir has left that identity, or {@code BEGINNING}. An operator who
-   * has accepted a later loss on these folders has chosen them over that heir.
+   * The last heir to leave that identity. An operator who has accepted a later loss on these
+   * folders has chosen them over that heir.
    */
-  public long leftAtMicros(int own) {
+  public Optional<StoredFrontiers.Heir> lastToLeave(int own) {
     ColdStore parent = store.of(own);
     List<Fork> forks =
         parent.identities().stream()
@@ -33,8 +36,8 @@ public record StoredHeirs(
             .toList();
     return forks.stream()
         .filter(fork -> !fork.isRestore() || parent.heir().isPresent())
-        .mapToLong(Fork::atMicros)
-        .reduce(Micros.BEGINNING, Math::max);
+        .max(Comparator.comparingLong(Fork::atMicros))
+        .map(fork -> new StoredFrontiers.Heir(fork.identity(), fork.atMicros()));
   }
 
   private long lastLossMicros() {

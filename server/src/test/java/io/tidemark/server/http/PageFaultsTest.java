@@ -1,11 +1,14 @@
 package io.tidemark.server.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.server.local.LocalCluster;
 import io.tidemark.server.local.LocalSpec;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +30,7 @@ class PageFaultsTest extends BrowserFixture {
 
       cluster.kill(0);
 
-      awaitText("#merchant-note", "This node does not answer");
+      awaitText("#merchant-note", "This address does not answer");
       awaitMarks(cluster.cluster().name(0));
 
       cluster.startNode(0);
@@ -89,6 +92,43 @@ class PageFaultsTest extends BrowserFixture {
       String dead = cluster.cluster().name(1) + ", " + cluster.cluster().name(2);
       awaitText("#waiting-note", "No answer from " + dead + ".");
       SharedClusters.await(() -> text("#waiting").equals(dead));
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void blamesNoNodeForADeadGatewayAndWarnsThatNoneIsLeft(@TempDir Path dir) {
+    LocalSpec spec = new LocalSpec(dir).nodes(3).perProcess(3).gateways(1);
+    try (var cluster = LocalCluster.start(spec).awaitReady()) {
+      browser.get(cluster.gateways().address(0));
+      awaitText("#gateways-sums", "1 connected");
+      SharedClusters.await(() -> count(".clock.good") == 3);
+
+      cluster.gateways().kill(List.of(0));
+
+      awaitText("#trouble", "This address does not answer");
+      assertThat(count(".clock.silent")).isZero();
+
+      browser.get(cluster.address(0));
+      awaitText("#gateways-sums", "0 connected");
+      assertThat(count("#gateways-sums.warning")).isOne();
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void namesTheTwoClocksThatHaveJumped(@TempDir Path dir) {
+    try (var cluster = start(dir, Map.of())) {
+      browser.get(cluster.address(0));
+      awaitText("#ready", "all 3 nodes ready");
+
+      List.of(1, 2).forEach(node -> cluster.faults().jumpClock(node, 3_600_000));
+
+      String first = cluster.cluster().name(1);
+      String second = cluster.cluster().name(2);
+      awaitText("#ready", "those of " + first + ", " + second);
+      awaitText("#clocks-note", first + ": +60 min");
+      awaitText("#clocks-note", second + ": +60 min");
     }
   }
 

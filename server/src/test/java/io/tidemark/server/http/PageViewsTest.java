@@ -1,21 +1,34 @@
 package io.tidemark.server.http;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.tidemark.server.local.LocalCluster;
+import io.tidemark.server.local.LocalSpec;
 import io.tidemark.time.Micros;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 
 /** Views, their alerts and their raised keys on the web page. */
 @OnCluster
 class PageViewsTest extends BrowserFixture {
+  private static final DateTimeFormatter TIME_OF_DAY =
+      DateTimeFormatter.ofPattern("HH:mm:ss.SSS").withZone(ZoneOffset.UTC);
+
   @Test
   @Tag("slow")
   void showsAnAlertWhoseKeyIsMarkupAndPlotsItsBounds(@TempDir Path dir) {
@@ -97,7 +110,7 @@ class PageViewsTest extends BrowserFixture {
       browser.get(node.url);
 
       awaitText("#alerts", "certain");
-      awaitText("#plot-result", "half 7.5; refunded null final certain");
+      awaitText("#plot-result", "half 7.5; refunded NULL final certain");
     }
   }
 
@@ -160,6 +173,68 @@ class PageViewsTest extends BrowserFixture {
       awaitText("#alerts-note", "4 alerts since");
       assertThat(text("#alerts")).contains("certain", "none");
     }
+  }
+
+  /** The first version has a step of a minute, so its last window is mostly cut short. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Tag("slow")
+  void listsWhatTheStreamGivesAcrossAReplacement(boolean isThroughAGateway, @TempDir Path dir) {
+    LocalSpec spec = new LocalSpec(dir).nodes(3).perProcess(3).gateways(isThroughAGateway ? 1 : 0);
+    try (var cluster = LocalCluster.start(spec).awaitReady()) {
+      var node = new HttpTestClient(cluster.address(0), null);
+      String page = isThroughAGateway ? cluster.gateways().address(0) : node.url;
+      String sql =
+          """
+          CREATE OR REPLACE VIEW seen AS SELECT COUNT(*) AS n
+          FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '%d' SECOND, INTERVAL '1' HOUR))
+          GROUP BY %s, window_start, window_end HAVING n >= 1""";
+      SavedEventsFixture.runSql(node, sql.formatted(60, "key"));
+      browser.get(page);
+      awaitText("#alerts-note", "No grade has changed");
+      payOnceEach(node, "old", 2);
+      SharedClusters.await(
+          () -> node.get("/v1/keys/old1/events/a1").json().path("status").asText().equals("final"));
+
+      SavedEventsFixture.runSql(node, sql.formatted(5, "key, id"));
+      payOnceEach(node, "new", 1);
+
+      List<String> expected = new ArrayList<>();
+      SharedClusters.await(
+          () -> {
+            expected.clear();
+            expected.addAll(alertsSoFar(node));
+            return expected.size() == 5;
+          });
+      SharedClusters.await(() -> listedAlerts().equals(expected));
+      browser.get(page);
+      SharedClusters.await(() -> listedAlerts().equals(expected));
+    }
+  }
+
+  /** As the page writes them, the newest first. */
+  private static List<String> alertsSoFar(HttpTestClient node) {
+    long frontier = node.get("/v1/status").json().get("frontier").asLong();
+    List<String> rows = new ArrayList<>();
+    for (String line : node.get("/v1/views/seen/alerts?from=0&to=" + frontier).body().split("\n")) {
+      if (line.startsWith("data: ") && line.contains("\"grade\"")) {
+        JsonNode alert = HttpTestClient.parse(line.substring("data: ".length()));
+        rows.add(
+            0,
+            "%s %s %s"
+                .formatted(
+                    alert.get("key").valueStream().map(JsonNode::asText).collect(joining(", ")),
+                    TIME_OF_DAY.format(
+                        Instant.ofEpochMilli(alert.get("window_end").asLong() / Micros.MILLI)),
+                    alert.get("grade").asText()));
+      }
+    }
+    return rows;
+  }
+
+  private static Object listedAlerts() {
+    return browser.executeScript(
+        "return [...document.querySelectorAll('#alerts tr')].map(row => [...row.cells].map(cell => cell.textContent).join(' '))");
   }
 
   private static HttpTestClient watchTwelveKeysBeRaised(LocalCluster cluster) {

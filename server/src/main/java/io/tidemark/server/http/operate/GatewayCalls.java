@@ -47,9 +47,10 @@ public final class GatewayCalls {
   private CompletableFuture<JsonNode> own() {
     return engine
         .call(service -> service.gateways().status())
-        .thenApplyAsync(
-            links -> {
-              ObjectNode json = Json.object();
+        .thenCombineAsync(
+            engine.call(service -> service.gateways().hadAny()),
+            (links, hadAny) -> {
+              ObjectNode json = Json.object().put("had_gateways", hadAny);
               json.putArray("links").addAll(links.stream().map(GatewayCalls::toJson).toList());
               return json;
             },
@@ -133,6 +134,9 @@ public final class GatewayCalls {
                         .reversed())
                 .limit(WORST)
                 .toList());
+    json.put(
+        "had_gateways",
+        answers.values().stream().anyMatch(one -> one.join().path("had_gateways").asBoolean()));
     return json.set("unanswered", silent);
   }
 

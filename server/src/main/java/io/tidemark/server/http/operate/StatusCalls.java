@@ -46,8 +46,12 @@ public final class StatusCalls {
     return engine
         .call(NodeService::status)
         .thenCombine(
-            engine.call(service -> service.gateways().status().size()),
-            (status, gateways) -> HttpReply.json(toJson(status).put("gateway_links", gateways)));
+            engine.call(
+                service ->
+                    Json.object()
+                        .put("gateway_links", service.gateways().status().size())
+                        .put("had_gateways", service.gateways().hadAny())),
+            (status, gateways) -> HttpReply.json(toJson(status).setAll(gateways)));
   }
 
   /** Answered by way of the node's loop, so a stuck loop fails the check. */
