@@ -44,6 +44,15 @@ class FreshReadStoriesTest {
   private static final ModelView.Column DEVICE = new ModelView.Column("device", Event::device);
   private static final ModelView.Column ID = new ModelView.Column("id", Event::id);
 
+  private static final String ONCE =
+      """
+      CREATE OR REPLACE VIEW once AS SELECT COUNT(*) AS a1
+      FROM TABLE(%s(TABLE events, DESCRIPTOR(event_time), %s)) AS a
+      WHERE a.kind = 'authorization' GROUP BY key, window_start, window_end HAVING a1 > 3""";
+  private static final String OR_A_SUBQUERY =
+      " OR COUNT(*) FILTER (WHERE EXISTS (SELECT 1 FROM events s WHERE s.kind = 'signal' AND"
+          + " s.key = a.key AND s.event_time BETWEEN a.event_time AND a.event_time)) > 0";
+
   /** Enough for a payment to reach the owners of every region. */
   private static final long ON_THE_WAY_MICROS = 300 * MILLI;
 
@@ -325,17 +334,34 @@ class FreshReadStoriesTest {
   }
 
   @Test
-  void aViewWhoseEarlierHavingHadASubquerySaysHowToBeReadFreshAgain() {
-    String view =
-        """
-        CREATE OR REPLACE VIEW once AS SELECT COUNT(*) AS a1
-        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)) AS a
-        WHERE a.kind = 'authorization' GROUP BY key, window_start, window_end HAVING a1 > 3""";
-    run(
-        view
-            + " OR COUNT(*) FILTER (WHERE EXISTS (SELECT 1 FROM events s WHERE s.kind = 'signal' AND"
-            + " s.key = a.key AND s.event_time BETWEEN a.event_time AND a.event_time)) > 0");
+  void aViewKeepsItsCountsAndIsReadFreshOnceItsHavingHasNoSubquery() {
+    String view = ONCE.formatted("HOP", "INTERVAL '1' SECOND, INTERVAL '1' MINUTE");
+    run(view + OR_A_SUBQUERY);
+    nodes.submit(0, List.of(payment("m", "d")), receipts -> {});
+    world.runFor(2 * SECOND);
+
     run(view);
+
+    ViewOutline now = ViewOutline.find(world.layout().schema(), "once").orElseThrow();
+    assertThat(count(read(0, payment("m", "d"), "m", now).get(0))).isEqualTo(2);
+  }
+
+  /** 0.4.0 saved the second statement as a revision of the first. */
+  @Test
+  void aViewWhoseEarlierHavingHadASubquerySaysHowToBeReadFreshAgain() {
+    String view = ONCE.formatted("TUMBLE", "INTERVAL '1' SECOND");
+    run(view + OR_A_SUBQUERY);
+    MemberChange.Define change = compile(view);
+    propose(
+        new MemberChange.Define(
+            world.layout().schema().version(),
+            0,
+            0,
+            List.of(),
+            List.of(),
+            change.views(),
+            List.of(),
+            change.rules()));
     FreshRead refused =
         begin(0, null, "m", ViewOutline.find(world.layout().schema(), "once").orElseThrow());
     world.runFor(SECOND);
@@ -528,8 +554,15 @@ class FreshReadStoriesTest {
   }
 
   private void run(String sql) {
-    MemberChange change =
-        SqlChange.compile(sql, world.layout().schema(), world.layout().settings(), 0).orElseThrow();
+    propose(compile(sql));
+  }
+
+  private MemberChange.Define compile(String sql) {
+    return SqlChange.compile(sql, world.layout().schema(), world.layout().settings(), 0)
+        .orElseThrow();
+  }
+
+  private void propose(MemberChange change) {
     nodes.call(0, node -> node.propose(change, outcome -> {}));
     world.runFor(3 * SECOND);
   }

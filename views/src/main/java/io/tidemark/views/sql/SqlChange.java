@@ -70,7 +70,7 @@ public final class SqlChange {
               .findFirst();
       if (sameCounts.isEmpty()) {
         dropped.add(view.name());
-      } else if (!view.aggregates().containsAll(sameCounts.get().aggregates())) {
+      } else if (needsOwnState(view, sameCounts.get())) {
         dropped.add(view.name());
         recounted.add(view.name());
       }
@@ -99,6 +99,12 @@ public final class SqlChange {
     return Optional.of(
         (MemberChange.Define)
             MemberChange.read(new WireReader(change.writeTo(new WireWriter()).toBytes())));
+  }
+
+  /** A state that waits for signals can't be read fresh, so it must end with the last EXISTS. */
+  private static boolean needsOwnState(View old, View next) {
+    return !old.aggregates().containsAll(next.aggregates())
+        || (next.subqueries().isEmpty() && !old.subqueries().isEmpty());
   }
 
   private static boolean keepsState(View old, View next) {
