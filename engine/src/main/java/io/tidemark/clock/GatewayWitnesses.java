@@ -3,7 +3,9 @@ package io.tidemark.clock;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.host.Timing;
 import io.tidemark.time.Micros;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,12 +35,17 @@ final class GatewayWitnesses {
     private final long sinceMicros;
     private long goneAtMicros = Micros.NEVER;
     private boolean chosen;
-    NarrowedClock.@Nullable Witness connection;
+    private final Deque<NarrowedClock.Witness> connections = new ArrayDeque<>();
 
     private Vote(int number, long rank, long sinceMicros) {
       this.number = number;
       this.rank = rank;
       this.sinceMicros = sinceMicros;
+    }
+
+    /** The newest that is open. One that its gateway has given up may be the last to greet. */
+    NarrowedClock.@Nullable Witness connection() {
+      return connections.peekLast();
     }
 
     boolean isChosen() {
@@ -61,15 +68,14 @@ final class GatewayWitnesses {
     Vote vote =
         votes.computeIfAbsent(
             name, unused -> new Vote(--lastNumber, KeyHash.hash(self + " " + name), nowMicros));
-    vote.connection = connection;
+    vote.connections.addLast(connection);
     vote.goneAtMicros = Micros.NEVER;
     reviewAtMicros = Micros.BEGINNING;
     return vote;
   }
 
   void remove(Vote vote, NarrowedClock.Witness connection, long nowMicros) {
-    if (vote.connection == connection) {
-      vote.connection = null;
+    if (vote.connections.remove(connection) && vote.connections.isEmpty()) {
       vote.goneAtMicros = nowMicros;
       reviewAtMicros = Micros.BEGINNING;
     }
@@ -89,7 +95,7 @@ final class GatewayWitnesses {
     before.forEach(vote -> vote.chosen = false);
     chosen =
         votes.values().stream()
-            .filter(vote -> vote.connection != null)
+            .filter(vote -> !vote.connections.isEmpty())
             .filter(vote -> nowMicros - vote.sinceMicros >= SETTLING_MICROS)
             .sorted(Comparator.comparingLong(vote -> vote.rank))
             .limit(room)

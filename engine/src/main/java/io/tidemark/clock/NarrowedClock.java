@@ -108,7 +108,7 @@ public final class NarrowedClock implements Clock {
     }
 
     public boolean isWitness() {
-      return vote.isChosen() && vote.connection == this;
+      return vote.isChosen() && vote.connection() == this;
     }
 
     /** Whether its last reading missed the time that the others leave. */
@@ -240,7 +240,7 @@ public final class NarrowedClock implements Clock {
     List<GatewayWitnesses.Vote> chosen = gateways.chosen();
     gatewayTurn = (gatewayTurn + 1) % PERIODS_PER_GATEWAY_TURN;
     for (int i = gatewayTurn; i < chosen.size(); i += PERIODS_PER_GATEWAY_TURN) {
-      requireNonNull(chosen.get(i).connection).ask(now);
+      requireNonNull(chosen.get(i).connection()).ask(now);
     }
   }
 

@@ -101,6 +101,19 @@ class GatewayTest {
   }
 
   @Test
+  void aGatewayStaysAWitnessIfAConnectionThatItHasGivenUpGreetsLast() {
+    start("a", 0, MILLI);
+    world.runFor(4 * SECOND);
+
+    GatewayLink late = new Machine("a", 0, MILLI).connect(0, new Deaf());
+    late.send(GatewayMessage.HELLO.begin().string("virginia").toBytes());
+    late.close();
+    world.runFor(4 * SECOND);
+
+    assertThat(node.gateways().status()).singleElement().matches(GatewayStatus::witness);
+  }
+
+  @Test
   void oneNameHasOneVoteHoweverManyConnectionsItHas() {
     Gateway honest = start("honest", 0, 100 * MILLI);
     for (int i = 0; i < 5; i++) {
