@@ -127,6 +127,10 @@ class ChronyClockTest {
       clock.poll();
     }
 
+    // Without answers, chronyd may have stopped in a slew of 400 ppm, beside the crystal's drift.
+    Thread.sleep(2_000);
+    assertThat(clock.read().uncertainty()).isGreaterThanOrEqualTo(2 * 2 * 600);
+
     stepMicros.set(-5 * Micros.SECOND);
     for (int poll = 0; poll < 3; poll++) {
       clock.poll();
