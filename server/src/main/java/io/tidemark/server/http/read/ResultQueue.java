@@ -102,6 +102,9 @@ final class ResultQueue implements Cancellable {
   /** The windows that some partition has called incomplete, and that have not been taken yet. */
   private Windows incomplete = Windows.NONE;
 
+  /** So that a window is not named again before each of its pages. */
+  private @Nullable IncompleteSpan lastPagedSpan;
+
   /** What the blocks that were last taken need, until the next are asked for. */
   private long takenBytes;
 
@@ -197,7 +200,9 @@ final class ResultQueue implements Cancellable {
       if (page.block().pairsStatus() == Status.INCOMPLETE) {
         long end = completeBeforeMicros + engine.settings().windowMicros();
         boolean totalsToo = page.block().totalsStatus() == Status.INCOMPLETE;
-        incomplete = incomplete.with(new IncompleteSpan(completeBeforeMicros, end, totalsToo));
+        var span = new IncompleteSpan(completeBeforeMicros, end, totalsToo);
+        incomplete = span.equals(lastPagedSpan) ? incomplete : incomplete.with(span);
+        lastPagedSpan = span;
       }
     } else {
       failure = EngineGateway.problemOf(answer);
@@ -281,9 +286,11 @@ final class ResultQueue implements Cancellable {
       ready = new ArrayList<>();
       readyBytes = 0;
       subscriptions.forEach(Subscription::resume);
-      List<IncompleteSpan> spans =
-          incomplete.within(Micros.BEGINNING, completeBeforeMicros).spans();
-      incomplete = incomplete.within(completeBeforeMicros, Micros.NEVER);
+      // A window's pages leave before it is complete, and it must be named before the first.
+      long namedMicros =
+          completeBeforeMicros + (pages == null ? 0 : engine.settings().windowMicros());
+      List<IncompleteSpan> spans = incomplete.within(Micros.BEGINNING, namedMicros).spans();
+      incomplete = incomplete.within(namedMicros, Micros.NEVER);
       taker.complete(new Taken(spans, blocks, before));
       taker = null;
     } else if (taker != null && failure != null) {

@@ -9,6 +9,7 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Interest;
 import io.tidemark.query.Query;
 import io.tidemark.query.QuerySender;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.KeyFilter;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
@@ -115,6 +116,16 @@ class ResultQueueTest {
     assertThat(story.takenBack).hasSize(10 * PARTITIONS);
   }
 
+  @Test
+  void anIncompleteWindowIsNamedOnceBeforeTheFirstOfItsPages() {
+    Story story = new Story(1);
+    story.incompleteWindow = START;
+    story.stored.get(0).put(START, List.of(SMALL, SMALL, SMALL));
+
+    assertThat(story.read(START, false)).isEqualTo(story.all());
+    assertThat(story.named).containsExactly(new IncompleteSpan(START, START + SECOND, false));
+  }
+
   private static final class Story extends FakeNode {
     static final long END = START + 30 * SECOND;
 
@@ -138,6 +149,9 @@ class ResultQueueTest {
     long stayMicros = Long.MAX_VALUE;
 
     final Set<Final> takenBack = new HashSet<>();
+
+    long incompleteWindow = Long.MIN_VALUE;
+    final List<IncompleteSpan> named = new ArrayList<>();
 
     Story(int seed) {
       random = new Random(seed);
@@ -177,8 +191,10 @@ class ResultQueueTest {
           openedAtMicros = nowMicros();
           continue;
         }
+        named.addAll(taken.join().incomplete());
         for (ComputedBlock computed : taken.join().blocks()) {
           ResultBlock block = computed.block();
+          assertThat(block.window() == incompleteWindow && named.isEmpty()).isFalse();
           assertThat(block.window()).isGreaterThanOrEqualTo(place);
           if (block.bytes().length > 0 && block.stage() == Stage.PROVISIONAL) {
             assertThat(finals).noneMatch(one -> one.window() == block.window());
@@ -232,7 +248,8 @@ class ResultQueueTest {
 
     private ResultBlock block(Query query, long window, byte[] bytes) {
       wholePagesSent += bytes.length == WHOLE_PAGE.length ? 1 : 0;
-      return new ResultBlock(query.partition(), window, Stage.FINAL, true, bytes);
+      var block = new ResultBlock(query.partition(), window, Stage.FINAL, true, bytes);
+      return window == incompleteWindow ? block.finalUpTo(Stage.TOTALS_FINAL) : block;
     }
 
     private EngineGateway gateway() {
