@@ -10,6 +10,7 @@ import time
 import unittest
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest import mock
 
 import tidemark
 
@@ -220,6 +221,38 @@ class ClientTest(unittest.TestCase):
         for answer in (gone, events(f"event: problem\ndata: {gone[2]}\n\n")):
             with self.subTest(answer), self.assertRaisesRegex(tidemark.Problem, "410 expired"):
                 next(self.client(self.node(answer)).alerts("v", start=0))
+
+    def test_a_stream_that_has_stopped_at_a_problem_does_not_pass_for_ended(self):
+        stream = self.client(self.node(problem(410, "expired"))).finals(start=0, end=5)
+        for _ in range(2):
+            self.assertRaises(tidemark.Problem, next, stream)
+
+    def test_a_stream_goes_on_after_an_interrupt(self):
+        node = self.node(events("id: r1\ndata: 1\n\n"), events("id: r2\ndata: 2\n\nid: e\nevent: end\ndata:{}\n\n"))
+        stream = self.client(node).finals(start=0, end=5)
+        self.assertEqual(next(stream), 1)
+
+        with mock.patch("time.sleep", side_effect=KeyboardInterrupt):
+            self.assertRaises(KeyboardInterrupt, next, stream)
+
+        self.assertEqual(list(stream), [2])
+        self.assertEqual(node.calls[1][1]["Last-Event-ID"], "r1")
+
+    def test_a_timeout_closes_the_other_idle_connections_to_that_address(self):
+        client = self.client(self.node(ok([SAVED])))
+        [address] = client._addresses.all
+        silent = [mock.Mock(sock=self.enterContext(socket.socket(type=socket.SOCK_DGRAM))) for _ in range(3)]
+        for connection in silent:
+            connection.getresponse.side_effect = TimeoutError
+            address._idle.append((os.getpid(), connection))
+
+        client.send([{"id": "a"}])
+
+        self.assertEqual([connection.request.call_count for connection in silent], [0, 0, 1])
+
+    def test_a_decimal_amount_is_not_guessed(self):
+        with self.assertRaisesRegex(TypeError, "whole cents"):
+            self.client(self.node()).send([{"id": "a", "amount": Decimal("12.00")}])
 
     def test_mistakes_are_named_before_any_call(self):
         for urls in ([], "localhost:7400", "http://a/v1", "https://a,http://b"):

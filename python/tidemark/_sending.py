@@ -3,6 +3,7 @@
 import json
 import time
 from collections.abc import Sequence
+from typing import NoReturn
 
 from ._errors import NotSaved, Problem, Unreachable
 from ._transport import Address, Addresses, Failed, Request, Tries
@@ -14,7 +15,7 @@ _JSON = {"Content-Type": "application/json"}
 
 def send(addresses: Addresses, events: Sequence[Event]) -> list[Receipt]:
     now = time.time_ns() // 1000
-    texts = [json.dumps({**event, "sent": _sent_of(event, now)}, allow_nan=False) for event in events]
+    texts = [json.dumps({**event, "sent": _sent_of(event, now)}, allow_nan=False, default=_refuse) for event in events]
     for event in events:
         event["sent"] = _sent_of(event, now)
     delivery = _Delivery(events, texts)
@@ -33,6 +34,10 @@ def send(addresses: Addresses, events: Sequence[Event]) -> list[Receipt]:
     if any(receipt["status"] != "saved" for receipt in receipts):
         raise NotSaved(receipts)
     return receipts
+
+
+def _refuse(value: object) -> NoReturn:
+    raise TypeError(f"An event can't have {value!r}. Give an int, a str or a bool, and money as whole cents.")
 
 
 def _sent_of(event: Event, now: int) -> object:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
+from ._errors import Problem
 from ._transport import LOG, Address, Addresses, Failed, Request, Tries, error_of
 from ._values import parse
 
@@ -44,6 +45,7 @@ class Stream(Generic[T]):
         self._reported = self.position
         self._events = self._follow(math.inf if has_start or self.position else addresses.patience_s)
         self._unread: list[_Event] = []
+        self._broken: BaseException | None = None
         if not has_start and not self.position:
             # The first event says what "now" is. Whatever the caller sends from here on is in the stream.
             first = next(self._events)
@@ -58,7 +60,7 @@ class Stream(Generic[T]):
 
     def __next__(self) -> T:
         self._report()
-        while event := self._unread.pop() if self._unread else next(self._events, None):
+        while event := self._unread.pop() if self._unread else self._next_event():
             self.position = event.id or self.position
             if not event.type:
                 result: T = event.data
@@ -72,6 +74,7 @@ class Stream(Generic[T]):
 
     def close(self) -> None:
         self._unread.clear()
+        self._broken = None
         self._events.close()
 
     def __enter__(self) -> Self:
@@ -79,6 +82,18 @@ class Stream(Generic[T]):
 
     def __exit__(self, *error: object) -> None:
         self.close()
+
+    def _next_event(self) -> _Event | None:
+        """A generator that has raised ends at the next call, which would pass for the end of the span."""
+        if isinstance(self._broken, Problem):
+            raise self._broken
+        if self._broken:
+            self._events, self._broken = self._follow(math.inf), None
+        try:
+            return next(self._events, None)
+        except BaseException as error:
+            self._broken = error
+            raise
 
     def _report(self) -> None:
         if self._on_position and self.position and self.position != self._reported:

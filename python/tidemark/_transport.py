@@ -93,6 +93,9 @@ class Address:
             yield response
             is_reusable = response.isclosed() and not response.will_close
         except (Failed, OSError, http.client.HTTPException, ValueError) as broken:
+            if isinstance(broken, TimeoutError):
+                # A balancer may have dropped the idle ones in silence too, and each would take as long.
+                self.close()
             failure = broken if isinstance(broken, Failed) else Failed(repr(broken), in_doubt=True)
             failure.waited_s = min(request.wait_s, time.monotonic() - began)
             raise failure from None
