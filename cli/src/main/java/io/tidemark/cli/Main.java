@@ -37,6 +37,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -107,6 +108,8 @@ public final class Main {
   }
 
   public static void main(String[] args) {
+    // Some locales have digits of their own, which would get into files' names and into commands.
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     // Reading every command's options would be much of the start. See journal/replay-speed.md.
     List<Class<?>> named =
         COMMANDS.stream()

@@ -534,7 +534,9 @@ public final class TidemarkClient implements AutoCloseable {
   public CompletableFuture<Answer.PairPage> pairs(
       String key, long window, Grade grade, @Nullable String cursor, int limit, Duration wait) {
     return pairPage(
-        new Query.Pairs(layout().partitionOf(key), key, window, grade, null, cursor, limit), wait);
+        new Query.Pairs(
+            layout().partitionOf(key), key, window, grade, null, cursor, pageSize(limit)),
+        wait);
   }
 
   /** The same, with both events of each pair. */
@@ -542,7 +544,8 @@ public final class TidemarkClient implements AutoCloseable {
       String key, long window, Grade grade, @Nullable String cursor, int limit, Duration wait) {
     int partition = layout().partitionOf(key);
     return pairPage(
-        new Query.Pairs(partition, key, window, grade, null, cursor, limit, false, true), wait);
+        new Query.Pairs(partition, key, window, grade, null, cursor, pageSize(limit), false, true),
+        wait);
   }
 
   /**
@@ -554,7 +557,17 @@ public final class TidemarkClient implements AutoCloseable {
       String key, long window, Grade grade, @Nullable String cursor, int limit, Duration wait) {
     int partition = layout().partitionOf(key);
     return pairPage(
-        new Query.Pairs(partition, key, window, grade, null, cursor, limit, true, true), wait);
+        new Query.Pairs(partition, key, window, grade, null, cursor, pageSize(limit), true, true),
+        wait);
+  }
+
+  /** An owner gives no more than fits in a page anyway, and a frame can't carry every int. */
+  private static int pageSize(int limit) {
+    if (limit < 1) {
+      throw new IllegalArgumentException(
+          "A page's limit must be at least 1, and is " + limit + ".");
+    }
+    return Math.min(limit, Integer.MAX_VALUE - 1);
   }
 
   private CompletableFuture<Answer.PairPage> pairPage(Query.Pairs query, Duration wait) {
@@ -568,7 +581,8 @@ public final class TidemarkClient implements AutoCloseable {
    */
   public CompletableFuture<Answer.Events> events(
       String key, long window, @Nullable String cursor, int limit, Duration wait) {
-    return ask(new Query.Events(layout().partitionOf(key), key, window, limit, cursor), wait)
+    return ask(
+            new Query.Events(layout().partitionOf(key), key, window, pageSize(limit), cursor), wait)
         .thenApply(answer -> expect(Answer.Events.class, answer));
   }
 

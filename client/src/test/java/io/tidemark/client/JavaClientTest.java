@@ -178,6 +178,10 @@ class JavaClientTest {
       assertThat(stream.position().get()).isEqualTo(Position.at(window + Micros.SECOND));
       assertThat(client.events("bounded", window, null, 1, WAIT).get())
           .isEqualTo(new Answer.Events(true, List.of(found.event())));
+      assertThat(client.events("bounded", window, null, Integer.MAX_VALUE, WAIT).get())
+          .isEqualTo(new Answer.Events(true, List.of(found.event())));
+      assertThatThrownBy(() -> client.events("bounded", window, null, 0, WAIT))
+          .hasMessageContaining("at least 1");
       assertThat(
               client
                   .result("bounded", window + 3_600 * Micros.SECOND, Duration.ZERO)

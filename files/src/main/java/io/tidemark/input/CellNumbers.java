@@ -75,7 +75,10 @@ final class CellNumbers {
 
   private static long scaled(String column, String text, int point, int scale) throws BadCell {
     int decimals = Math.max(0, text.length() - point - 1);
-    if (decimals == THOUSANDS_GROUP && (scale < THOUSANDS_GROUP || text.charAt(point) == ',')) {
+    boolean mayBeThousands =
+        decimals == THOUSANDS_GROUP
+            && text.substring(0, point).chars().anyMatch(c -> c >= '1' && c <= '9');
+    if (mayBeThousands && (scale < THOUSANDS_GROUP || text.charAt(point) == ',')) {
       throw new BadCell(
           column,
           text,

@@ -73,7 +73,7 @@ record LossState(LossRecords records, Stage stage, Optional<RecordsNotice> misse
   }
 
   static String stagedPath(long recordId, int lane) {
-    return "%s/staged/%016x-%d".formatted(FOLDER, recordId, lane);
+    return "%s/staged/%016x-%s".formatted(FOLDER, recordId, lane);
   }
 
   private static LossState read(WireReader in) {
