@@ -14,4 +14,6 @@ Nor would another of 64 bits do: about 2^32 tries give a collision, unless it ha
 **Fix.** The documents call it a checksum, and a list has a SHA-256 of its deciding events, which the node that is asked computes from the lists of events. Storing one with every final would cost each event a sort and a hash.
 Hashing the pairs themselves would take billions of steps for a busy key. The hash waits until the neighbouring windows are final, and so rests on no provisional list.
 
+**What is open.** Owners compare their finals by the checksum, so chosen ids could hide a difference between two lists of pairs from that alarm. It takes another bug to make such a difference, and the audit would find it. `ChosenIdsTest.chosenIdsCanHideNoDifferenceBetweenOwners` is expected to fail.
+
 **Tests.** `ChosenIdsTest.twoListsOfPairsWithOneChecksumHaveTwoHashes`, and `CommandsTest.aListOfPairsHasTheSha256OfTheEventsThatDecideIt`.

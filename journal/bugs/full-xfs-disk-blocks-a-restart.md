@@ -23,3 +23,4 @@ On three real processes, with a program that kept one XFS full, finals stood sti
 **Cost.** A file of 32 KB in each folder, which earlier releases ignore.
 
 **What is left.** A disk that can neither make a file nor overwrite one. That includes an XFS on which the folder was copied just before it filled, and one that was full before this release first started on it.
+`DiskTroubleTest.alsoIfThatCopyWasMadeJustBeforeTheDiskFilled` is expected to fail. Such a disk can record nothing, and a holder must record a process before it admits it.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.event.Event;
 import io.tidemark.owner.state.KnownCopies;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Stamp;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,6 +28,16 @@ class ChosenIdsTest {
     assertThat(digestOf(chosen.one)).isEqualTo(digestOf(chosen.other));
 
     assertThat(sha256Of(chosen.one)).isNotEqualTo(sha256Of(chosen.other));
+  }
+
+  /** Owners compare their finals by that checksum alone. */
+  @Test
+  void chosenIdsCanHideNoDifferenceBetweenOwners() {
+    Difference chosen = chooseIds();
+
+    KnownBug.expectFailure(
+        "digest-forgeable",
+        () -> assertThat(digestOf(chosen.one)).isNotEqualTo(digestOf(chosen.other)));
   }
 
   private static String sha256Of(List<String> signals) {

@@ -16,6 +16,7 @@ import io.tidemark.node.Node;
 import io.tidemark.node.Redundancy;
 import io.tidemark.survey.PeerStatus;
 import io.tidemark.survey.ReplicaStatus;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.NodeProgram;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
@@ -369,6 +370,20 @@ class DiskTroubleTest {
     world.runFor(11 * Micros.SECOND);
 
     assertThat(lagAfterRestartBesideFullDisk()).isLessThan(2 * Micros.SECOND);
+  }
+
+  /** Until the node has written its reserve again, it can neither make a file nor overwrite one. */
+  @Test
+  void alsoIfThatCopyWasMadeJustBeforeTheDiskFilled() {
+    boot(Map.of());
+    disk(0).makeNamesNeedRoom();
+    disk(0).shareBlocks(Markers.RESERVE);
+
+    long lagMicros = lagAfterRestartBesideFullDisk();
+
+    KnownBug.expectFailure(
+        "full-xfs-disk-blocks-a-restart",
+        () -> assertThat(lagMicros).isLessThan(2 * Micros.SECOND));
   }
 
   @Test

@@ -15,6 +15,7 @@ import io.tidemark.event.Receipt;
 import io.tidemark.gossip.Trouble;
 import io.tidemark.simulator.check.SimulatedCluster;
 import io.tidemark.survey.ReplicaStatus;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
 import java.util.ArrayList;
@@ -80,6 +81,21 @@ class SluggishBehindGatewaysTest {
 
     assertThat(own).singleElement().isInstanceOf(Receipt.Saved.class);
     assertThat(nodes.status(0).impaired()).containsOnlyKeys("n" + VICTIM);
+  }
+
+  @Test
+  void whileItIsReadyItTakesTheFirstEventThatComesDirectly() {
+    slowVictim(Map.of());
+    world.runFor(35 * SECOND);
+    assertThat(nodes.notReady(VICTIM)).isEmpty();
+
+    List<Receipt> own = new ArrayList<>();
+    nodes.submit(VICTIM, List.of(nextEvent()), given -> own.add(given.get(0)));
+    world.runFor(10 * SECOND);
+
+    KnownBug.expectFailure(
+        "ready-node-refuses-a-direct-call",
+        () -> assertThat(own).singleElement().isInstanceOf(Receipt.Saved.class));
   }
 
   @Test
