@@ -27,3 +27,5 @@ An input with `--sent` and the same first row is believed to be a repeat.
 The prefix was kept through a gateway, and with a node dead, paused or an hour off. A repeat with `--sent`, the same file and `--again` passed.
 Three things did not hold, and were fixed: [a node that is cut off](prefix-is-unchecked-beside-a-cut-node.md), [a suspended pipe](suspended-pipe-loses-its-prefix.md), and [a run that saved nothing](run-that-saved-nothing-keeps-its-prefix.md).
 A pipe whose bad first row was mended can no longer be repeated whole. It is refused clearly, and that row can go with another prefix.
+
+The notes have since given way to [leases](../leases-on-prefixes.md), without which no row goes out.

@@ -10,7 +10,7 @@
 
 **Cost.** One wait of up to 3 s in a stall of over three horizons. Stamped rows don't wait, as at the start.
 
-**Test.** `PrefixClaimTest.aPipeThatWasSuspendedStopsIfAnotherRunHasItsPrefixNow`.
+**Test.** `PrefixClaimTest.itStopsIfAnotherRunHasItsPrefixNowThoughThatBeganWithAnEqualRow`.
 
 ## A second reading
 

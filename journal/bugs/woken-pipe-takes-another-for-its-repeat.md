@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `PrefixClaimTest.itAlsoStopsIfThatRunMerelyBeganWithAnEqualRow`.
+**Test.** `PrefixClaimTest.itStopsIfAnotherRunHasItsPrefixNowThoughThatBeganWithAnEqualRow`.

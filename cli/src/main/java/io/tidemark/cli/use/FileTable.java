@@ -17,6 +17,9 @@ import java.util.concurrent.TimeoutException;
 
 /** The cluster's memory of the files that were sent. */
 interface FileTable {
+  /** In a stall each node takes seconds to give up, and there may be hundreds. */
+  long PATIENCE_SECONDS = 20;
+
   /** For a file whose events have their own times, and so grow too old while it waits. */
   long TIMED_PATIENCE_SECONDS = 3;
 
@@ -27,9 +30,6 @@ interface FileTable {
   FileHistory add(SentFile file, FileProgress progress) throws IOException;
 
   record OverHttp(NodeHttp nodes) implements FileTable {
-    /** In a stall each node takes seconds to give up, and there may be hundreds. */
-    private static final long PATIENCE_SECONDS = 20;
-
     @Override
     public FileHistory read(SentFile file) throws IOException {
       return historyIn(patienceFor(file), () -> get("/v1/files/" + file.sha256()));

@@ -1,34 +1,52 @@
 package io.tidemark.cli.use;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.event.Receipt;
+import io.tidemark.event.Refusal;
 import io.tidemark.server.http.ingest.FileProgress;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.Map;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps two runs that number their rows from sharing a prefix, since no receipt shows that an id
- * was used before. A run notes its prefix in the cluster as it begins, now and then, and as it
- * ends. Another may have that prefix meanwhile only if it is a repeat: its first event is the same,
- * and has a time of its own or that of {@code --sent}.
+ * Keeps two runs that number their rows from sharing ids, since no receipt shows that an id was
+ * used before. See journal/leases-on-prefixes.md.
+ *
+ * <p>A row goes out only under a lease, which bounds the stamps that its copies can get. A run
+ * saves the lease's end in the cluster, and then reads the others' ends. So of two runs at least
+ * one sees the other, and keeps its rows two horizons after that one's. Nodes save a copy only
+ * within a horizon of its {@code sent}, so no pause of this process can carry a row past the end.
  *
  * <p>In an entry, {@code ids} names the run, {@code round} its file or else is 0, {@code events} is
- * a hash of its first event, {@code sent} is not 0 if it was given {@code --sent}, and {@code
- * saved} is not 0 once it has ended with no copy on its way.
+ * a hash of its first row, and {@code sent} is 1 if that has a time, or else {@code --sent} or 0.
+ * {@code to} is the end of a lease, or 0 to release all of the run's.
  */
 final class PrefixClaim implements AutoCloseable {
+  private static final String UNCONFIRMED =
+      "No node could say whether another run has just used this --id-prefix. ";
+  private static final String AHEAD =
+      "The row's time, or this machine's clock, is over a horizon ahead of the cluster.";
+  private static final String TAKEN =
+      "Another run has just used this --id-prefix, so these rows would pass for its repeats. Give them another, or repeat that run from its first row with --sent.";
+
   /** The entries of one prefix, as {@link FileTable} gives those of a file. */
   interface Table {
     FileHistory read() throws IOException;
@@ -36,17 +54,30 @@ final class PrefixClaim implements AutoCloseable {
     FileHistory add(FileProgress entry) throws IOException;
   }
 
-  private record Claim(FileProgress entry, Event first) {}
+  /** The row as it may go out, unless there is a refusal. */
+  record Verdict(Event row, Receipt.@Nullable Refused refusal) {}
 
-  private static final long ENDED = 1;
-  private static final long ENDED_WITH_NOTHING_SAVED = 2;
+  /**
+   * Copies may begin after {@code afterMicros}, and up to {@code untilMicros}.
+   *
+   * @param nowMicros what the cluster's clocks had passed when it said so
+   */
+  private record Lease(long afterMicros, long untilMicros, long nowMicros) {
+    boolean isTakenFor(Event row) {
+      return (row.stamp() == null ? nowMicros : row.stamp().earliest()) <= afterMicros;
+    }
+  }
+
+  private static final long RETRY_NANOS = 200_000_000;
 
   private final Table table;
   private final Settings settings;
-  private final boolean hasSent;
+  private final Duration patience;
   private final LongSupplier wallMicros;
   private final long run = new SecureRandom().nextLong() & FileProgress.MAX_VALUE;
-  private final ScheduledExecutorService notes =
+
+  /** Makes all calls to the table. */
+  private final ScheduledExecutorService caller =
       Executors.newSingleThreadScheduledExecutor(
           work -> {
             var thread = new Thread(work, "prefix-claim");
@@ -54,184 +85,206 @@ final class PrefixClaim implements AutoCloseable {
             return thread;
           });
 
-  private volatile boolean isTaken;
+  private volatile FileProgress identity = new FileProgress(0, run, 0, 0, 0, 0, 0, 0);
+  private volatile Lease lease = new Lease(0, 0, 0);
 
-  /** When the last note began that was saved, or never. */
-  private volatile long notedAtMicros = Micros.NEVER;
+  private volatile String trouble = "Is a lane stalled?";
 
-  /** The note whose lapse has been waited for. */
-  private long lapseMicros = Micros.NEVER;
+  /** A row has waited in vain, so the next ones don't wait until the cluster has answered. */
+  private volatile boolean hasGivenUp;
 
-  private final CompletableFuture<Boolean> firstTry = new CompletableFuture<>();
-  private volatile String trouble = "No node has said so in time.";
-  private @Nullable Claim claim;
+  private volatile boolean hasLeased;
+  private volatile boolean hasAdmitted;
+  private long askedAtMicros;
+  private boolean isAhead;
+  private boolean isIdentified;
+  private boolean isTaken;
 
-  /** {@code wallMicros} must go on while the machine sleeps. */
-  PrefixClaim(Table table, Settings settings, boolean hasSent, LongSupplier wallMicros) {
+  /** It only lets other runs in sooner, so it is waited for briefly, and only at the end. */
+  private CompletableFuture<?> lastNote = CompletableFuture.completedFuture(null);
+
+  /** {@code patience} is how long a row waits for a lease. */
+  PrefixClaim(Table table, Settings settings, Duration patience, LongSupplier wallMicros) {
     this.table = table;
     this.settings = settings;
-    this.hasSent = hasSent;
+    this.patience = patience;
     this.wallMicros = wallMicros;
   }
 
+  /** Takes a lease before the first row is known, which would grow late while it waited. */
+  void leaseAhead() {
+    isAhead = true;
+    startRenewing(0);
+  }
+
   /**
-   * False once another run is known to have the prefix. The first event waits for the cluster's
-   * answer, unless it has a stamp, and so would grow late.
+   * Names the input by its first row, and ignores later calls. It is a repeat of any run of the
+   * same file, and of one with an equal first row if that has a time or comes with {@code --sent}.
    */
-  boolean admits(Event event) {
-    return admits(event, 0);
-  }
-
-  /** The same for a file's first event. A run of the same file is a repeat too. */
-  boolean admits(Event first, SentFile file) {
-    return admits(first, 1 + Long.parseLong(file.sha256().substring(0, 12), 16));
-  }
-
-  private boolean admits(Event event, long file) {
-    Claim own = claim;
-    if (own == null) {
-      var entry = entryOf(FileFingerprint.of(event), file, 0);
-      var first = new Claim(entry, event);
-      claim = first;
-      notes.execute(() -> keep(first));
-      if (event.stamp() == null) {
-        awaitBriefly(firstTry);
-      }
-    } else if (event.stamp() == null) {
-      renewIfLapsed(own);
+  void identify(Event first, @Nullable Long sent, @Nullable SentFile file) {
+    if (isIdentified) {
+      return;
     }
-    return !isTaken;
+    isIdentified = true;
+    long ofFile = file == null ? 0 : 1 + Long.parseLong(file.sha256().substring(0, 12), 16);
+    long repeats = !FileSender.isUntimed(first) ? 1 : requireNonNullElse(sent, 0L);
+    identity = new FileProgress(FileFingerprint.of(first), run, ofFile, 0, 0, repeats, 0, 0);
+    if (!isAhead) {
+      startRenewing(Micros.SECOND);
+    } else if (hasLeased) {
+      lastNote = CompletableFuture.supplyAsync(() -> ask(0), caller);
+    }
   }
 
-  private FileProgress entryOf(long firstEvent, long file, long ending) {
-    return new FileProgress(firstEvent, run, file, 0, 0, hasSent ? 1 : 0, ending, 0);
+  private void startRenewing(long delayMicros) {
+    long tickMicros = Math.min(Micros.SECOND, renewalMicros());
+    var unused =
+        caller.scheduleWithFixedDelay(this::renewIfDue, delayMicros, tickMicros, MICROSECONDS);
   }
 
+  /** Waits for a lease if there is none for the row. One without a time is given the present. */
+  Verdict admit(Event row) {
+    long beganNanos = System.nanoTime();
+    while (!isTaken) {
+      Event timed = FileSender.isUntimed(row) ? row.withSent(wallMicros.getAsLong()) : row;
+      if (isCovered(timed, lease)) {
+        hasAdmitted = true;
+        return new Verdict(timed, null);
+      }
+      Duration left = patience.minusNanos(System.nanoTime() - beganNanos);
+      if (hasGivenUp || left.isNegative()) {
+        hasGivenUp = true;
+        return refused(row, Refusal.UNAVAILABLE, UNCONFIRMED + trouble);
+      }
+      Optional<Lease> fresh =
+          CompletableFuture.supplyAsync(() -> ask(timeOf(timed)), caller)
+              .completeOnTimeout(Optional.empty(), left.toMillis(), MILLISECONDS)
+              .join();
+      if (fresh.isEmpty()) {
+        LockSupport.parkNanos(RETRY_NANOS);
+      } else if (fresh.get().isTakenFor(timed)) {
+        isTaken = true;
+      } else if (!isCovered(timed, fresh.get())) {
+        return refused(row, Refusal.IN_THE_FUTURE, AHEAD);
+      }
+    }
+    return refused(row, Refusal.MALFORMED, TAKEN);
+  }
+
+  /** Whether a row was refused because another run has the prefix. All later ones are too. */
   boolean isTaken() {
     return isTaken;
   }
 
-  private boolean hasAnswer() {
-    return isTaken || notedAtMicros != Micros.NEVER;
+  private static Verdict refused(Event row, Refusal refusal, String detail) {
+    return new Verdict(row, new Receipt.Refused(refusal, detail));
   }
 
-  /** As after a suspension. Another run may have the prefix half a horizon later. */
-  private boolean hasLapsed() {
-    return wallMicros.getAsLong() - notedAtMicros > 3 * settings.horizonMicros();
+  private boolean isCovered(Event row, Lease by) {
+    long slackMicros = row.stamp() == null ? settings.horizonMicros() : 0;
+    return !by.isTakenFor(row) && timeOf(row) <= by.untilMicros() - slackMicros;
   }
 
-  /** It waits once for each lapse, so that a stall stops no pipe. */
-  private void renewIfLapsed(Claim own) {
-    long lastMicros = notedAtMicros;
-    if (hasLapsed() && lastMicros != lapseMicros) {
-      lapseMicros = lastMicros;
-      awaitBriefly(CompletableFuture.supplyAsync(() -> note(own), notes));
-    }
-  }
-
-  private void keep(Claim own) {
-    long pauseMicros = note(own) ? renewalMicros() : Math.min(renewalMicros(), Micros.SECOND);
-    firstTry.complete(true);
-    if (!isTaken && !notes.isShutdown()) {
-      var unused = notes.schedule(() -> keep(own), pauseMicros, MICROSECONDS);
-    }
-  }
-
-  /** Returns whether the cluster has answered. */
-  private boolean note(Claim own) {
-    long beganMicros = wallMicros.getAsLong();
-    try {
-      if (isTaken) {
-        return true;
-      } else if (hasAnswer() && !hasLapsed()) {
-        table.add(own.entry());
-      } else {
-        // It reads first, so that a run which is refused stands in nobody's way.
-        isTaken = !isFree(table.read(), own) || !isFree(table.add(own.entry()), own);
-      }
-      notedAtMicros = beganMicros;
-      return true;
-    } catch (IOException e) {
-      trouble = String.valueOf(e.getMessage());
-      return false;
-    }
+  private static long timeOf(Event row) {
+    return row.stamp() == null ? requireNonNull(row.sent()) : row.stamp().earliest();
   }
 
   private long renewalMicros() {
-    return settings.horizonMicros() / 2;
+    return settings.horizonMicros() / 4;
   }
 
-  private boolean isFree(FileHistory known, Claim wanted) {
-    FileProgress own = wanted.entry();
-    Event first = wanted.first();
-    boolean isTimed = hasSent || !FileSender.isUntimed(first);
-    long fromMicros =
-        first.stamp() == null
-            ? known.nowMicros()
-            : Math.min(known.nowMicros(), first.stamp().earliest());
-    Map<Long, Long> endings =
-        known.entries().stream()
-            .map(FileHistory.Entry::progress)
-            .collect(toMap(FileProgress::ids, FileProgress::saved, Math::max));
-    for (FileHistory.Entry entry : known.entries()) {
-      FileProgress other = entry.progress();
-      long ending = endings.getOrDefault(other.ids(), 0L);
-      // A run that was killed may have sent until its next note was due, and left copies on their
-      // way.
-      long lastCopyMicros =
-          entry.timeMicros()
-              + settings.maxUncertaintyMicros()
-              + (ending == ENDED ? 0 : renewalMicros() + settings.horizonMicros());
-      boolean isSameFile = own.round() != 0 && other.round() == own.round();
-      // After a lapse, it is the other run that may be the repeat.
-      boolean mayBeRepeat = isTimed || (hasAnswer() && other.sent() != 0);
-      if (other.ids() != run
-          && ending != ENDED_WITH_NOTHING_SAVED
-          && !isSameFile
-          && fromMicros <= lastCopyMicros + 2 * settings.horizonMicros()
-          && !(mayBeRepeat && other.events() == own.events())) {
-        return false;
-      }
+  /** So that rows seldom wait, and an idle pipe keeps its prefix. */
+  private void renewIfDue() {
+    if (hasGivenUp || Math.abs(wallMicros.getAsLong() - askedAtMicros) >= renewalMicros()) {
+      var unused = ask(0);
     }
-    return true;
   }
 
-  /**
-   * For a run that sends no more. Gives the reason if the cluster has not said whose the prefix is,
-   * at the start or after a lapse.
-   *
-   * @param isSettled whether no copy can be on its way
-   */
-  Optional<String> finish(boolean isSettled, boolean hasSaved) {
-    Claim own = claim;
-    if (own == null) {
+  /** Asks for a lease that covers rows up to that time or the present, and a while longer. */
+  private Optional<Lease> ask(long rowMicros) {
+    try {
+      // It reads first, so that a run which is refused stands in nobody's way.
+      FileHistory known = table.read();
+      Lease fresh = leaseIn(known, 0);
+      askedAtMicros = wallMicros.getAsLong();
+      // Nodes refuse a time beyond this, and the table would not keep a lease for it long enough.
+      long limitMicros = known.nowMicros() + settings.horizonMicros();
+      if (fresh.nowMicros() > fresh.afterMicros() && rowMicros <= limitMicros) {
+        long fromMicros =
+            Math.min(limitMicros, Math.max(known.nowMicros(), Math.max(rowMicros, askedAtMicros)));
+        long untilMicros = fromMicros + settings.horizonMicros() + 3 * renewalMicros();
+        hasLeased = true;
+        fresh = leaseIn(table.add(entryUntil(untilMicros)), untilMicros);
+        lease = fresh;
+      }
+      hasGivenUp = false;
+      return Optional.of(fresh);
+    } catch (IOException e) {
+      trouble = String.valueOf(e.getMessage());
       return Optional.empty();
     }
-    awaitBriefly(firstTry);
-    renewIfLapsed(own);
-    if (hasAnswer() && !isTaken && isSettled) {
-      long ending = hasSaved ? ENDED : ENDED_WITH_NOTHING_SAVED;
-      awaitBriefly(CompletableFuture.supplyAsync(() -> noteEnd(own.entry(), ending), notes));
-    }
-    return isTaken || (hasAnswer() && !hasLapsed()) ? Optional.empty() : Optional.of(trouble);
   }
 
-  /** Without this note, the prefix is only kept for longer. */
-  private boolean noteEnd(FileProgress entry, long ending) {
+  private Lease leaseIn(FileHistory known, long untilMicros) {
+    Set<List<?>> harmless =
+        known.entries().stream()
+            .filter(entry -> entry.progress().to() == 0 || isSameInput(entry.progress()))
+            .map(PrefixClaim::runOf)
+            .collect(toSet());
+    long afterMicros =
+        known.entries().stream()
+            .filter(entry -> !harmless.contains(runOf(entry)))
+            .map(FileHistory.Entry::progress)
+            .mapToLong(other -> other.to() + 2 * settings.horizonMicros())
+            .max()
+            .orElse(Micros.BEGINNING);
+    return new Lease(
+        afterMicros, untilMicros, known.nowMicros() - 2 * settings.maxUncertaintyMicros());
+  }
+
+  /** With its token, so that no other can release its leases. */
+  private static List<?> runOf(FileHistory.Entry entry) {
+    return List.of(entry.token(), entry.progress().ids());
+  }
+
+  private boolean isSameInput(FileProgress other) {
+    FileProgress own = identity;
+    return other.ids() == run
+        || (own.round() != 0 && other.round() == own.round())
+        || repeats(own, other)
+        || (hasAdmitted && repeats(other, own));
+  }
+
+  /** A job that gives each run the present as its {@code --sent} repeats nothing. */
+  private static boolean repeats(FileProgress later, FileProgress earlier) {
+    return later.events() == earlier.events()
+        && later.sent() != 0
+        && (earlier.sent() == 0 || later.sent() <= earlier.sent());
+  }
+
+  private FileProgress entryUntil(long untilMicros) {
+    FileProgress own = identity;
+    return new FileProgress(own.events(), run, own.round(), 0, untilMicros, own.sent(), 0, 0);
+  }
+
+  /** For a run that has surely saved nothing, and sends no more. Its prefix is free at once. */
+  void release() {
+    if (hasLeased) {
+      lastNote = CompletableFuture.runAsync(this::noteRelease, caller);
+    }
+  }
+
+  private void noteRelease() {
     try {
-      table.add(entryOf(entry.events(), entry.round(), ending));
-      return true;
+      table.add(entryUntil(0));
     } catch (IOException e) {
-      return false;
+      // The prefix then stays taken until the lease has run out.
     }
-  }
-
-  private static void awaitBriefly(CompletableFuture<Boolean> call) {
-    call.completeOnTimeout(false, FileTable.TIMED_PATIENCE_SECONDS, SECONDS).join();
   }
 
   @Override
   public void close() {
-    notes.shutdownNow();
+    lastNote.completeOnTimeout(null, FileTable.TIMED_PATIENCE_SECONDS, SECONDS).join();
+    caller.shutdownNow();
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.cli.use;
 
 import io.tidemark.cli.use.CheckedFile.Row;
+import io.tidemark.cli.use.PrefixClaim.Verdict;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.event.Event;
@@ -14,12 +15,12 @@ import io.tidemark.sort.ScratchFolder;
 import io.tidemark.time.Micros;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,9 +47,6 @@ import picocli.CommandLine.Parameters;
       "%nExits with 0 if all were saved; 3 if not; " + ExitCodes.USUAL
     })
 public final class SendCommand implements Callable<Integer> {
-  private static final String PREFIX_TAKEN =
-      "Another run has just used this --id-prefix, so these rows would pass for its repeats. Give them another, or repeat that run from its first row with --sent.";
-
   @Mixin private ClusterOptions options;
 
   @Parameters(arity = "0..*", paramLabel = "FILE", description = "Default: standard input.")
@@ -124,16 +122,22 @@ public final class SendCommand implements Callable<Integer> {
         return false;
       }
       String prefix = mapping.idPrefix();
-      if (prefix == null) {
-        return sendChecked(sound, check, client, report);
+      if (prefix == null || !client.maySend()) {
+        return sendChecked(sound, check, client, report, client::send);
       }
       try (PrefixClaim claim = claimOf(prefix, client)) {
-        if (!claim.admits(firstEvent(sources.get(0), mapping, client), sound.get(0))) {
-          options.err().println(PREFIX_TAKEN + " Nothing was sent.");
+        Event first = firstEvent(sources.get(0), mapping, client);
+        claim.identify(first, sent, sound.get(0));
+        Receipt.Refused refusal = claim.admit(withGivenSent(first)).refusal();
+        if (refusal != null) {
+          options.err().println(refusal.detail() + " Nothing was sent.");
+          releaseIfUnused(claim, report);
           return false;
         }
-        boolean allSaved = sendChecked(sound, check, client, report);
-        return finish(claim, report) && allSaved;
+        boolean allSaved =
+            sendChecked(sound, check, client, report, row -> send(client, claim.admit(row)));
+        releaseIfUnused(claim, report);
+        return allSaved;
       }
     }
   }
@@ -149,7 +153,11 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   private boolean sendChecked(
-      List<SentFile> sound, FileCheck check, TidemarkClient client, SendReport report)
+      List<SentFile> sound,
+      FileCheck check,
+      TidemarkClient client,
+      SendReport report,
+      Function<Event, CompletableFuture<Receipt>> send)
       throws IOException {
     try (var outbox = new Outbox(report)) {
       var context =
@@ -157,7 +165,7 @@ public final class SendCommand implements Callable<Integer> {
               client.layout().settings(),
               tableOf(client),
               new EarlierCopies.ByLookUps(client),
-              client::send,
+              send,
               outbox,
               report,
               options.err(),
@@ -172,20 +180,24 @@ public final class SendCommand implements Callable<Integer> {
       InputFile source, InputMapping mapping, TidemarkClient client, SendReport report)
       throws IOException {
     String prefix = mapping.idPrefix();
-    if (prefix == null) {
-      return sendRows(source, mapping, client, report, any -> true);
+    // The client says at once that a token may not send.
+    if (prefix == null || !client.maySend()) {
+      return sendRows(source, mapping, client, report, null);
     }
     try (PrefixClaim claim = claimOf(prefix, client)) {
-      boolean allSaved = sendRows(source, mapping, client, report, claim::admits);
-      boolean hasOwnIds = finish(claim, report);
-      if (hasOwnIds && !allSaved && (report.hasSaved() || !report.isSettled())) {
+      if (mapping.timeHeader() != null) {
+        claim.leaseAhead();
+      }
+      boolean allSaved = sendRows(source, mapping, client, report, claim);
+      releaseIfUnused(claim, report);
+      if (!allSaved && report.mayHaveSaved()) {
         options
             .err()
             .printf(
                 "Each run numbers its rows from 1. So give the rows that you send now another --id-prefix than '%s'.%n",
                 prefix);
       }
-      return allSaved && hasOwnIds;
+      return allSaved;
     }
   }
 
@@ -198,34 +210,23 @@ public final class SendCommand implements Callable<Integer> {
     return new PrefixClaim(
         table,
         client.layout().settings(),
-        sent != null,
+        Duration.ofSeconds(FileTable.PATIENCE_SECONDS),
         () -> System.currentTimeMillis() * Micros.MILLI);
   }
 
-  /** False if the prefix was another run's. */
-  private boolean finish(PrefixClaim claim, SendReport report) {
-    PrintWriter err = options.err();
-    claim
-        .finish(report.isSettled(), report.hasSaved())
-        .ifPresent(
-            why ->
-                err.println(
-                    "No node could say whether another run has just used this --id-prefix. If one has, these rows may pass for its repeats. "
-                        + why));
-    if (claim.isTaken() && report.hasSaved()) {
-      err.println(
-          "Another run has just used this --id-prefix, as the cluster said only after rows had gone out. Of two saved rows with one id, key and kind, only one counts: look them up.");
+  private static void releaseIfUnused(PrefixClaim claim, SendReport report) {
+    if (!report.mayHaveSaved()) {
+      claim.release();
     }
-    return !claim.isTaken();
   }
 
-  /** It ends at the first event for which {@code hasOwnId} fails. */
+  /** It ends at the first row whose id another run may have used. */
   private boolean sendRows(
       InputFile source,
       InputMapping mapping,
       TidemarkClient client,
       SendReport report,
-      Predicate<Event> hasOwnId)
+      @Nullable PrefixClaim claim)
       throws IOException {
     try (InputStream in = source.open()) {
       var rows = new SendableRows(in, mapping, client, true);
@@ -238,12 +239,14 @@ public final class SendCommand implements Callable<Integer> {
           var numbered = new Row(row.line(), false, "", row);
           if (!(row instanceof InputRow.Sound sound)) {
             outbox.add(numbered, malformed(((InputRow.Faulty) row).fault()));
-          } else if (hasOwnId.test(sound.event())) {
-            outbox.add(numbered, sendUnlessInConflict(client, sound.event(), recent, report));
-          } else {
-            outbox.add(numbered, malformed(PREFIX_TAKEN + InputRow.REST_UNREAD));
+            continue;
+          }
+          Verdict verdict = admit(sound.event(), claim, report);
+          if (verdict.refusal() != null && claim != null && claim.isTaken()) {
+            outbox.add(numbered, malformed(verdict.refusal().detail() + InputRow.REST_UNREAD));
             break;
           }
+          outbox.add(numbered, sendUnlessInConflict(client, verdict, recent));
         }
       } finally {
         allSaved = report.finish();
@@ -253,15 +256,33 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private CompletableFuture<Receipt> sendUnlessInConflict(
-      TidemarkClient client, Event event, RecentIds recent, SendReport report) {
-    RecentIds.Verdict verdict = recent.admit(event, System.nanoTime() / 1000);
-    if (verdict == RecentIds.Verdict.CONFLICT) {
+  private Event withGivenSent(Event event) {
+    return sent != null && FileSender.isUntimed(event) ? event.withSent(sent) : event;
+  }
+
+  private Verdict admit(Event event, @Nullable PrefixClaim claim, SendReport report) {
+    var verdict = new Verdict(withGivenSent(event), null);
+    if (claim != null) {
+      claim.identify(event, sent, null);
+      verdict = claim.admit(verdict.row());
+    }
+    if (FileSender.isUntimed(event) && verdict.refusal() == null) {
+      // Without one the client reads the clock itself, once it has waited for room.
+      Long given = verdict.row().sent();
+      report.noteSent(given != null ? given : System.currentTimeMillis() * Micros.MILLI);
+    }
+    return verdict;
+  }
+
+  private static CompletableFuture<Receipt> sendUnlessInConflict(
+      TidemarkClient client, Verdict verdict, RecentIds recent) {
+    Event event = verdict.row();
+    if (recent.admit(event, System.nanoTime() / 1000) == RecentIds.Verdict.CONFLICT) {
       return malformed(
           "An earlier row has the id '%s' too, and differs from this one. %s"
               .formatted(event.id(), RecentIds.REMEDY));
     }
-    return send(client, event, report)
+    return send(client, verdict)
         .whenComplete(
             (receipt, failure) -> {
               // What was not saved may be mended and sent again.
@@ -275,13 +296,11 @@ public final class SendCommand implements Callable<Integer> {
     return CompletableFuture.completedFuture(SendableRows.refusalFor(fault));
   }
 
-  private CompletableFuture<Receipt> send(TidemarkClient client, Event event, SendReport report) {
-    if (!FileSender.isUntimed(event)) {
-      return client.send(event);
-    }
-    // Without --sent the client reads the clock itself, once it has waited for room.
-    report.noteSent(sent != null ? sent : System.currentTimeMillis() * Micros.MILLI);
-    return client.send(sent != null ? event.withSent(sent) : event);
+  private static CompletableFuture<Receipt> send(TidemarkClient client, Verdict verdict) {
+    Receipt refusal = verdict.refusal();
+    return refusal == null
+        ? client.send(verdict.row())
+        : CompletableFuture.completedFuture(refusal);
   }
 
   private TidemarkClient connect() {

@@ -75,13 +75,8 @@ final class SendReport {
     return lines == 0;
   }
 
-  /** Whether no copy can still be on its way. */
-  boolean isSettled() {
-    return !notSaved.containsKey("unknown");
-  }
-
-  boolean hasSaved() {
-    return saved > 0;
+  boolean mayHaveSaved() {
+    return saved > 0 || notSaved.containsKey("unknown");
   }
 
   boolean hasFaults() {

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Settings;
 import io.tidemark.event.Event;
+import io.tidemark.event.Refusal;
 import io.tidemark.server.http.ingest.FileProgress;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.time.Stamp;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -19,19 +20,21 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class PrefixClaimTest {
+  private static final Settings SETTINGS = Settings.of(Map.of("horizon", "30s"));
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final Event ROW = Event.authorization("p-1", "shop", 100);
   private static final Event OTHER = Event.authorization("p-1", "shop", 200);
 
   private final List<FileHistory.Entry> entries = new CopyOnWriteArrayList<>();
   private volatile long nowMicros = 1_000 * SECOND;
-  private volatile boolean isStalled;
+  private volatile long suspendedAtMicros;
   private final AtomicInteger readsToFail = new AtomicInteger();
 
   private final PrefixClaim.Table table =
       new PrefixClaim.Table() {
         @Override
         public FileHistory read() throws IOException {
-          if (isStalled || readsToFail.getAndDecrement() > 0) {
+          if (readsToFail.getAndDecrement() > 0) {
             throw new IOException("Stalled.");
           }
           return new FileHistory(nowMicros, 0, "till", List.copyOf(entries));
@@ -46,149 +49,205 @@ class PrefixClaimTest {
 
   @Test
   void onlyARepeatSharesAPrefixAndARefusedRunDoesNotStandInItsWay() {
-    assertThat(passes(ROW, false, true)).isTrue();
+    assertThat(passes(ROW, null)).isTrue();
 
-    assertThat(passes(ROW, false, true)).as("an equal row").isFalse();
-    assertThat(passes(OTHER, false, true)).isFalse();
-    assertThat(passes(OTHER, true, true)).as("the rest, with --sent").isFalse();
-    assertThat(passes(ROW, true, true)).isTrue();
+    assertThat(passes(ROW, null)).as("an equal row").isFalse();
+    assertThat(passes(OTHER, null)).isFalse();
+    assertThat(passes(OTHER, nowMicros)).as("the rest, with --sent").isFalse();
+    assertThat(passes(ROW, nowMicros)).isTrue();
+  }
+
+  @Test
+  void aLaterSentThanTheFirstRunWasGivenIsNoRepeat() {
+    long sent = nowMicros;
+    assertThat(passes(ROW, sent)).isTrue();
+    nowMicros += 10 * SECOND;
+
+    assertThat(passes(ROW, nowMicros)).isFalse();
+    assertThat(passes(ROW, sent)).isTrue();
   }
 
   @Test
   void aRunThatHasSurelySavedNothingLeavesItsPrefixFree() {
-    try (PrefixClaim refused = claim("30s", false)) {
-      assertThat(refused.admits(ROW)).isTrue();
-      assertThat(refused.finish(true, false)).isEmpty();
-    }
-    try (PrefixClaim inDoubt = claim("30s", false)) {
-      assertThat(inDoubt.admits(OTHER)).isTrue();
-      assertThat(inDoubt.finish(false, false)).isEmpty();
+    try (PrefixClaim refused = claim(ROW, null)) {
+      assertThat(refused.admit(ROW).refusal()).isNull();
+      refused.release();
     }
 
-    assertThat(passes(ROW, false, true)).isFalse();
+    assertThat(passes(OTHER, null)).isTrue();
+    assertThat(passes(ROW, null)).isFalse();
+  }
+
+  @Test
+  void anotherTokenCannotReleaseALease() {
+    assertThat(passes(ROW, null)).isTrue();
+    long run = entries.get(0).progress().ids();
+    entries.add(new FileHistory.Entry(nowMicros, "x", new FileProgress(0, run, 0, 0, 0, 0, 0, 0)));
+
+    assertThat(passes(OTHER, null)).isFalse();
   }
 
   @Test
   void rowsWithTheirOwnTimesAreRepeatedWithoutSent() {
     Event stamped = ROW.withStamp(new Stamp(nowMicros, nowMicros));
-    assertThat(passes(stamped, false, true)).isTrue();
+    assertThat(passes(stamped, null)).isTrue();
 
-    assertThat(passes(stamped, false, true)).isTrue();
-    assertThat(passes(ROW.withStamp(new Stamp(nowMicros, nowMicros + 1)), false, true)).isFalse();
+    assertThat(passes(stamped, null)).isTrue();
+    assertThat(passes(ROW.withStamp(new Stamp(nowMicros, nowMicros + 1)), null)).isFalse();
   }
 
   @Test
-  void aPrefixIsFreeTwoHorizonsAfterTheLastCopyThatMayHaveBeenSaved() {
-    assertThat(passes(ROW, false, true)).isTrue();
-    nowMicros += 60 * SECOND;
-    assertThat(passes(OTHER, false, false)).isFalse();
-    nowMicros += SECOND;
-    var old = new Stamp(nowMicros - 5 * SECOND, nowMicros - 5 * SECOND);
-    assertThat(passes(OTHER.withStamp(old), false, true)).isFalse();
-    assertThat(passes(OTHER, false, false)).isTrue();
+  void aRunThatLeasedAheadOfItsFirstRowCanBeRepeated() throws InterruptedException {
+    Event stamped = ROW.withStamp(new Stamp(nowMicros, nowMicros));
+    try (var early = new PrefixClaim(table, SETTINGS, PATIENCE, () -> nowMicros)) {
+      early.leaseAhead();
+      while (entries.isEmpty()) {
+        Thread.sleep(5);
+      }
+      assertThat(passes(OTHER, null)).isFalse();
+      early.identify(stamped, null, null);
+      assertThat(early.admit(stamped).refusal()).isNull();
+      while (entries.stream().allMatch(entry -> entry.progress().events() == 0)) {
+        Thread.sleep(5);
+      }
+    }
 
-    nowMicros += 105 * SECOND;
-    assertThat(passes(ROW, false, true)).as("after a run with no end").isFalse();
+    assertThat(passes(stamped, null)).isTrue();
+  }
+
+  @Test
+  void aPrefixIsFreeTwoHorizonsAfterTheLastCopyThatMayBeSaved() {
+    assertThat(passes(ROW, null)).isTrue();
+    nowMicros += 113 * SECOND;
+    assertThat(passes(OTHER, null)).isFalse();
+
     nowMicros += SECOND;
-    assertThat(passes(ROW, false, true)).isTrue();
+    try (PrefixClaim next = claim(OTHER, null)) {
+      assertThat(next.admit(OTHER).refusal()).isNull();
+      var old = new Stamp(nowMicros - 5 * SECOND, nowMicros - 5 * SECOND);
+      assertThat(next.admit(OTHER.withStamp(old)).refusal()).as("an older row").isNotNull();
+    }
+  }
+
+  @Test
+  void aRowTakesTheTimeOfItsAdmissionSoThatNoPauseCanCarryItPastTheLease() {
+    try (PrefixClaim claim = claim(ROW, null)) {
+      assertThat(claim.admit(ROW).row().sent()).isEqualTo(nowMicros);
+    }
+  }
+
+  @Test
+  void aRowFromTheFutureIsRefusedAloneAndProlongsNoLease() {
+    try (PrefixClaim claim = claim(ROW, null)) {
+      assertThat(claim.admit(ROW).refusal()).isNull();
+
+      var ahead = claim.admit(ROW.withSent(nowMicros + 3_600 * SECOND));
+      assertThat(ahead.refusal().refusal()).isEqualTo(Refusal.IN_THE_FUTURE);
+      assertThat(entries).hasSize(1);
+      assertThat(claim.admit(ROW.withSent(nowMicros + 29 * SECOND)).refusal()).isNull();
+    }
   }
 
   @Test
   @Tag("slow")
-  void aPipeGoesOnInAStallAndStopsOnceItLearnsOfAnotherRun() throws InterruptedException {
-    assertThat(passes(ROW, false, true)).isTrue();
-    isStalled = true;
-    try (PrefixClaim unheard = claim("30s", false)) {
-      assertThat(unheard.admits(OTHER)).isTrue();
-      assertThat(unheard.finish(true, true)).isPresent();
-    }
+  void aPipeThatStartsInAStallRefusesItsRowsUntilTheClusterAnswers() throws InterruptedException {
+    Event stamped = ROW.withStamp(new Stamp(nowMicros, nowMicros));
+    readsToFail.set(Integer.MAX_VALUE);
+    try (var claim = new PrefixClaim(table, SETTINGS, Duration.ofSeconds(1), () -> nowMicros)) {
+      claim.identify(ROW, null, null);
+      assertThat(claim.admit(ROW).refusal().refusal()).isEqualTo(Refusal.UNAVAILABLE);
+      assertThat(claim.admit(stamped).refusal().refusal()).isEqualTo(Refusal.UNAVAILABLE);
 
-    try (PrefixClaim late = claim("30s", false)) {
-      assertThat(late.admits(OTHER)).isTrue();
-      isStalled = false;
-      while (late.admits(OTHER)) {
+      readsToFail.set(0);
+      while (claim.admit(ROW).refusal() != null) {
         Thread.sleep(20);
       }
-      assertThat(late.finish(true, true)).isEmpty();
+      assertThat(entries).isNotEmpty();
+    }
+  }
+
+  @Test
+  void rowsGoOnInAStallWhileTheLeaseLasts() {
+    try (PrefixClaim claim = claim(ROW, null)) {
+      assertThat(claim.admit(ROW).refusal()).isNull();
+      readsToFail.set(Integer.MAX_VALUE);
+      nowMicros += 22 * SECOND;
+
+      assertThat(claim.admit(OTHER).refusal()).isNull();
     }
   }
 
   @Test
   @Tag("slow")
-  void aLongPipeKeepsItsPrefix() throws InterruptedException {
-    try (PrefixClaim first = claim("2s", false)) {
-      assertThat(first.admits(ROW)).isTrue();
+  void anIdlePipeKeepsItsPrefix() throws InterruptedException {
+    try (PrefixClaim first = claim(ROW, null)) {
+      assertThat(first.admit(ROW).refusal()).isNull();
       nowMicros += 3_600 * SECOND;
-      while (entries.stream().noneMatch(entry -> entry.timeMicros() == nowMicros)) {
+      while (entries.stream().noneMatch(entry -> entry.progress().to() > nowMicros)) {
         Thread.sleep(20);
       }
-      assertThat(passes(OTHER, false, true)).isFalse();
+      assertThat(passes(OTHER, null)).isFalse();
     }
   }
 
   @Test
-  void aPipeThatWasSuspendedStopsIfAnotherRunHasItsPrefixNow() {
-    try (PrefixClaim first = claim("30s", false)) {
-      assertThat(first.admits(ROW)).isTrue();
-      nowMicros += 106 * SECOND;
-      assertThat(passes(ROW, true, true)).isTrue();
-      assertThat(first.admits(ROW)).as("after its own repeat").isTrue();
+  void aPipeThatWasSuspendedGoesOnAfterItsOwnRepeat() {
+    try (PrefixClaim first = suspended()) {
+      assertThat(passes(ROW, nowMicros)).isTrue();
 
-      nowMicros += 106 * SECOND;
-      assertThat(passes(OTHER, false, true)).isTrue();
-      assertThat(first.admits(ROW)).isFalse();
+      assertThat(wake(first).refusal()).isNull();
     }
   }
 
   @Test
-  void itAlsoStopsIfThatRunMerelyBeganWithAnEqualRow() {
-    try (PrefixClaim first = claim("30s", false)) {
-      assertThat(first.admits(ROW)).isTrue();
-      nowMicros += 106 * SECOND;
-      assertThat(passes(ROW, false, true)).isTrue();
+  void itStopsIfAnotherRunHasItsPrefixNowThoughThatBeganWithAnEqualRow() {
+    try (PrefixClaim first = suspended()) {
+      assertThat(passes(ROW, null)).isTrue();
 
-      assertThat(first.admits(OTHER)).isFalse();
+      assertThat(wake(first).refusal()).isNotNull();
+      assertThat(first.isTaken()).isTrue();
     }
   }
 
   @Test
-  void aPipeThatWakesInAStallSaysThatItsPrefixIsUnconfirmed() {
-    try (PrefixClaim first = claim("30s", false)) {
-      assertThat(first.admits(ROW)).isTrue();
-      nowMicros += 106 * SECOND;
-      isStalled = true;
-
-      assertThat(first.admits(OTHER)).isTrue();
-      assertThat(first.finish(true, true)).isPresent();
-    }
-  }
-
-  @Test
+  @Tag("slow")
   void noRowGoesOutWhileAWokenPipeCannotTellWhoseItsPrefixIs() {
-    try (PrefixClaim first = claim("30s", false)) {
-      assertThat(first.admits(ROW)).isTrue();
-      nowMicros += 106 * SECOND;
-      assertThat(passes(OTHER, false, true)).as("the run that takes the prefix").isTrue();
+    try (PrefixClaim first = suspended()) {
+      assertThat(passes(OTHER, null)).as("the run that takes the prefix").isTrue();
 
       // This stall ends by itself, so a row that waits for the answer is refused in the end.
       readsToFail.set(5);
-      boolean goesOut = first.admits(ROW);
-
-      KnownBug.expectFailure(
-          "woken-pipe-is-silent-in-a-stall", () -> assertThat(goesOut).isFalse());
+      assertThat(wake(first).refusal()).isNotNull();
+      assertThat(first.isTaken()).isTrue();
     }
   }
 
-  private boolean passes(Event first, boolean hasSent, boolean isSettled) {
-    try (PrefixClaim claim = claim("30s", hasSent)) {
-      claim.admits(first);
-      assertThat(claim.finish(isSettled, true)).isEmpty();
-      return !claim.isTaken();
+  /** A pipe that has sent a row, and whose clock then stands while four horizons pass. */
+  private PrefixClaim suspended() {
+    suspendedAtMicros = nowMicros;
+    var claim = new PrefixClaim(table, SETTINGS, PATIENCE, () -> suspendedAtMicros);
+    claim.identify(ROW, null, null);
+    assertThat(claim.admit(ROW).refusal()).isNull();
+    nowMicros += 120 * SECOND;
+    return claim;
+  }
+
+  private PrefixClaim.Verdict wake(PrefixClaim claim) {
+    suspendedAtMicros = nowMicros;
+    return claim.admit(OTHER);
+  }
+
+  private boolean passes(Event first, Long sent) {
+    try (PrefixClaim claim = claim(first, sent)) {
+      boolean passes = claim.admit(sent == null ? first : first.withSent(sent)).refusal() == null;
+      assertThat(claim.isTaken()).isEqualTo(!passes);
+      return passes;
     }
   }
 
-  private PrefixClaim claim(String horizon, boolean hasSent) {
-    return new PrefixClaim(
-        table, Settings.of(Map.of("horizon", horizon)), hasSent, () -> nowMicros);
+  private PrefixClaim claim(Event first, Long sent) {
+    var claim = new PrefixClaim(table, SETTINGS, PATIENCE, () -> nowMicros);
+    claim.identify(first, sent, null);
+    return claim;
   }
 }
