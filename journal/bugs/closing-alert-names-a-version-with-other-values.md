@@ -1,19 +1,21 @@
-# A closing alert named a version with other values that never had a window
+# A closing alert may still name a version that never had a window (open)
 
 **Found by** the author of [the fix for the other cases](closing-alert-names-a-version-without-windows.md). An independent tester showed it on a real node.
 
-**How it showed.** Version 1 raised a key. Version 2 selected other values, and was dropped before its first window. The closing alert said version 2, and had that one's values, all empty. Its key, grade and place were right.
+**How it shows.** Version 1 raises a key. Version 2 selects other values, and is dropped before its first window. The closing alert says version 2, and has that one's values, all empty. Its key, grade and place are right.
 
-**Cause.** A reader took the columns from the view that it had come to, and a closing alert is given by the view that ended last. So `Heir` made an exception for this case.
+**Cause.** A reader takes the columns from the view that it has come to, and a closing alert is given by the view that ended last.
 
-**Fix.** The exception is gone. `AlertSubscription` says with each batch whose columns its alerts have, so a Java listener gets `onView` for that version, and the Kafka source builds its records from that. Positions stay in the view that gives the alerts. JSON and the audit take the names of values from the alert itself.
+**Options.**
 
-Letting version 1 give the alerts itself would need no change to readers. But they may have left it long before the drop, and would never get them.
+| Option | Against |
+|---|---|
+| Give version 1 and its values | This was tried. A Kafka source builds its records from the view that it has come to, and could not write them. One of 0.4.0 can't be taught to |
+| Give version 1 with the values of version 2 | A reader that chooses its columns by `version` would miss them |
 
-**Cost.** A Java client or Kafka source of 0.4.0 can't learn this, so it is told to upgrade when it comes to such alerts. Statements of 0.4.0 keep the alerts that they gave.
+**A fix was built, and undone.** Owners gave version 1 and its values, and `AlertSubscription` told each reader whose columns a batch has. That held on a real node for this release's readers.
+But one of 0.4.0 had to be refused at such a place, even if no key was raised, so it never got the `none`, or any later alert of that name. Without the refusal it is worse, by reading:
+0.4.0's Kafka source throws at a value that its view lacks, and its client logs that and goes on with the next alert.
+A lost `none` is worse than a wrong version on an alert whose window is empty. The fix is in the history, and can return once client protocol 4 is no longer taken.
 
-**Tests.** `ViewVersionsTest.aClosingAlertNamesTheVersionOfTheLastWindowThoughTheNextSelectsOtherValues`; `ViewAuditTest.theLogsGiveClosingAlertsWithTheValuesOfTheLastWindowThoughTheNextHasOthers`; `OldViewReadersTest`.
-
-## A second reading
-
-On a real node, the Java client got the closing alert with the version and columns of the last window. One of 0.4.0 was told to upgrade, and so did not get that `none`. It is told so even if no key was raised.
+**Test.** `ViewVersionsTest.aClosingAlertNamesTheVersionOfTheLastWindowThoughTheNextSelectsOtherValues`, which is expected to fail.

@@ -7,7 +7,7 @@
 **Cause.** Owners and the audit both took the version and the columns from the view that ended last.
 
 **Fix.** `Heir` names the version of the last window, for both. Statements of 0.4.0 keep the alerts that they gave.
-If the later version has other values in `SELECT`, the alert still named that one and had its values. The first try gave the old values there too, but a Kafka source builds its records from the view that it has come to, and could not have written them.
+If the later version has other values in `SELECT`, the alert still names that one and has its values. The first try gave the old values there too, but a Kafka source builds its records from the view that it has come to, and could not have written them.
 
 **Cost.** None.
 
@@ -15,4 +15,4 @@ If the later version has other values in `SELECT`, the alert still named that on
 
 ## A second reading
 
-On a real node, a closing alert named the version of the last window, also one that 0.4.0 had replaced. [The case with other values](closing-alert-names-a-version-with-other-values.md) was fixed later.
+On a real node, a closing alert named the version of the last window, also one that 0.4.0 had replaced. [The case with other values](closing-alert-names-a-version-with-other-values.md) is open.

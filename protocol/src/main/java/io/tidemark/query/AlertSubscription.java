@@ -39,8 +39,6 @@ public final class AlertSubscription implements Cancellable {
    * What comes next.
    *
    * @param view the one that has these alerts
-   * @param columns the one whose columns they have. That is an earlier one if {@code view} has no
-   *     windows, and only closes that one's keys
    * @param incomplete spans of window ends, among those of this batch, whose alerts may be missing
    *     or wrong after an accepted loss
    * @param position behind this batch
@@ -48,7 +46,6 @@ public final class AlertSubscription implements Cancellable {
    */
   public record Batch(
       ViewOutline view,
-      ViewOutline columns,
       List<ViewResult> alerts,
       List<IncompleteSpan> incomplete,
       AlertPosition position,
@@ -149,7 +146,7 @@ public final class AlertSubscription implements Cancellable {
       pollers.forEach(Poller::askIfDrained);
     } else if (batch == null) {
       Answer last = OVER.equals(end) ? goOnWithNextView() : end;
-      batch = last == null ? null : new Batch(view, view, List.of(), List.of(), position, last);
+      batch = last == null ? null : new Batch(view, List.of(), List.of(), position, last);
     }
     if (batch != null) {
       reader = null;
@@ -203,20 +200,7 @@ public final class AlertSubscription implements Cancellable {
     }
     alerts.sort(Comparator.comparingLong(ViewResult::endMicros).thenComparing(ViewResult::key));
     position = reached.in(view.id());
-    return new Batch(view, columnsOf(alerts), alerts, List.copyOf(incomplete), position, null);
-  }
-
-  private ViewOutline columnsOf(List<ViewResult> alerts) {
-    if (alerts.isEmpty() || !alerts.get(0).isClosing()) {
-      return view;
-    }
-    Schema schema = reads.layout().schema();
-    return schema
-        .readable(view.name())
-        .filter(one -> one.id() < view.id() && one.newest().version() >= alerts.get(0).version())
-        .findFirst()
-        .map(one -> ViewOutline.of(schema, one))
-        .orElse(view);
+    return new Batch(view, alerts, List.copyOf(incomplete), position, null);
   }
 
   @Override

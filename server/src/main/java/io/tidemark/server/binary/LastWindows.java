@@ -2,7 +2,6 @@ package io.tidemark.server.binary;
 
 import io.tidemark.cluster.MemberChange;
 import io.tidemark.cluster.Schema;
-import io.tidemark.result.Heir;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.time.Micros;
 import java.util.List;
@@ -31,28 +30,6 @@ final class LastWindows {
       }
     }
     return false;
-  }
-
-  /**
-   * Whether that view gives closing alerts with an earlier one's values, which differ from its own.
-   * Such a client would take their columns from the view that it has come to.
-   */
-  static boolean areClosedWithOtherValues(Schema schema, long viewId) {
-    return schema
-        .ended(viewId)
-        .flatMap(schema::clearedBy)
-        .flatMap(cleared -> Heir.of(schema, cleared))
-        .map(Heir::closingAs)
-        .filter(
-            closing ->
-                !valuesOf(schema, closing)
-                    .equals(valuesOf(schema, schema.ended(viewId).orElseThrow().view())))
-        .isPresent();
-  }
-
-  private static List<?> valuesOf(Schema schema, Schema.SavedView view) {
-    ViewOutline outline = ViewOutline.of(schema, view);
-    return List.of(outline.valueNames(), outline.valueTypes());
   }
 
   private static boolean mayEndLaterThanExpected(

@@ -80,8 +80,7 @@ class OldViewReadersTest {
   }
 
   @Test
-  void oneThatWouldMistakeTheColumnsOfClosingAlertsIsToldToUpgrade(@TempDir Path dir)
-      throws Exception {
+  void oneReadsTheClosingAlertsOfAVersionThatHadNoWindow(@TempDir Path dir) throws Exception {
     try (LocalCluster cluster = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady()) {
       var node = new HttpTestClient(cluster.address(0), null);
       String sql =
@@ -97,11 +96,9 @@ class OldViewReadersTest {
       try (Stream<String> ids = node.ids(later)) {
         view = AlertPosition.parse(ids.findFirst().orElseThrow()).view();
       }
-      assertThat(alerts(cluster, 4, null, view)).asString().doesNotContain("closing alerts");
-
       SavedEventsFixture.runSql(node, "DROP VIEW v");
-      assertThat(alerts(cluster, 4, null, view)).asString().contains("Upgrade", "closing alerts");
-      assertThat(alerts(cluster, Frame.VERSION, null, view)).asString().doesNotContain("Upgrade");
+
+      assertThat(alerts(cluster, 4, null, view)).asString().doesNotContain("closing alerts");
     }
   }
 

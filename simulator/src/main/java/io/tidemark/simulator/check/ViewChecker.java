@@ -556,11 +556,17 @@ public final class ViewChecker {
       } else if (ended != null && last != null && ended.ending() == Schema.Ending.CLEARS) {
         ViewTruth.Version closing =
             ended.rules() == Define.Rules.VERSIONS
+                    && columnsOf(last.view()).equals(columnsOf(truth))
                 ? last.view().versionAt(last.endMicros())
                 : new ViewTruth.Version(view.newest().version(), truth.first());
         truth.clearAt(ended.untilMicros() + 1, last, closing);
       }
     }
+  }
+
+  private List<?> columnsOf(ViewTruth truth) {
+    ViewOutline view = outlineOf(truth.id);
+    return List.of(view.valueNames(), view.valueTypes());
   }
 
   /** Whether owners may differ in the grades of that window. */
