@@ -233,7 +233,7 @@ final class FreshAnswers {
     ViewPlan plan = plans.computed().get(group.view());
     ViewShard shard =
         plan == null || plan.ended != null ? null : shards.live(plan, group.partition());
-    SourcePositions stored = shard == null || !shard.isCurrent() ? null : shard.store().positions();
+    SourcePositions stored = shard == null || !shard.keepsPace() ? null : shard.store().positions();
     if (shard == null || stored == null || nowMicros == Micros.BEGINNING || isFull(group.token())) {
       Answer why = whyNot(group, plan, shard, nowMicros);
       parts.forEach(part -> part.fail(why));

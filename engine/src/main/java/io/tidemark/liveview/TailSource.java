@@ -47,7 +47,7 @@ final class TailSource {
       ViewPlan plan = plans.get(want.view());
       if (plan == null || plan.variant() != want.variant()) {
         refused.add(want.refused("It has another version of the view."));
-      } else if (context.frontierMicros() - want.fromMicros()
+      } else if (context.steadyFrontierMicros() - want.fromMicros()
           > plan.settings.paced(Timing.GIVE_UP_MICROS)
               + 2 * plan.roundMicros()
               + plan.settings.maxUncertaintyMicros()

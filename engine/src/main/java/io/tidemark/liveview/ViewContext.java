@@ -30,6 +30,7 @@ final class ViewContext {
   final ViewFailures failures;
 
   private final LongSupplier frontier;
+  private final SteadyFrontier steady = new SteadyFrontier();
   private final IntFunction<List<Integer>> computing;
   private final Supplier<IncompleteWindows> incomplete;
   private final Map<Integer, List<Integer>> owners = new HashMap<>();
@@ -55,6 +56,15 @@ final class ViewContext {
   /** Every lane has passed this time, and this node knows every change to the views up to it. */
   long frontierMicros() {
     return frontier.getAsLong();
+  }
+
+  void noteFrontier() {
+    steady.note(frontierMicros(), host.loop().nowMicros());
+  }
+
+  /** The frontier, as a {@link SteadyFrontier}. */
+  long steadyFrontierMicros() {
+    return steady.micros(frontierMicros(), host.loop().nowMicros());
   }
 
   /** For how long after its end a shard can answer for a window. Jobs may call this too. */

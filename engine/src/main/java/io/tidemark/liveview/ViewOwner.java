@@ -125,6 +125,7 @@ public final class ViewOwner {
     }
     if (running != null) {
       running.context().forgetOwners();
+      running.context().noteFrontier();
       running.tails().tidy();
       running.fresh().tidy();
       running.source().tidy();

@@ -161,6 +161,11 @@ final class ViewShard {
     return plan.isCurrent(storedBeforeMicros, context.frontierMicros());
   }
 
+  /** Whether its tails are short enough for fresh reads. */
+  boolean keepsPace() {
+    return plan.isCurrent(storedBeforeMicros, context.steadyFrontierMicros());
+  }
+
   boolean isClosed() {
     return isClosed;
   }
@@ -258,7 +263,7 @@ final class ViewShard {
         takenBytes -= feed.heldBytes();
         takenBeforeMicros = complete;
         takenPositions =
-            plan.isCurrent(complete, context.frontierMicros())
+            plan.isCurrent(complete, context.steadyFrontierMicros())
                     && !copy.isWithinStep()
                     && !feed.isWithinInstant(plan.stepOf(complete))
                 ? feed.positionsUpTo(plan.stepOf(complete))
