@@ -26,13 +26,21 @@ public final class WindowsBeforeStart implements QueryTransport.Local {
 
   private final Settings settings;
   private final LongSupplier startMicros;
+  private final LongSupplier startedByMicros;
   private final QueryTransport.Local owner;
 
-  /** {@code startMicros} gives {@code NEVER} while the start is not known. */
+  /**
+   * @param startMicros gives {@code NEVER} while the start is not known
+   * @param startedByMicros gives a time that is no earlier than the start, even then
+   */
   public WindowsBeforeStart(
-      Settings settings, LongSupplier startMicros, QueryTransport.Local owner) {
+      Settings settings,
+      LongSupplier startMicros,
+      LongSupplier startedByMicros,
+      QueryTransport.Local owner) {
     this.settings = settings;
     this.startMicros = startMicros;
+    this.startedByMicros = startedByMicros;
     this.owner = owner;
   }
 
@@ -45,6 +53,8 @@ public final class WindowsBeforeStart implements QueryTransport.Local {
     long time = startMicros.getAsLong();
     if (!(query instanceof Query.OfWindow one)) {
       return answer;
+    } else if (time == Micros.NEVER && isSettledAfterStart(one, answer)) {
+      return answer;
     } else if (endsBy(one.window(), time) && isEmpty(answer)) {
       return time == Micros.NEVER ? START_UNKNOWN : new Answer.BeforeStart(time);
     }
@@ -53,6 +63,14 @@ public final class WindowsBeforeStart implements QueryTransport.Local {
             && endsBy(totals.firstWindow(settings), time)
         ? withoutFinalZeros(blocks, time)
         : answer;
+  }
+
+  /** A node that starts in a stall has such finals in its archives, and may be asked for hours. */
+  private boolean isSettledAfterStart(Query.OfWindow query, Answer answer) {
+    return !endsBy(query.window(), startedByMicros.getAsLong())
+        && !(query instanceof Query.RecentTotals)
+        && !(answer instanceof Answer.Removed)
+        && CompleteBefore.of(answer) == Micros.NEVER;
   }
 
   private boolean endsBy(long window, long timeMicros) {

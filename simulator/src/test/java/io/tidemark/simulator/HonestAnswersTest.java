@@ -17,6 +17,7 @@ import io.tidemark.query.Position;
 import io.tidemark.query.Query;
 import io.tidemark.query.Subscription;
 import io.tidemark.result.ResultBlock;
+import io.tidemark.result.Status;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Micros;
@@ -94,6 +95,23 @@ class HonestAnswersTest {
 
     assertThat(read(0, find("unpaid", null))).isInstanceOf(Answer.NotFound.class);
     assertThat(world.nowMicros() - askedAt).isLessThan(SECOND);
+  }
+
+  @Test
+  void anIdleKeysOldWindowIsReadThoughAllHaveRestartedAndOneIsMissing() {
+    boot(3, Map.of());
+    long window = save(0, "paid").stamp().window(SECOND);
+    world.runFor(20 * SECOND);
+    world.machines().forEach(SimulatedMachine::crash);
+    List.of(0, 1).forEach(node -> world.machine(node).start());
+    world.runFor(10 * SECOND);
+
+    assertThat(read(0, new Query.KeyResult(partition(), KEY, window + SECOND)))
+        .isInstanceOfSatisfying(
+            Answer.OneResult.class,
+            one -> assertThat(one.result().totalsStatus()).isEqualTo(Status.FINAL));
+    assertThat(read(0, new Query.KeyResult(partition(), KEY, World.EPOCH_MICROS - 3 * SECOND)))
+        .isNotInstanceOf(Answer.OneResult.class);
   }
 
   @Test
