@@ -109,6 +109,9 @@ public record ClusterFile(
    * need not be, and the regions that were added have only their names.
    */
   public Cluster listed() {
+    if (joined.isEmpty()) {
+      return cluster;
+    }
     Regions regions = cluster.regions().withNames(joined.stream().map(Joined::region).toList(), 0);
     Stream<Member> later =
         joined.stream()

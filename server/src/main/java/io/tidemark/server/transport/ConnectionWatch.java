@@ -13,11 +13,16 @@ final class ConnectionWatch {
   /** Part of a frame counts if it has that much. Pings that a bad length swallows have less. */
   private static final int PROGRESS_BYTES = 64 << 10;
 
+  private final int patienceSeconds;
   private boolean awaitsAnswer;
   private int secondsUnanswered;
   private boolean owesAnswer;
   private int secondsOwed;
   private long bytesSinceHeard;
+
+  ConnectionWatch(int patienceSeconds) {
+    this.patienceSeconds = patienceSeconds;
+  }
 
   /** For messages, and not for signs of life, which get no answer. */
   void noteSent() {
@@ -59,6 +64,6 @@ final class ConnectionWatch {
   }
 
   boolean isDead() {
-    return secondsUnanswered > UNANSWERED_SECONDS;
+    return secondsUnanswered > patienceSeconds;
   }
 }

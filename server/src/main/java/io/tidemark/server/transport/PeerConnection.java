@@ -32,7 +32,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   /** A new connection heals a partition sooner than TCP's ever slower retries would. */
   private static final int UNACKNOWLEDGED_MILLIS = 2_000;
 
-  private static final int GREETING_SECONDS = 5;
+  /** How often the wait for a greeting doubles. */
+  private static final int MAX_DOUBLINGS = 2;
 
   private final PeerNetwork network;
   private final Channel channel;
@@ -41,7 +42,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private final PeerFrameCodec frames = new PeerFrameCodec(PeerHello.MAX_BYTES);
   private final long number = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   private final LossGuard guard;
-  private final ConnectionWatch watch = new ConnectionWatch();
+  private final ConnectionWatch watch;
   private final WideLink live;
   private final BulkLink bulk;
   private final LinkReader reader = new LinkReader(this::deliver, this::deliverBulk);
@@ -80,6 +81,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     socket = new PeerSocket(channel, this::take, this::end);
     this.peer = peer;
     dialed = peer != UNKNOWN;
+    watch = new ConnectionWatch(network.patienceSeconds());
     guard = new LossGuard(network, this, this::read);
     live = new WideLink(network, this);
     bulk = new BulkLink(network, this);
@@ -201,12 +203,15 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       keepOpen();
     }
     if (++quietSeconds > idleSeconds()) {
+      if (link == null && dialed && original == null) {
+        network.link(peer).noteUnansweredGreeting();
+      }
       socket.close();
-    } else if (reader.age() > ConnectionWatch.UNANSWERED_SECONDS || watch.isDead()) {
+    } else if (reader.age() > network.patienceSeconds() || watch.isDead()) {
       network.noteDeadConnection(peer);
       // Bytes of a frame that never ends must not make this look like the end of the peer's
       // process.
-      secondsUnheard = ConnectionWatch.UNANSWERED_SECONDS;
+      secondsUnheard = network.patienceSeconds();
       socket.close();
     } else if ((link != null || awaitsHistoryForLink()) && watch.isAnswerDue()) {
       watch.noteAnswered();
@@ -226,7 +231,16 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     if (carriesCopies) {
       return network.spareIdleSeconds();
     }
-    return link == null ? GREETING_SECONDS : link.idleSeconds(this);
+    return link == null ? greetingSeconds() : link.idleSeconds(this);
+  }
+
+  /**
+   * A dial that is given up stays in the peer's queue, and costs it a handshake. So a peer that is
+   * too busy to answer is waited for longer, and is not given more to do.
+   */
+  private int greetingSeconds() {
+    int unanswered = dialed ? network.link(peer).unansweredGreetings() : 0;
+    return network.patienceSeconds() << Math.min(unanswered, MAX_DOUBLINGS);
   }
 
   @Override

@@ -24,6 +24,7 @@ final class PeerLink {
   private boolean unreachable;
   private boolean everReached;
   private int failedDials;
+  private int unansweredGreetings;
   private long nextDialMicros = Long.MIN_VALUE;
 
   PeerLink(PeerNetwork network, Loop loop, int peer) {
@@ -137,7 +138,17 @@ final class PeerLink {
     setUnreachable(false);
     everReached = true;
     failedDials = 0;
+    unansweredGreetings = 0;
     release(loop.nowMicros());
+  }
+
+  void noteUnansweredGreeting() {
+    unansweredGreetings++;
+  }
+
+  /** How many dials the peer has taken and not answered, since it was last reached. */
+  int unansweredGreetings() {
+    return unansweredGreetings;
   }
 
   void dialFailed() {

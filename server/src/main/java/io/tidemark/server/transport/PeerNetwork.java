@@ -387,6 +387,11 @@ public final class PeerNetwork implements Network {
     tcpStates = reader;
   }
 
+  /** How long a peer may leave a greeting or a message unanswered. */
+  int patienceSeconds() {
+    return ConnectionWatch.UNANSWERED_SECONDS * setup.cluster().settings().pace();
+  }
+
   /** A spare is used once a window at most, and the last of several only for the largest bursts. */
   long spareIdleSeconds() {
     return 60 + 2 * windowMicros() / Micros.SECOND;
@@ -475,7 +480,7 @@ public final class PeerNetwork implements Network {
   void noteDeadConnection(int peer) {
     warnRateLimited(
         "Closed the connection with %s, since nothing came back on it for %d s."
-            .formatted(setup.cluster().name(peer), ConnectionWatch.UNANSWERED_SECONDS));
+            .formatted(setup.cluster().name(peer), patienceSeconds()));
   }
 
   void noteNearLoss() {
