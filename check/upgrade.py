@@ -6,6 +6,8 @@ A story takes one to three minutes, and ends at its first broken promise. The ex
 """
 
 import argparse
+import contextlib
+import json
 import os
 import re
 import shutil
@@ -87,11 +89,29 @@ def expect_java_example_runs(old: Cluster) -> None:
     expect("and its example gets a final", done.returncode == 0 and "4200" in done.stdout, done)
 
 
+def has_command(release: Cluster, name: str) -> bool:
+    return release.run(name, "--help", check=False).stdout.startswith(f"Usage: tidemark {name}")
+
+
+def start_on_copies(cluster: Cluster) -> None:
+    """Returns once every node answers, and has found its folder to be a copy. `up` would wait for more."""
+    for name in cluster.nodes():
+        cluster.run("start", name)
+    deadline = time.monotonic() + 120
+    for name in cluster.nodes():
+        folder = None
+        while folder != "copy" and time.monotonic() < deadline:
+            time.sleep(0.5)
+            with contextlib.suppress(OSError):
+                folder = cluster.call("/v1/status", name).get("folder")
+        expect(f"{name} takes its folder for a copy", folder == "copy", folder)
+
+
 def way_back(old: Cluster, new: Cluster) -> None:
     """The upgrade is taken back before producers have started again, and is then repeated."""
-    has_adopt = old.run("adopt", "--help", check=False).stdout.startswith("Usage: tidemark adopt")
+    has_adopt, has_recover = has_command(old, "adopt"), has_command(old, "recover")
     marks, copies = old.folder / "marks", old.folder / "copies"
-    settings = [f"--set=mark_dir={marks}", f"--set=cold=file:{old.store}"] if has_adopt else []
+    settings = [f"--set=mark_dir={marks}", f"--set=cold=file:{old.store}"] if has_adopt or has_recover else []
     old.run("up", "--detach", "--nodes=4", *settings)
     saved = post(old, [event(serial) for serial in range(1, 101)])
     expect_counted(old, saved)
@@ -110,9 +130,15 @@ def way_back(old: Cluster, new: Cluster) -> None:
     (old.folder / "cluster.toml").write_text(cluster_file)
     for file in [*contents(old.folder / "notes"), *contents(marks)]:
         file.unlink()
+    if has_adopt or has_recover:
+        start_on_copies(old)
+    else:
+        old.run("up", "--detach")
     if has_adopt:
         old.run("adopt", *old.nodes())
-    old.run("up", "--detach")
+    elif has_recover:
+        [plan] = json.loads(old.run("recover", "moved", "--json").stdout)["plans"]
+        old.run("recover", "moved", "--accept", plan["code"])
     old.await_whole()
     saved += post(old, [event(serial) for serial in range(101, 201)])
     expect_counted(old, saved)

@@ -9,3 +9,4 @@
 **Fix.** The step is for every release. On real processes that brings back 0.3.0, and 0.4.0 with `recover moved`.
 
 **Test.** `way_back` in `check/upgrade.py` takes the steps that the manual now has. No test reads the manual's text.
+It had still run `adopt` before the start, and for 0.4.0 had left out `recover moved`, `mark_dir` and the store. It now takes each step in the manual's order.
