@@ -1,6 +1,6 @@
 # On some seeds, lanes move more than two stories allow
 
-**The first case is fixed.** The second is open. No answer was wrong.
+**Both cases are fixed.** No answer was wrong.
 
 **How it shows.** While all six simulated nodes were starved alike, lanes changed holders in two of seven seeds, though no other node could do better.
 And in one of five seeds, a returning region got five seats back within a second, where `SlowStartTest` allows four.
@@ -13,6 +13,10 @@ And in one of five seeds, a returning region got five seats back within a second
 
 **Test.** `ImpairedFinalsTest.norDoesStarvingAllNodesWithAnyOtherSeed`.
 
-**The second case.** Each node counts its turn from its own start, and `SlowStart` lets a node that was late go as soon as it is on time. Nothing spaces such nodes out again.
-With eleven seeds and no fault, the most seats in any one second were four, and in two seeds five. If all of the region's nodes are late for their first 6 s, it is seven.
-That is `SlowStartTest.aRegionTakesItsLanesBackAFewAtATimeThoughItsNodesWereLateAtFirst`, expected to fail. Whether the same cause gives the fifth seat in the calm seeds was not traced.
+**Cause of the second.** Each node counted its turn from its own start, and `SlowStart` let a node that was late go as soon as it was on time. Nothing spaced such nodes out again.
+With eleven seeds and no fault, the most seats in any one second were four, and in two seeds five. If all of the region's nodes were late for their first 6 s, it was seven.
+
+**Fix.** Time in which a node is late does not count towards its turn. That shares the bound of ten steps on all such delays, so no return can take longer than it could before.
+A late node that is not the first of its group may now return some seconds later. Both stories hold on seeds 1 to 11. The calm one was not rerun on those seeds just before the fix, so other changes may have mended its fifth seat.
+
+**Test.** `SlowStartTest.aRegionTakesItsLanesBackAFewAtATimeThoughItsNodesWereLateAtFirst`, which was expected to fail.

@@ -59,6 +59,7 @@ public final class SlowStart {
 
   private boolean wasActiveAndInTouch;
   private long begunAtMicros;
+  private long turnsFromMicros;
   private long probedAtMicros;
   private long onTimeSinceMicros;
   private long delayMicros;
@@ -103,6 +104,7 @@ public final class SlowStart {
 
   private void begin() {
     begunAtMicros = host.loop().nowMicros();
+    turnsFromMicros = begunAtMicros;
     onTimeSinceMicros = begunAtMicros;
     delayMicros = 0;
     stepsTaken = 0;
@@ -134,7 +136,11 @@ public final class SlowStart {
     if (stepsTaken > 0 && isCopying.getAsBoolean()) {
       onTimeSinceMicros = now;
     } else if (unfit && delayMicros < MAX_DELAY_STEPS * stepMicros) {
-      delayMicros += Math.max(0, now - Math.max(onTimeSinceMicros, turnAtMicros() - stepMicros));
+      delayMicros += Math.min(stepMicros, now - onTimeSinceMicros);
+      if (stepsTaken == 0) {
+        // Else nodes that are late together would all go as soon as they are on time.
+        turnsFromMicros = begunAtMicros + delayMicros;
+      }
       onTimeSinceMicros = now;
     } else if (now - onTimeSinceMicros >= stepMicros && now >= nextTurnAtMicros()) {
       takeStep(now);
@@ -165,7 +171,7 @@ public final class SlowStart {
   private long turnAtMicros() {
     int ahead = isMostOfTheCluster() ? 0 : cohort.get(0, host.self()).cardinality();
     long spacing = Math.min(stepMicros, LAST_TURN_STEPS * stepMicros / cohort.cardinality());
-    return begunAtMicros + stepMicros + ahead * spacing;
+    return turnsFromMicros + stepMicros + ahead * spacing;
   }
 
   /** When most nodes start together, the others can't have been doing their work. */

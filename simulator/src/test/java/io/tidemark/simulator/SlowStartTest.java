@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cluster.Cluster;
 import io.tidemark.cluster.Settings;
 import io.tidemark.simulator.check.SimulatedCluster;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
@@ -141,7 +140,6 @@ class SlowStartTest {
     assertThat(IntStream.of(region)).allMatch(this::hasAllItsLanes);
   }
 
-  /** Turns are counted from the start, so those that were put off all come at the same moment. */
   @Test
   void aRegionTakesItsLanesBackAFewAtATimeThoughItsNodesWereLateAtFirst() {
     boot(48);
@@ -160,8 +158,7 @@ class SlowStartTest {
 
     int all = IntStream.of(region).map(this::usualSeats).sum();
     assertThat(IntStream.of(region)).allMatch(this::hasAllItsLanes);
-    KnownBug.expectFailure(
-        "lanes-move-more-than-planned", () -> assertThat(gains).allMatch(gain -> gain <= all / 5));
+    assertThat(gains).allMatch(gain -> gain <= all / 5);
   }
 
   @Test
