@@ -82,11 +82,23 @@ public final class HoldNotices {
 
   /** The furthest that a lane may go, by its home's notice and its other holders'. */
   long limitMicros(Lane lane, long passedMicros) {
+    return Math.max(fromMicros(lane), passedMicros - host.layout().settings().horizonMicros());
+  }
+
+  /**
+   * Whether this node knows of a hold that counts in the lane. A new holder may not: a home that
+   * has been replaced tells it only after a second or two, and never while its own disk hangs.
+   */
+  boolean hasAnyFor(Lane lane) {
+    return Math.min(fromMicros(lane), earliestHold.getAsLong()) < Micros.NEVER;
+  }
+
+  private long fromMicros(Lane lane) {
     long from = fromMicros(lane.id());
     for (int holder : lane.holders()) {
       from = Math.min(from, fromMicros(holder));
     }
-    return Math.max(from, passedMicros - host.layout().settings().horizonMicros());
+    return from;
   }
 
   private long fromMicros(int sender) {

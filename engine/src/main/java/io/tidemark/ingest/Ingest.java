@@ -139,6 +139,7 @@ public final class Ingest {
     lanes.onOpen(
         lane -> {
           if (lane != home) {
+            lane.keepLeadWhile(() -> notices.hasAnyFor(lane));
             new LaneWriter(
                 host, clock, activity, lane, new EntryBuilder(0), () -> wantedFrontierOf(lane));
           }

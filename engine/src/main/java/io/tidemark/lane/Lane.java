@@ -2,6 +2,7 @@ package io.tidemark.lane;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -34,6 +35,12 @@ public interface Lane {
 
   /** Calls the listener when {@link #leads} turns true, so that it need not wait to look. */
   void onLead(Runnable listener);
+
+  /**
+   * While the test holds, this node does not give up the lead just because another stand-in is
+   * better placed. It still does for the home, and when it must.
+   */
+  void keepLeadWhile(BooleanSupplier test);
 
   /** Calls the listener soon after {@link #holders} has changed. */
   void onHoldersChange(Runnable listener);

@@ -10,6 +10,7 @@ import io.tidemark.event.Event;
 import io.tidemark.event.Receipt;
 import io.tidemark.event.Refusal;
 import io.tidemark.simulator.check.SimulatedCluster;
+import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Cancellable;
@@ -31,6 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HoldsThroughRestartsTest {
   private static final long SECOND = Micros.SECOND;
   private static final Settings LONG_HORIZON = Settings.of(Map.of("horizon", "10m"));
+  private static final Settings THREE_HOLDERS =
+      Settings.of(Map.of("horizon", "10m", "survive", "one"));
 
   private World world;
   private SimulatedCluster nodes;
@@ -238,6 +241,46 @@ class HoldsThroughRestartsTest {
     long from = hold(0, holder);
 
     restartTheHome();
+
+    assertThat(send(from)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  /** Among twelve nodes, the home's neighbour shares no lane with it, and so has had no notice. */
+  @ParameterizedTest
+  @ValueSource(strings = {"slow link", "hung disk", "full disk"})
+  void aHoldOnOneNodeOutlivesThatNodesReplacementByItsNeighbour(String trouble) {
+    boot(12, THREE_HOLDERS);
+    long from = hold(0);
+    SimulatedDisk disk = world.machine(0).disk();
+
+    switch (trouble) {
+      case "slow link" -> world.network().slow(0, 400 * Micros.MILLI);
+      case "hung disk" -> disk.hang(SimulatedDisk.Hang.BEFORE_JOBS);
+      default -> disk.fill(0);
+    }
+    world.runFor(25 * SECOND);
+    world.network().heal();
+    disk.respond();
+    disk.repair();
+    awaitReady();
+
+    assertThat(send(from)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void andThenTheStopOfAnotherHolder(int place) {
+    boot(12, THREE_HOLDERS);
+    long from = hold(0);
+    int other = world.layout().holders(0)[place];
+    world.network().slow(0, 400 * Micros.MILLI);
+    world.runFor(20 * SECOND);
+
+    stop(other);
+    world.runFor(10 * SECOND);
+    world.network().heal();
+    world.machine(other).start();
+    awaitReady();
 
     assertThat(send(from)).isInstanceOf(Receipt.Saved.class);
   }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -80,6 +81,7 @@ final class FencedLane implements Lane {
   private final LaneLog log;
   private final List<Runnable> leadListeners = new ArrayList<>();
   private final List<Runnable> holdersListeners = new ArrayList<>();
+  private BooleanSupplier keepsLead = () -> false;
   private LaneRole role;
   private long invitedUntilMicros = Micros.BEGINNING;
   private List<Integer> storeWasTold = List.of();
@@ -155,6 +157,15 @@ final class FencedLane implements Lane {
   @Override
   public void onLead(Runnable listener) {
     leadListeners.add(listener);
+  }
+
+  @Override
+  public void keepLeadWhile(BooleanSupplier test) {
+    keepsLead = test;
+  }
+
+  boolean keepsLead() {
+    return keepsLead.getAsBoolean();
   }
 
   @Override

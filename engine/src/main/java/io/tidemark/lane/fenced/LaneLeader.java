@@ -313,6 +313,7 @@ final class LaneLeader extends LaneRole {
         !windowEndIsNear
             && clock.nowMicros() - preferredWellSinceMicros > timeouts.probationMicros()
             && holders.configuration().holders().contains(preferred)
+            && (preferred == holders.lane || !lane.keepsLead())
             && couldLeadAtOnce(preferred)
             && !holders.peer(preferred).current().is(HolderReport.DEFERS);
     return ready ? Optional.of(preferred) : Optional.empty();
