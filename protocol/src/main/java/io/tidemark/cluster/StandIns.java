@@ -13,8 +13,8 @@ final class StandIns {
   private static final int MOST_ABSENT_PER_NODE = 2;
 
   /**
-   * A hub's node is an owner, and holds about seven lanes. A large region spreads those roles,
-   * since one neighbour that got them all would have twice the work.
+   * A hub's node is an owner, and holds about seven lanes. Its region spreads those roles, since
+   * one neighbour that got them all would have twice the work.
    */
   private static final int ROLES = 8;
 
@@ -68,7 +68,7 @@ final class StandIns {
     for (int place = 0; place < usual.length; place++) {
       int region = cluster.region(usual[place]);
       if (chosen[place] == FREE) {
-        int further = role.applyAsInt(usual[place]) * (nodesByRegion[region].length / ROLES);
+        int further = further(role.applyAsInt(usual[place]), nodesByRegion[region].length);
         chosen[place] = nextIn(region, rankOf(usual[place]) + further, chosen, available);
       }
     }
@@ -77,6 +77,13 @@ final class StandIns {
         chosen[place] = elsewhere(chosen, available, origin.applyAsInt(usual[place]));
       }
     }
+  }
+
+  /** How far round its region an absent node's role goes. Few neighbours take turns. */
+  private static int further(int role, int regionSize) {
+    return regionSize >= ROLES
+        ? role * (regionSize / ROLES)
+        : 1 + role % Math.max(1, regionSize - 1);
   }
 
   /**
