@@ -130,6 +130,10 @@ final class Copier {
     }
   }
 
+  boolean isIdle() {
+    return state instanceof Idle;
+  }
+
   /** Lanes are few, and they and what a reader waits for are never put off. */
   private boolean mustWaitItsTurn() {
     return catalog.id().kind() == SeriesKind.ARCHIVE
@@ -169,7 +173,9 @@ final class Copier {
     }
     for (Want want : wants) {
       Optional<Offer> newest = sources.newestWithin(want.range());
-      if (newest.isPresent()) {
+      if (newest.isPresent()
+          && (!want.isSpare()
+              || sources.hasFewerRivals(newest.get(), SeriesPolicy.ENOUGH_COPIES - 1))) {
         Optional<Offer> rest = draft.flatMap(one -> sources.startOf(one.rest(), one.node()));
         Urgency urgency = urgency(want, newest.get());
         return Optional.of(new Plan(rest.orElse(newest.get()), urgency, rest.isPresent()));
@@ -182,9 +188,7 @@ final class Copier {
     if (!want.isRecent()) {
       return hasRoomForBulk() ? Urgency.OLD_IN_BULK : Urgency.OLD;
     }
-    return sources.isOnlyOfferSince(offer, context.nowMicros() - sources.roundMicros())
-        ? Urgency.LAST_COPY
-        : Urgency.RECENT;
+    return sources.hasFewerRivals(offer, 1) ? Urgency.LAST_COPY : Urgency.RECENT;
   }
 
   private boolean hasRoomForBulk() {

@@ -181,7 +181,11 @@ final class Series {
     if (context.isDiskFull()) {
       return "and its disk is too full to copy them";
     }
-    if (wanted.isEmpty() && catalog.damaged().isEmpty()) {
+    boolean isPutOff =
+        policy.wants().stream().allMatch(Want::isSpare)
+            && wanted.without(sources.offered()).isEmpty()
+            && copier.isIdle();
+    if (isPutOff && catalog.damaged().isEmpty()) {
       if (policy.replacedNodes().findAny().isEmpty()) {
         return "and does not copy them, since the node that it stood in for is back";
       }

@@ -16,6 +16,12 @@ import java.util.stream.Stream;
  * and when the files may be deleted. It does none of these things. It belongs to the node's loop.
  */
 public final class SeriesPolicy {
+  /**
+   * While so many running nodes have the recent past, a stand-in does not copy it. That would come
+   * on top of the absent node's live work. See journal/bugs/hub-falls-behind-after-a-loss.md.
+   */
+  static final int ENOUGH_COPIES = 3;
+
   /** A reader that was turned away asks again well within this time, or has gone. */
   private static final long AWAITED_MICROS = 3 * Timing.REFRESH_MICROS;
 
@@ -29,8 +35,12 @@ public final class SeriesPolicy {
     FORMER
   }
 
-  /** Something that this node lacks and should fetch now. */
-  record Want(Range range, boolean isRecent) {}
+  /**
+   * Something that this node lacks and should fetch now.
+   *
+   * @param isSpare whether it is fetched only once fewer than {@link #ENOUGH_COPIES} offer it
+   */
+  record Want(Range range, boolean isRecent, boolean isSpare) {}
 
   /** A reader needs what that range has from one time on, and last asked for it at the other. */
   private record Awaited(Range range, long fromMicros, long atMicros) {}
@@ -152,24 +162,28 @@ public final class SeriesPolicy {
       return List.of();
     }
     List<Want> wants = new ArrayList<>();
-    awaitedGaps().newestFirst().forEach(range -> wants.add(want(coverage, range)));
+    awaitedGaps().newestFirst().forEach(range -> wants.add(want(coverage, range, false)));
     boolean wantsAll = mustHaveAll();
+    boolean isSpare =
+        !wantsAll && rules.properNodes(number).length - replacedNodes().count() >= ENOUGH_COPIES;
     for (Range gap : coverage.gaps().newestFirst()) {
-      if (wantsAll || want(coverage, gap).isRecent()) {
-        wants.add(want(coverage, gap));
+      Want want = want(coverage, gap, isSpare);
+      if (wantsAll || want.isRecent()) {
+        wants.add(want);
       }
     }
     return wants;
   }
 
-  private Want want(Coverage coverage, Range range) {
+  private Want want(Coverage coverage, Range range, boolean isSpare) {
     long recentFromMicros = rules.recentFromMicros(number);
     return new Want(
         range,
         coverage
             .gapAt(range.from())
             .filter(gap -> !gap.end().isBefore(recentFromMicros))
-            .isPresent());
+            .isPresent(),
+        isSpare);
   }
 
   /**

@@ -156,12 +156,15 @@ final class Sources {
         + host.network().detourMicros(offer.node());
   }
 
-  /** Whether no other node, though asked, has said since that time that it has the offer's end. */
-  boolean isOnlyOfferSince(Offer offer, long micros) {
+  /** Whether fewer than so many other nodes, though asked, have lately offered the offer's end. */
+  boolean hasFewerRivals(Offer offer, int count) {
+    long micros = host.loop().nowMicros() - roundMicros();
     return firstAskedAtMicros <= micros
         && answers.values().stream()
-            .filter(other -> other.node() != offer.node() && other.heardAtMicros() >= micros)
-            .noneMatch(other -> other.offered().contains(offer.range().until() - 1));
+                .filter(other -> other.node() != offer.node() && other.heardAtMicros() >= micros)
+                .filter(other -> other.offered().contains(offer.range().until() - 1))
+                .count()
+            < count;
   }
 
   List<Inventory> inventories() {
