@@ -113,7 +113,7 @@ Before the kill, the new peak's pairs took 243 to 368 ms, but for one window of 
 
 | Gap | The measurement | What might close it |
 |---|---|---|
-| A hub that has lost a node can still collapse | From second 83, just before the restart, all of London fell up to 19 s behind, with two to three cores idle on the two nodes that we read. Its lanes changed leaders four times. The other hubs gave the finals, but waited for London's lanes, and all of the slowest windows but one are from then | Not traced. Late feeds are read from the lanes again, which adds work where it is shortest. The node's one loop ran at 0.6 to 0.7 of a core then, and up to 0.9 at half size |
+| A hub that has lost a node can still collapse | From second 83, just before the restart, all of London fell up to 19 s behind, with two to three cores idle on the two nodes that we read. Its lanes changed leaders four times. The other hubs gave the finals, but waited for London's lanes, and all of the slowest windows but one are from then | [Traced and mended since](bugs/hub-falls-behind-after-a-loss.md). The node's one loop ran at 0.6 to 0.7 of a core then, and up to 0.9 at half size |
 | Calm is 1.4 times the limit | The last promise takes 19 ms, of which the clocks and gateways' slots are most. Delivery takes 10 to 26 ms beyond distance, as before: finals were encoded once already | Encoding totals before the window's end, and fewer hand-overs between threads |
 | A takeover | The kill's window had its pairs after 349 ms at full size, and [an election is near its round trip](commits-without-the-home.md) | Nothing small |
 | Memory | The room for new objects is twice what it was, and the lead of touched memory is 0.4 to 0.8 GB | A room that follows the load, which G1 can't give at a fixed place |

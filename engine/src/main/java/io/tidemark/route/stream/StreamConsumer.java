@@ -53,7 +53,7 @@ public final class StreamConsumer {
 
   /** How stand-ins are asked when every stream is late. */
   public enum Hedging {
-    /** For a lane's live events: any holder may take over, and its stream costs little. */
+    /** For a lane's live events, once they cease to come: any holder may have taken over. */
     ALL_AT_ONCE,
 
     /** For streams that may read a backlog, or make their server follow further streams. */
@@ -277,9 +277,12 @@ public final class StreamConsumer {
       }
     } else {
       primary = Optional.empty();
-      switch (flow.hedging()) {
-        case ALL_AT_ONCE -> askAll();
-        case IN_TURN -> askInTurn(nowMicros);
+      // Every stand-in would add a copy of all events to the queues that make a slow stream late.
+      if (flow.hedging() == Hedging.IN_TURN
+          || receivers.stream().anyMatch(receiver -> receiver.isMerelySlow(nowMicros))) {
+        askInTurn(nowMicros);
+      } else {
+        askAll();
       }
     }
   }

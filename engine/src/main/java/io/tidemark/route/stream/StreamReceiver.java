@@ -314,6 +314,13 @@ final class StreamReceiver {
     return state == State.OPEN && nowMicros - eventsAtMicros < Timing.SILENCE_MICROS;
   }
 
+  /** Whether events still come without a break, from a server that hears its own sources. */
+  boolean isMerelySlow(long nowMicros) {
+    return isBusy(nowMicros)
+        && silenceMicros(nowMicros) < Timing.HEARTBEAT_MICROS + Timing.TICK_MICROS
+        && !mark.stale();
+  }
+
   void close() {
     closed = true;
     noteOnTheWay();
