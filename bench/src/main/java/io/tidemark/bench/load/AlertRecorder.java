@@ -14,9 +14,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One region's subscription to one view's alerts. It notes when it has all of each window's. */
 final class AlertRecorder implements AlertStream.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(AlertRecorder.class);
+
   private final ViewOutline view;
   private final Observations seen;
   private final Deque<ViewResult> open = new ArrayDeque<>();
@@ -58,6 +62,7 @@ final class AlertRecorder implements AlertStream.Listener {
         alerts.add(open.remove());
       }
       seen.alerts().add(ReceivedAlerts.Window.of(view.name(), end, now, alerts));
+      LOG.debug("ALERTS {}", end);
     }
     nextEndMicros = endMicros;
   }
