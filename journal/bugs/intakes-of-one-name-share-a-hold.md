@@ -22,7 +22,7 @@ So a list has its hold only while one of its topics has none, and a task lifts i
 **Measured.** On a real broker, the second process was killed, its topic was made and got 20 records, and it came back 15 s later. Before, all 20 were letters, and now none is.
 A paused process did not show the bug: the new topic starts a rebalance, which waits for it.
 
-**What it does not cover.** [A process that has stopped in order](stopped-intake-leaves-its-topics-uncovered.md).
+[A process that has stopped in order](stopped-intake-leaves-its-topics-uncovered.md) was covered later.
 
 **Tests.** In `MissedHoldsTest`: `aProcessOfTheSameNameWithOtherTopicsLeavesANewTopicCovered`, whose second task now has the other list in its settings too, and `aListHasAHoldOnlyWhileATopicHasNoneAndItsTaskRuns`.
 

@@ -1,24 +1,33 @@
-# A topic that is made while its own intake is stopped has no hold
+# A topic that was made while its own intake was stopped had no hold
 
-**How it shows.** Two processes of one name have different topics. One is stopped in order, and one of its topics is then made and gets records. The other moves the shared hold on, so those records are `frontier-passed` letters when the first comes back.
+**How it showed.** Two processes of one name had different topics. One was stopped in order, and one of its topics was then made and got records. The other moved the shared hold on, so those records were `frontier-passed` letters when the first came back.
 
 **Found by.** The author of [the fix for a process that runs or has crashed](intakes-of-one-name-share-a-hold.md), by reading.
 
-**Cause.** A task lifts the hold for its topics as it stops, since it can't know whether the next one will have the same.
+**Cause.** A task lifts the hold for its topics as it stops, since it can't know whether the next one will have the same. To the processes that remain, one that will come back looks like one whose topics were given up.
 
-**What was weighed.** If the hold stayed, each change of a pattern, and each mended spelling of a topic, would stall all finals for a horizon. To keep it only while the group has other members would do the same to each change that goes process by process.
-To the processes that remain, one that will come back looks like one whose topics were given up.
+**Fix.** They need not tell the two apart until such a topic exists. A task that stops leaves the pattern of the topics that it was waiting for on the nodes (`LeftTopics`), for a horizon.
+The others then require a hold for each partition that matches, as they do for their own topics, and stand still without one.
 
-**What was tried.** A tester built the first way, and ran both on a real broker with a horizon of 5 minutes.
+On a real broker, with a horizon of 5 minutes, one run each:
 
 | As a task stops, the hold | Letters, of 20 punctual records | Finals trail, 30 s after a pattern was widened process by process |
 |---|---|---|
 | Is lifted | 20 | 5 s |
-| Stays | 0 | 36 s, since the old pattern's hold stands until it lapses |
+| Stays. This was built, and undone | 0 | 36 s, since the old pattern's hold stands until it lapses |
+| Gives way to the pattern | 0 | 5 s |
 
-It was undone. A plain change of settings would stop everybody's finals, to save records that at least get letters, in a rare setup.
-A way with neither cost is left to build: the processes that remain learn the stopped one's topics, and move its hold until such a topic appears. They have no means yet to learn of another's topics.
+The pattern is spelt in the names of holds that lie in the far future. Those are already saved, limited by token, and lapse at the right time.
 
-**What to do.** Make a topic while its intake runs, or give each list of topics a `--name` of its own.
+| Other place | Why not |
+|---|---|
+| The metadata of a committed offset | A process whose only topic is missing has no partition to commit for |
+| The `client.id` in Kafka's group | It goes with the member, so a process that starts later learns nothing |
+| A new field of a hold | It changes a stored format for one user |
 
-**Test.** `MissedHoldsTest.aProcessThatHasStoppedInOrderLeavesANewTopicCovered`, which is expected to fail.
+**Cost.** One more call of the binary protocol, `LIST_HOLDS`, which a task makes ten times a second. For a horizon after such a stop, tasks also list Kafka's topics that often, and `/v1/status` shows those holds.
+If a topic appears in that time that only a pattern which was given up matches, finals wait for the rest of it, or until those holds are lifted. A pattern of over 1,392 bytes keeps its hold.
+
+**What it does not cover,** by reading. A task reads the patterns from the node that it sends to, so it misses one that this node did not get.
+
+**Tests.** `LeftTopicsTest`, and in `MissedHoldsTest`: `aProcessThatHasStoppedInOrderLeavesANewTopicCovered` and `aPatternThatWasGivenUpDelaysNothingWhileNoNewTopicMatchesIt`.

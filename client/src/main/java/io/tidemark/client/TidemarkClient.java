@@ -459,6 +459,16 @@ public final class TidemarkClient implements AutoCloseable {
     return askForTime(node, Frame.FIND_HOLD, new WireWriter().string(name));
   }
 
+  /** The names of that node's holds that begin with the prefix. */
+  public CompletableFuture<List<String>> listHolds(int node, String prefix) {
+    WireWriter request = new WireWriter().string(prefix);
+    return onLoop(
+        () ->
+            producer
+                .connectionTo(node)
+                .call(Frame.LIST_HOLDS, request, reply -> reply.list(WireReader::string)));
+  }
+
   /** A time that has surely passed, by that node's clock. Empty while it knows none. */
   public CompletableFuture<OptionalLong> readClock(int node) {
     return askForTime(node, Frame.READ_CLOCK, new WireWriter());

@@ -160,9 +160,8 @@ public final class Holds {
       if (countByToken.getOrDefault(token, 0) >= MAX_BY_TOKEN) {
         return tooMany("On this node, the token '" + token + "'", MAX_BY_TOKEN);
       }
-      log(
-          token,
-          "placed the hold '" + name + "' at " + fromMicros + ", and all finals wait for it");
+      String effect = fromMicros < Micros.NEVER ? ", and all finals wait for it" : "";
+      log(token, "placed the hold '" + name + "' at " + fromMicros + effect);
     }
     Origin origin = originOf(name);
     remove(name);
@@ -221,6 +220,11 @@ public final class Holds {
   public @Nullable Hold find(String name) {
     dropLapsed();
     return holds.get(name);
+  }
+
+  public List<String> namesWith(String prefix) {
+    dropLapsed();
+    return holds.keySet().stream().filter(name -> name.startsWith(prefix)).toList();
   }
 
   /** One that the frontier has passed is shown where it now stops that. */

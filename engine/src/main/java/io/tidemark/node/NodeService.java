@@ -66,6 +66,8 @@ public interface NodeService {
   /** From when on that hold still lets events in. Empty if this node has no such hold. */
   OptionalLong findHold(String name);
 
+  List<String> listHolds(String prefix);
+
   /** Returns whether there was such a hold. */
   boolean liftHold(String name, String token);
 

@@ -38,6 +38,7 @@ final class BinaryRequests implements FuzzTarget {
     seeds.add(call(Frame.CONFIRM, new WireWriter().varint(0)));
     seeds.add(call(Frame.CANCEL, new WireWriter()));
     seeds.add(call(Frame.HOLD, new WireWriter().string("h").int64(soon).bool(false)));
+    seeds.add(call(Frame.LIST_HOLDS, new WireWriter().string("h")));
     seeds.add(call(Frame.FIND_HOLD, new WireWriter().string("h")));
     seeds.add(call(Frame.READ_CLOCK, new WireWriter()));
     seeds.add(call(Frame.READ_LATEST, new WireWriter()));

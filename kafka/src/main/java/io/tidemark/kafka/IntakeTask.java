@@ -80,7 +80,7 @@ final class IntakeTask {
     events = new EventRecords(options);
     slackMicros = options.holdMs() * Micros.MILLI;
     progress = new StreamProgress<>(slackMicros);
-    ends = new EndOffsetWatch(kafka, progress, all -> requireNonNull(hold).requireFor(all));
+    ends = new EndOffsetWatch(kafka, progress, all -> requireNonNull(hold).requireFor(all, kafka));
     long settingsHash = SendLimit.hash(options.getList(IntakeOptions.IGNORE), options.time());
     bookmarks = new Bookmarks(kafka, settingsHash, events.mapping(), events.hasConverter());
     failures = new ConverterFailures(options, bookmarks);

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
@@ -82,10 +83,12 @@ final class KafkaAdmin {
 
   /** All that the intake is to read, and that exist. */
   CompletableFuture<Map<String, TopicDescription>> describeSubscribed() {
-    return listed.isEmpty()
-        ? plain(client.listTopics().names())
-            .thenCompose(all -> describe(all.stream().filter(topics.asMatchPredicate()).toList()))
-        : describe(listed);
+    return listed.isEmpty() ? describeMatching(topics.asMatchPredicate()) : describe(listed);
+  }
+
+  CompletableFuture<Map<String, TopicDescription>> describeMatching(Predicate<String> wanted) {
+    return plain(client.listTopics().names())
+        .thenCompose(all -> describe(all.stream().filter(wanted).toList()));
   }
 
   /** Leaves out those that don't exist. */

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -101,6 +102,11 @@ final class KafkaClients implements KafkaOffsets {
   @Override
   public Set<TopicPartition> subscribed() {
     return ends.subscribed();
+  }
+
+  @Override
+  public CompletableFuture<Set<TopicPartition>> partitionsOf(Predicate<String> topics) {
+    return admin.describeMatching(topics).thenApply(all -> KafkaAdmin.partitionsOf(all).keySet());
   }
 
   @Override

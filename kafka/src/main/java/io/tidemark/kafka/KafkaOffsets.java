@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ interface KafkaOffsets {
   default Set<TopicPartition> subscribed() {
     return Set.of();
   }
+
+  /** Of all topics whose names match, whether the intake reads them or not. For any thread. */
+  CompletableFuture<Set<TopicPartition>> partitionsOf(Predicate<String> topics);
 
   /** Asks each broker that is not fenced. It fails unless all of them answer. */
   default CompletableFuture<Brokers> brokers() {

@@ -65,6 +65,8 @@ final class MovingHold {
   private final Set<Lift> unanswered = ConcurrentHashMap.newKeySet();
   private CompletableFuture<Void> lifting = CompletableFuture.completedFuture(null);
   private final HeldPartitions heldPartitions;
+  private final HeldPartitions heldOfLeftTopics;
+  private final LeftTopics left;
   private @Nullable TopicsHold topics;
   private boolean holdsTopics;
   private volatile int node;
@@ -93,6 +95,8 @@ final class MovingHold {
     this.client = client;
     this.connector = connector;
     this.heldPartitions = new HeldPartitions(client, this::nameOf);
+    this.heldOfLeftTopics = new HeldPartitions(client, this::nameOf);
+    this.left = new LeftTopics(client, sharedName());
     this.node = usualNode();
     names.add(sharedName());
     spares.add(client.layout().holders(node));
@@ -104,13 +108,15 @@ final class MovingHold {
   void coverTopics(Set<String> listed, String pattern) {
     String which = listed.isEmpty() ? "~" + pattern : String.join(",", new TreeSet<>(listed));
     String name = "kafka/" + Long.toHexString(KeyHash.hash(connector + "/" + which)) + "-topics";
-    topics = new TopicsHold(name, listed);
+    topics = new TopicsHold(name, listed, pattern);
   }
 
-  /** The next task may have other topics. Until it starts, the shared hold covers these. */
+  /** The next task may have other topics, so the hold for these gives way to {@link LeftTopics}. */
   void close() {
     if (topics != null) {
-      liftEverywhere(topics.name());
+      if (left.leave(client.layout().nodes(MemberState.ACTIVE), topics.awaited())) {
+        liftEverywhere(topics.name());
+      }
       sendLifts();
       lifting.join();
     }
@@ -181,13 +187,22 @@ final class MovingHold {
         CompletableFuture.allOf(calls).orTimeout(1, TimeUnit.SECONDS).exceptionally(missed -> null);
   }
 
-  /** Fails unless each of those partitions has a hold, of whichever task. For any thread. */
-  CompletableFuture<Void> requireFor(Set<TopicPartition> all) {
+  /**
+   * Fails unless each of those partitions has a hold, of whichever task, and each of the {@link
+   * LeftTopics} too. For any thread.
+   */
+  CompletableFuture<Void> requireFor(Set<TopicPartition> all, KafkaOffsets kafka) {
     TopicsHold hold = topics;
     CompletableFuture<Void> held = heldPartitions.require(all, node);
-    return hold == null
-        ? held
-        : held.whenComplete((done, failure) -> hold.update(all, failure == null));
+    if (hold != null) {
+      held = held.whenComplete((done, failure) -> hold.update(all, failure == null));
+    }
+    CompletableFuture<Void> leftAreHeld =
+        left.matcher()
+            .map(kafka::partitionsOf)
+            .orElse(CompletableFuture.completedFuture(Set.of()))
+            .thenCompose(found -> heldOfLeftTopics.require(found, node));
+    return CompletableFuture.allOf(held, leftAreHeld);
   }
 
   String nameOf(TopicPartition partition) {
@@ -278,6 +293,7 @@ final class MovingHold {
     }
     triedAtMicros = nowMicros;
     reviewTopics(nowMicros);
+    left.refresh(node);
     if (!unanswered.isEmpty() && lifting.isDone()) {
       sendLifts();
     }

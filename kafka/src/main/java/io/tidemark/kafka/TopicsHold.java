@@ -1,7 +1,11 @@
 package io.tidemark.kafka;
 
+import static java.util.stream.Collectors.joining;
+
 import io.tidemark.time.Micros;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -18,14 +22,21 @@ final class TopicsHold {
 
   private final String name;
   private final Set<String> listed;
+  private final String pattern;
+
+  /** The listed topics that may lack a hold. */
+  private volatile Set<String> unheld;
+
   private volatile boolean isNeeded = true;
   private volatile boolean isSeenUnneeded;
   private long liftAtMicros = Micros.BEGINNING;
 
   /** {@code listed} is empty for a pattern. */
-  TopicsHold(String name, Set<String> listed) {
+  TopicsHold(String name, Set<String> listed, String pattern) {
     this.name = name;
     this.listed = listed;
+    this.pattern = pattern;
+    unheld = listed;
   }
 
   String name() {
@@ -34,8 +45,18 @@ final class TopicsHold {
 
   /** Takes all partitions that the topics have now, and whether each has a hold. For any thread. */
   void update(Set<TopicPartition> all, boolean areHeld) {
-    isNeeded = !areHeld || listed.isEmpty() || !Bookmarks.topicsOf(all).containsAll(listed);
+    Set<String> lacking = new TreeSet<>(listed);
+    if (areHeld) {
+      lacking.removeAll(Bookmarks.topicsOf(all));
+    }
+    unheld = lacking;
+    isNeeded = listed.isEmpty() || !lacking.isEmpty();
     isSeenUnneeded = !isNeeded;
+  }
+
+  /** A pattern of the topics that this hold is needed for. Empty if there are none. */
+  String awaited() {
+    return listed.isEmpty() ? pattern : unheld.stream().map(Pattern::quote).collect(joining("|"));
   }
 
   boolean isNeeded() {

@@ -7,7 +7,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
@@ -17,6 +20,11 @@ class FakeOffsets implements KafkaOffsets {
   final Map<TopicPartition, OffsetAndMetadata> copies = new HashMap<>();
   final Map<TopicPartition, Long> seeks = new HashMap<>();
   final List<String> letters = new ArrayList<>();
+
+  /** The partitions of all topics, also those that no task reads. */
+  volatile Set<TopicPartition> existing = Set.of();
+
+  final AtomicInteger searches = new AtomicInteger();
 
   Optional<Integer> soughtEpoch = Optional.empty();
 
@@ -37,6 +45,13 @@ class FakeOffsets implements KafkaOffsets {
   @Override
   public CompletableFuture<Map<TopicPartition, End>> ends(Set<TopicPartition> partitions) {
     return new CompletableFuture<>();
+  }
+
+  @Override
+  public CompletableFuture<Set<TopicPartition>> partitionsOf(Predicate<String> topics) {
+    searches.incrementAndGet();
+    return CompletableFuture.completedFuture(
+        existing.stream().filter(one -> topics.test(one.topic())).collect(Collectors.toSet()));
   }
 
   @Override

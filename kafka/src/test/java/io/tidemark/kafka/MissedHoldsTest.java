@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.Held;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -125,10 +124,34 @@ class MissedHoldsTest extends TaskFixture {
 
   @Test
   void aProcessThatHasStoppedInOrderLeavesANewTopicCovered() throws Exception {
-    long pastMicros = frontierPastANewTopicMicros(true);
+    assertThat(frontierPastANewTopicMicros(true)).isNotPositive();
+  }
 
-    KnownBug.expectFailure(
-        "stopped-intake-leaves-its-topics-uncovered", () -> assertThat(pastMicros).isNotPositive());
+  @Test
+  void aPatternThatWasGivenUpDelaysNothingWhileNoNewTopicMatchesIt() throws Exception {
+    startCluster(1);
+    kafka.existing = Set.of(partition(0), new TopicPartition("unrelated", 0));
+    var ofAPattern = Map.of("tidemark.hold.ms", "500", "topics", "", "topics.regex", "ev.*");
+    var old = new IntakeTask(Records.options(settings(ofAPattern)), kafka, 0, scratch());
+    stopOnceReady(old);
+    long stopped = now();
+    Task sink = sink(HOLD, 0);
+
+    TidemarkClient client = client();
+    String shared = new MovingHold(client, "kafka/test").sharedName();
+    while (((Held.At) client.holdAsFarAs(0, "probe", 0).get()).from() <= stopped) {
+      client.liftHold(0, "probe").get();
+      Thread.sleep(100);
+      put(sink);
+    }
+    assertThat(client.listHolds(0, shared + "~").get()).as("it has not lapsed").hasSize(1);
+  }
+
+  private static void stopOnceReady(IntakeTask task) throws InterruptedException {
+    for (task.start(); !task.isReady(); task.work()) {
+      Thread.sleep(100);
+    }
+    task.close();
   }
 
   private long frontierPastANewTopicMicros(boolean secondStops) throws Exception {
@@ -144,17 +167,20 @@ class MissedHoldsTest extends TaskFixture {
     var otherTopics =
         Records.options(settings(Map.of("tidemark.hold.ms", "500", "topics", "events,new")));
     var second = new IntakeTask(otherTopics, ofTheNewTopic, 0, scratch());
-    second.start();
     if (secondStops) {
-      second.close();
+      stopOnceReady(second);
     } else {
+      second.start();
       stops.add(second::close);
     }
     long written = now();
+    kafka.existing = Set.of(partition(0), new TopicPartition("new", 0));
 
     TidemarkClient client = client();
     String name = new MovingHold(client, "kafka/test").nameOf(partition(0));
-    while (client.findHold(0, name).get().orElse(0) < written + 3 * SECOND) {
+    // The first either moves on, or has found the new topic for longer than it takes to begin to.
+    while (client.findHold(0, name).get().orElse(0) < written + 3 * SECOND
+        && kafka.searches.get() < 100) {
       Thread.sleep(100);
       if (!secondStops) {
         second.work();

@@ -46,7 +46,9 @@ public enum Frame {
   CONFIRMED,
   /** Moves holds of another node, which the client can't reach. */
   ADVANCE_HOLDS,
-  PASSED_ON;
+  PASSED_ON,
+  LIST_HOLDS,
+  HOLDS_LISTED;
 
   /** A client's first four bytes, high byte first. Neither HTTP nor TLS can start this way. */
   public static final int MAGIC = 0xB754444D;

@@ -1,0 +1,111 @@
+package io.tidemark.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.cluster.KeyHash;
+import io.tidemark.time.Micros;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/**
+ * The topics that tasks of this name were still waiting for when they stopped. The tasks that
+ * remain keep their own holds back while such a topic exists and has none. So a task that comes
+ * back finds it covered, and a pattern that was given up delays nothing by itself.
+ *
+ * <p>A task spells their pattern in the names of holds that lie in the far future. Those stop no
+ * frontier, and lapse after a horizon, as the hold did that they replace. A name is {@code
+ * SHARED~CHECKSUM.PART.TEXT}, with the text in Base64.
+ */
+final class LeftTopics {
+  /** A hold's name has at most 64 characters. */
+  private static final int PART_LENGTH = 29;
+
+  /** They count against the token's limit, and must leave room for the next task's holds. */
+  private static final int MAX_PARTS = 64;
+
+  private static final int CHECKSUM_LENGTH = 8;
+
+  private final TidemarkClient client;
+  private final String prefix;
+  private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
+  private volatile List<Pattern> patterns = List.of();
+
+  LeftTopics(TidemarkClient client, String sharedName) {
+    this.client = client;
+    this.prefix = sharedName + "~";
+  }
+
+  /** False if the pattern is too long. It does not wait, but a node takes later calls after it. */
+  boolean leave(int[] nodes, String pattern) {
+    List<String> names = spell(prefix, pattern);
+    if (names.size() > MAX_PARTS) {
+      return false;
+    }
+    // After its restart, a node soon drops a hold that was set only once.
+    for (int time = 0; time < 2; time++) {
+      for (int node : nodes) {
+        for (String name : names) {
+          var unused = client.hold(node, name, Micros.NEVER);
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Does not wait. If the node does not answer, what was known stays. */
+  void refresh(int node) {
+    if (asking.isDone()) {
+      asking =
+          client
+              .listHolds(node, prefix)
+              .orTimeout(1, TimeUnit.SECONDS)
+              .thenAccept(names -> patterns = read(prefix, names));
+    }
+  }
+
+  /** Matches their names. Empty if there are none. For any thread. */
+  Optional<Predicate<String>> matcher() {
+    return patterns.stream().map(Pattern::asMatchPredicate).reduce(Predicate::or);
+  }
+
+  static List<String> spell(String prefix, String pattern) {
+    String text = Base64.getUrlEncoder().withoutPadding().encodeToString(pattern.getBytes(UTF_8));
+    List<String> names = new ArrayList<>();
+    for (int from = 0; from < text.length(); from += PART_LENGTH) {
+      String part = text.substring(from, Math.min(text.length(), from + PART_LENGTH));
+      names.add("%s%s.%02x.%s".formatted(prefix, checksumOf(text), names.size(), part));
+    }
+    return names;
+  }
+
+  /** Leaves out a pattern of which a part is missing. */
+  static List<Pattern> read(String prefix, List<String> names) {
+    List<Pattern> whole = new ArrayList<>();
+    names.stream()
+        .sorted()
+        .map(name -> name.substring(prefix.length()).split("\\."))
+        .filter(fields -> fields.length == 3)
+        .collect(groupingBy(fields -> fields[0], mapping(fields -> fields[2], joining())))
+        .forEach(
+            (checksum, text) -> {
+              if (checksum.equals(checksumOf(text))) {
+                whole.add(Pattern.compile(new String(Base64.getUrlDecoder().decode(text), UTF_8)));
+              }
+            });
+    return whole;
+  }
+
+  private static String checksumOf(String text) {
+    return "%016x".formatted(KeyHash.hash(text)).substring(0, CHECKSUM_LENGTH);
+  }
+}
