@@ -37,6 +37,7 @@ One node on three cores, three runs each:
 | 300,000 rows, half of one key | 1.41 to 1.60 s | 1.92 to 1.99 s |
 
 - A stall of over 15 to 22 s makes such rows wait, by default. After 20 s more they are refused as `unavailable`, until it ends.
+- After a restore whose table of keys is missing, such rows are refused for six horizons, when all that it may have said of prefixes has expired. As first built, they would have waited like files, for up to 7 days.
 - A prefix stays taken for up to 3.75 horizons after its run, in place of 2, or 3.5 after a kill.
 - With `grace=200ms`, a pipe's first stamped row was `frontier-passed` in 2 of 2 runs. The guess was that the process's first HTTP call is slow, but a call made in advance changed nothing: each call to the table takes 100 to 230 ms.
   So a pipe with `--time` takes its lease before the first row. With columns `earliest` and `latest`, that row still waits.

@@ -195,6 +195,14 @@ public final class ChangeLog {
                 < host.layout().settings().paced(Timing.EXPIRY_MICROS));
   }
 
+  /** The same for one kind. Uses of prefixes expire soon, and are not awaited beyond that. */
+  public boolean awaitsKeys(MemberChange.Operation operation) {
+    long lifetimeMicros = OperationKeys.PREFIX_HORIZONS * host.layout().settings().horizonMicros();
+    return awaitsKeys()
+        && (operation != MemberChange.Operation.PREFIX
+            || keysWantedUntilMicros >= knownBeforeMicros - lifetimeMicros);
+  }
+
   /** The time of a use that a record names, that has not expired, and that has not come. */
   public OptionalLong missingKeyMicros() {
     return neededKeyMicros > Micros.BEGINNING

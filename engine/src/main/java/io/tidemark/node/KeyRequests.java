@@ -35,6 +35,7 @@ record KeyRequests(
 
   void read(Operation operation, String key, Consumer<KeyOutcome> done) {
     pending.awaitAllProposals(
+        operation,
         isSure ->
             done.accept(
                 isSure

@@ -1,5 +1,6 @@
 package io.tidemark.node;
 
+import io.tidemark.cluster.MemberChange.Operation;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.membership.ChangeLog;
@@ -33,9 +34,9 @@ record PendingChanges(
   }
 
   /** Gives true once every proposal that was saved before the call has come, judged or not. */
-  void awaitAllProposals(Consumer<Boolean> done) {
+  void awaitAllProposals(Operation operation, Consumer<Boolean> done) {
     BooleanSupplier hasAllProposals = hasAllProposalsSavedByNow();
-    await(() -> hasAllProposals.getAsBoolean() && !changes.awaitsKeys(), done);
+    await(() -> hasAllProposals.getAsBoolean() && !changes.awaitsKeys(operation), done);
   }
 
   /** Gives false if that does not come true within some seconds. */

@@ -414,6 +414,13 @@ class NewIdentityTest extends LossStories {
     world.runFor(20 * SECOND);
 
     assertThat(readFile(0)).isInstanceOf(KeyOutcome.Refused.class);
+    List<KeyOutcome> ofAPrefix = new ArrayList<>();
+    nodes[0].readKey(MemberChange.Operation.PREFIX, "prefix", ofAPrefix::add);
+    world.runUntil(() -> !ofAPrefix.isEmpty(), 10 * SECOND);
+    assertThat(ofAPrefix)
+        .as("six horizons on")
+        .singleElement()
+        .isInstanceOf(KeyOutcome.Known.class);
     world.network().heal();
     world.machine(2).start();
     awaitWhole();
