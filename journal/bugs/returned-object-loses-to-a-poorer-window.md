@@ -1,6 +1,6 @@
 # An object that is put back loses to a poorer window
 
-**Open.** No fix has been tried yet. Events are lost, but only from `incomplete` windows: no `final` result was wrong. 0.4.0 has the bug too.
+**Fixed.** Events were lost, but only from `incomplete` windows: no `final` result was wrong. 0.4.0 has the bug too.
 
 **Found by.** An independent tester of the cold store, with three real nodes.
 
@@ -18,9 +18,29 @@ It breaks the contract's promise that surviving events are kept, since the store
 
 A final window in the same position is not computed again. It gives 503, and is right once its object is back. But the nodes said `whole` while it gave 503.
 
-**Cause.** `AcceptedLosses.onlyInArchives` leaves the incomplete windows out of those that `missingFromLanes` affects. So `Archives.lost` lets `GapFiller` compute them from lanes that lack their events, and the result is kept and uploaded.
-[Garbled reads](garbled-reads-count-as-a-loss.md) used to lead to the same end.
+**Cause.** Owners told what they must not compute from a window's label: only a final one could have events that no lane has. That holds for one loss, and not for two.
+So `GapFiller` computed the window from lanes that lacked its events, and the result was kept and uploaded. [Garbled reads](garbled-reads-count-as-a-loss.md) used to lead to the same end.
 
-**A possible fix.** Also protect the affected windows before `coldBeforeMicros`. Those whose objects are really gone would then give 503 for ever, so a further accepted loss must release them, and its record must name them.
+**The same mistake elsewhere.**
 
-**Test.** `HarmedColdStoreTest.anIncompleteWindowKeepsItsEventsOnceItsObjectsAreBack`, which is expected to fail.
+- Without a store, the other owners computed such a window while its only archive was out of reach.
+- A lane that has gone back is cut without a lost entry. The store's windows of that time were safe from a live owner, but not from `GapFiller`.
+- An upload could replace a damaged manifest though the node lacked windows that can't be computed. The exception was meant for a lane's lost entries.
+- [A node was `whole`](whole-without-an-irreplaceable-final.md) without such windows.
+
+**Fix.** The records now say which windows are *irreplaceable*: some archive had them when a record took their events from the lanes, and at each later record. No owner computes those.
+If no archive has one, `recover` names it as at risk, and the record of that loss lets owners compute it from what is left.
+
+| Option | |
+|---|---|
+| Protect the affected windows before the store's end | It misses disks, and a hole in the store would give 503 for ever |
+| Compute a window only once every member has said that it lacks it | One dead node would keep the first incomplete windows after a loss from being read |
+| Protect all affected windows that the last record found stored | Windows that owners had computed from the lanes would need an operator for no gain |
+| **Follow the records in order** | Chosen. A record already has the store's windows, so those of 0.4.0 count too. New ones add what only disks have |
+
+**Cost.** Such a window gives 503 while no copy can be read, where it gave a poorer answer. If the copy is gone for good, an operator must accept that. A record has one more field, which is left out when empty, so older records keep their checksums.
+
+**What is left.** A record of 0.4.0 does not say what only disks had, so those incomplete windows are not protected.
+After a lane has gone back, two archives may each have a version of an incomplete window. Nothing compares them, and the store keeps the one that is uploaded.
+
+**Test.** `HarmedColdStoreTest.anIncompleteWindowKeepsItsEventsOnceItsObjectsAreBack` and `itIsComputedFromWhatIsLeftOnceThatLossIsAcceptedToo`, and `WindowsAfterLossTest.anIncompleteWindowIsNotComputedWhileItsOnlyArchiveIsOutOfReach`.

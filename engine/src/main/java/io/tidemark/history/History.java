@@ -420,12 +420,9 @@ public final class History {
     return series(id).map(Series::lacking).orElse(Ranges.NONE);
   }
 
-  /**
-   * What {@link #lacking} leaves out as an accepted loss, though some disk has it, or may have it
-   * and has not answered.
-   */
-  public Ranges recoverable(SeriesId id) {
-    return series(id).map(Series::recoverable).orElse(Ranges.NONE);
+  /** The same with the accepted losses. */
+  public Ranges absent(SeriesId id) {
+    return series(id).map(Series::absent).orElse(Ranges.NONE);
   }
 
   /** In words, why this node can't vouch for history that it is not known to lack. */

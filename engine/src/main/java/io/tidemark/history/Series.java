@@ -95,24 +95,20 @@ final class Series {
 
   /** As {@link History#lacking}. */
   Ranges lacking() {
-    Ranges lacking =
+    Ranges absent = absent();
+    return absent.isEmpty() ? absent : absent.without(excused());
+  }
+
+  /** As {@link History#absent}. */
+  Ranges absent() {
+    Ranges absent =
         catalog.coverage().gaps().with(catalog.damaged()).within(catalog.coverage().range());
-    return lacking.isEmpty() || policy.duty() == SeriesPolicy.Duty.FORMER
-        ? Ranges.NONE
-        : lacking.without(excused());
+    return absent.isEmpty() || policy.duty() == SeriesPolicy.Duty.FORMER ? Ranges.NONE : absent;
   }
 
   /** What is copied if it turns up, but is not waited for. */
   private Ranges excused() {
     return rules.lost(catalog.id().number());
-  }
-
-  /** As {@link History#recoverable}. */
-  Ranges recoverable() {
-    Ranges lost = rules.lost(catalog.id().number());
-    Ranges gaps = catalog.coverage().gaps().within(lost);
-    Ranges mayTurnUp = sources.haveAnswered(policy.membersWithDisks()) ? sources.possible() : gaps;
-    return gaps.within(mayTurnUp.with(catalog.doubtful())).with(catalog.damaged().within(lost));
   }
 
   /** As {@link History#doubts}. */

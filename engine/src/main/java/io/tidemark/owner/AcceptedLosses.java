@@ -5,6 +5,7 @@ import io.tidemark.history.Ranges;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.IncompleteWindows.Windows;
 import io.tidemark.time.Micros;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -14,31 +15,40 @@ import java.util.function.IntToLongFunction;
  *     these times. Archives may still have those events
  * @param coldBeforeMicros for each partition, where its windows in the cold store ended at the last
  *     loss. They may have events that no lane has
+ * @param irreplaceable for each partition, the windows that an archive had at the last loss, with
+ *     events that no lane has
  */
 public record AcceptedLosses(
-    IncompleteWindows incomplete, Ranges missingFromLanes, IntToLongFunction coldBeforeMicros) {
+    IncompleteWindows incomplete,
+    Ranges missingFromLanes,
+    IntToLongFunction coldBeforeMicros,
+    IntFunction<Ranges> irreplaceable) {
   public static final AcceptedLosses NONE = new AcceptedLosses(IncompleteWindows.NONE, Ranges.NONE);
 
-  /** For a cluster without a cold store. */
+  /** For a cluster without a cold store, whose archives have no incomplete window. */
   AcceptedLosses(IncompleteWindows incomplete, Ranges missingFromLanes) {
-    this(incomplete, missingFromLanes, partition -> Micros.BEGINNING);
+    this(incomplete, missingFromLanes, partition -> Micros.BEGINNING, partition -> Ranges.NONE);
   }
 
-  /**
-   * The windows that are final with events that no lane has. They can be copied, but not computed.
-   */
+  /** The windows with events that no lane has. They can be copied, but not computed. */
   Ranges onlyInArchives(int partition, Settings settings) {
     Windows affected = Windows.affectedBy(missingFromLanes, settings);
     Windows labelled = incomplete.of(partition);
     return affected
         .totals()
         .without(labelled.totals())
-        .with(affected.pairs().without(labelled.pairs()));
+        .with(affected.pairs().without(labelled.pairs()))
+        .with(irreplaceable.apply(partition));
   }
 
   /** As they bear on a shard that has all events before that time. */
-  AcceptedLosses from(long timeMicros) {
+  AcceptedLosses from(long timeMicros, Settings settings) {
+    Ranges ahead = missingFromLanes.within(timeMicros, Micros.NEVER);
+    Ranges affected = Windows.affectedBy(ahead, settings).pairs();
     return new AcceptedLosses(
-        incomplete, missingFromLanes.within(timeMicros, Micros.NEVER), coldBeforeMicros);
+        incomplete,
+        ahead,
+        coldBeforeMicros,
+        partition -> irreplaceable.apply(partition).within(affected));
   }
 }

@@ -49,6 +49,7 @@ final class Archives implements SeriesRules {
   private final IntFunction<List<Integer>> computingNodes;
   private final GapFiller gapFiller;
   private final Map<Integer, ShardContext> contexts = new HashMap<>();
+  private final Map<Integer, Ranges> onlyInArchives = new HashMap<>();
   final OwnerMemory memory;
 
   private Set<Integer> computed = Set.of();
@@ -131,18 +132,16 @@ final class Archives implements SeriesRules {
         : Optional.of("Partition %d lacks the windows %s.".formatted(shard.partition(), lacking));
   }
 
-  /** The windows that a shard's archive has not, and may yet get. */
+  /** The windows that a shard's archive has not, even if no node can compute them. */
   Ranges lacking(ShardHandle shard) {
     SeriesId id = SeriesId.archive(shard.partition());
     Shard.ShardStatus status = shard.report();
     long neededFrom = Math.max(Micros.BEGINNING, status.oldestMicros() - influence.marginMicros());
     // The archive learns of a gap at its end only when the first window after it is stored.
-    // The finals of lost times can't be computed again, so they are the last to be excused.
     // Queries about the oldest kept window read those just before it.
     return history
-        .lacking(id)
+        .absent(id)
         .with(history.catalog(id).coverage().end().position(), status.exactFromMicros())
-        .with(history.recoverable(id))
         .within(neededFrom, Micros.NEVER);
   }
 
@@ -184,10 +183,11 @@ final class Archives implements SeriesRules {
         : Micros.NEVER;
   }
 
-  /** No node waits for these windows unless another has them, and none computes them. */
+  /** No node computes these windows. If no archive has them, a further loss must be accepted. */
   @Override
   public Ranges lost(int partition) {
-    return losses.onlyInArchives(partition, settings);
+    return onlyInArchives.computeIfAbsent(
+        partition, first -> losses.onlyInArchives(partition, settings));
   }
 
   @Override

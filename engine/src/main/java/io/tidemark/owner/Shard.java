@@ -413,12 +413,12 @@ final class Shard {
   }
 
   /**
-   * Its feeds will step over lost entries, so it must not compute the finals that rest on those.
-   * Nor those that the cold store had at a loss, since it might have fewer events for them.
+   * Its feeds will step over lost entries, so it must not compute the stored windows that rest on
+   * those. Nor those that the cold store had at a loss, since it might have fewer events for them.
    */
   void allowFor(AcceptedLosses losses, long feedsFromMicros) {
     long fromMicros = Math.max(fedBeforeMicros, feedsFromMicros);
-    AcceptedLosses ahead = losses.from(fromMicros);
+    AcceptedLosses ahead = losses.from(fromMicros, context.settings);
     if (stage instanceof Open open) {
       open.state()
           .missEventsBefore(

@@ -9,8 +9,8 @@ import java.util.List;
  * What one node's disk has, as far as that decides what the loss of other disks would cost.
  *
  * @param frozen whether it waits for the record of a loss
- * @param archived the windows in its archives. A survey leaves them out while the lanes lack
- *     nothing
+ * @param archived the windows in its archives. A survey leaves them out until a loss has been
+ *     accepted
  */
 public record Holdings(boolean frozen, List<StoredLane> lanes, PartitionTimes archived) {
   public static final Holdings NONE = new Holdings(false, List.of(), PartitionTimes.NONE);

@@ -586,19 +586,20 @@ class HistoryTest {
   }
 
   @Test
-  void anAcceptedLossExcusesOnlyWindowsThatEveryDiskSaysItLacks() throws IOException {
+  void windowsThatCanNotBeComputedAreAbsentUntilTheyAreCopied() throws IOException {
     cluster.lost = Ranges.of(0, 20 * SECOND);
     cluster.node(7).archive().skipTo(Boundary.ofTime(10 * SECOND));
     appendWindows(cluster.node(7).archive(), 7, 10, 20, PAGE_BYTES);
     node.archive().skipTo(Boundary.ofTime(20 * SECOND));
     cluster.away.add(7);
     cluster.runSeconds(5);
-    assertThat(node.history.recoverable(ARCHIVE)).isEqualTo(cluster.lost);
+    assertThat(node.history.absent(ARCHIVE)).isEqualTo(cluster.lost);
 
     cluster.away.clear();
     cluster.runSeconds(30);
     assertThat(node.archive().coverage().present()).isEqualTo(Ranges.of(10 * SECOND, 20 * SECOND));
-    assertThat(node.history.recoverable(ARCHIVE)).isEqualTo(Ranges.NONE);
+    assertThat(node.history.absent(ARCHIVE)).isEqualTo(Ranges.of(0, 10 * SECOND));
+    assertThat(node.history.lacking(ARCHIVE)).isEqualTo(Ranges.NONE);
   }
 
   @Test

@@ -14,7 +14,7 @@ import io.tidemark.lane.store.Journal;
 import io.tidemark.node.Node;
 import io.tidemark.query.Answer;
 import io.tidemark.recovery.identity.ClusterDescription;
-import io.tidemark.testkit.KnownBug;
+import io.tidemark.recovery.loss.DiskLoss.Declaration;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.SimulatedStore;
 import java.io.IOException;
@@ -86,16 +86,20 @@ class HarmedColdStoreTest extends LossStories {
     long window = save(lane, "only in the archive", 7);
     uploadAll();
     assertIncomplete(window, 7);
-    world.machines().forEach(SimulatedMachine::crash);
-    world.store().objects().keySet().removeIf(name -> name.contains("/lane-" + lane + "/"));
-    world.machine(strangerToKey()).start();
-    loseAndAccept(ownersOfKey());
-    world.runFor(60 * SECOND);
+    loseLaneFromStoreAndDisks(lane);
     assertIncomplete(window, 7);
     for (int owner : ownersOfKey()) {
       assertThat(leftToStore(owner).contains(window)).isTrue();
     }
     return window;
+  }
+
+  private void loseLaneFromStoreAndDisks(int lane) {
+    world.machines().forEach(SimulatedMachine::crash);
+    world.store().objects().keySet().removeIf(name -> name.contains("/lane-" + lane + "/"));
+    world.machine(strangerToKey()).start();
+    loseAndAccept(ownersOfKey());
+    world.runFor(60 * SECOND);
   }
 
   private void restartAndKeepReading(long window) {
@@ -122,22 +126,59 @@ class HarmedColdStoreTest extends LossStories {
     assertIncomplete(window, 7);
   }
 
+  private Map<String, byte[]> takeArchiveAway() {
+    var away = new TreeMap<>(world.store().objects());
+    away.keySet().removeIf(name -> !name.contains(archive() + "/data/"));
+    assertThat(world.store().objects().keySet().removeAll(away.keySet())).isTrue();
+    return away;
+  }
+
   @Test
   void anIncompleteWindowKeepsItsEventsOnceItsObjectsAreBack() throws IOException {
     long window = saveAndLoseTheEntry();
-    var away = new TreeMap<>(world.store().objects());
-    away.keySet().removeIf(name -> !name.contains(archive() + "/data/"));
-
-    assertThat(world.store().objects().keySet().removeAll(away.keySet())).isTrue();
+    var away = takeArchiveAway();
     restartAndKeepReading(window);
+    assertThat(result(window)).isInstanceOf(Answer.Missing.class);
+    assertThat(nodes[ownersOfKey()[0]].status().whole()).isFalse();
+
     world.store().objects().putAll(away);
     awaitWhole();
     assertThatUploadsGoOn();
 
-    List<Long> sums =
-        Arrays.stream(ownersOfKey()).mapToObj(owner -> settledSum(window, owner)).toList();
-    KnownBug.expectFailure(
-        "returned-object-loses-to-a-poorer-window", () -> assertThat(sums).containsOnly(7L));
+    assertIncomplete(window, 7);
+  }
+
+  @Test
+  void itIsComputedFromWhatIsLeftOnceThatLossIsAcceptedToo() throws IOException {
+    long window = saveAndLoseTheEntry();
+    takeArchiveAway();
+    restartAndKeepReading(window);
+
+    runTheCommand(Set.of(), 7);
+    awaitWhole();
+
+    assertIncomplete(window, 0);
+    assertThatUploadsGoOn();
+    assertThat(consider(0, Set.of(), Declaration.DRY_RUN).needsRecord()).isFalse();
+  }
+
+  @Test
+  void anOwnerIsNotWholeWithoutAFinalThatOnlyTheStoreHad() {
+    bootWithAStore(4);
+    int lane = laneOnOwnersOfKey();
+    long window = save(lane, "only in the archive", 7);
+    world.runFor(100 * SECOND);
+    loseLaneFromStoreAndDisks(lane);
+    assertThat(finalSum(window)).isEqualTo(7);
+
+    var away = takeArchiveAway();
+    restartAndKeepReading(window);
+
+    assertThat(result(window)).isInstanceOf(Answer.Missing.class);
+    assertThat(nodes[ownersOfKey()[0]].status().whole()).isFalse();
+    world.store().objects().putAll(away);
+    awaitWhole();
+    assertThat(finalSum(window)).isEqualTo(7);
   }
 
   @Test

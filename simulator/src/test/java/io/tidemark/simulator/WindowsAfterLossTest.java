@@ -35,6 +35,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Which windows an accepted loss leaves final, and which incomplete. */
 @Tag("slow")
 class WindowsAfterLossTest extends LossStories {
+  /** A second loss takes the lane's entries, and one owner's archive still has their events. */
+  @Test
+  void anIncompleteWindowIsNotComputedWhileItsOnlyArchiveIsOutOfReach() {
+    boot(4);
+    int[] holders = world.layout().holders(strangerToKey());
+    loseAndAccept(holders);
+    long window = save(strangerToKey(), "only in an archive", 7);
+    world.runFor(60 * SECOND);
+    assertIncomplete(window, 7);
+
+    Cancellable silence = world.network().drop((from, to, message) -> isAboutArchives(message));
+    loseAndTell(holders);
+    world.runFor(60 * SECOND);
+    silence.cancel();
+    awaitWhole();
+
+    assertIncomplete(window, 7);
+  }
+
   @Test
   void olderHistoryOnTheLostDiskAloneIsNamedAndOnceGivenUpIsNeitherAwaitedNorFinal() {
     // Small chunks that come one at a time, so that the network can lose just the old ones.

@@ -582,7 +582,7 @@ public final class ColdSync {
     Coverage coverage = catalog.coverage();
     return Ranges.of(removed.position(), isFormer() ? Micros.NEVER : coverage.end().position())
         .without(coverage.local().without(catalog.damaged().with(catalog.unreadable())))
-        .without(rules.lost(catalog.id().number()));
+        .without(accepted());
   }
 
   private void afterUpload(Round round, ColdUpload upload, Head newest) {

@@ -85,7 +85,11 @@ final class ColdReportBuilder {
     var archived = PartitionTimes.union(reports.stream().map(one -> one.holdings().archived()));
     for (int partition = 0; partition < layout.partitions(); partition++) {
       Ranges held = archived.of(partition);
-      Ranges suspects = dependent.within(Micros.BEGINNING, held.end()).without(held);
+      Ranges suspects =
+          dependent
+              .with(records.irreplaceable(partition, layout.settings()))
+              .within(Micros.BEGINNING, held.end())
+              .without(held);
       read(
           SeriesId.archive(partition),
           copy -> windowsOf(copy, suspects),

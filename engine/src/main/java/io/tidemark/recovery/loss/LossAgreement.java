@@ -103,7 +103,7 @@ public final class LossAgreement {
             .filter(lane -> lane < host.layout().cluster().size())
             .mapToObj(participant::copyOf)
             .toList();
-    boolean archivesMatter = !records().lostEntries().isEmpty();
+    boolean archivesMatter = !records().list().isEmpty();
     return new Holdings(
         store.frozen().isPresent(),
         lanes,

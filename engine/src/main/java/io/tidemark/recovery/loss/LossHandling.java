@@ -154,9 +154,9 @@ public final class LossHandling {
         .map(record -> STORE_LOST_MORE);
   }
 
-  /** Entries whose loss was accepted count again only for the finals that stood in for them. */
+  /** Entries whose loss was accepted count again only for the windows that stood in for them. */
   private boolean isLostByColdStore(LostEntries lost) {
-    if (agreement.records().lostEntries().contains(lost)) {
+    if (lost.hasOnlyTimes() || agreement.records().lostEntries().contains(lost)) {
       return history.numbers(SeriesKind.ARCHIVE).stream()
           .anyMatch(partition -> !history.lostByColdStore(SeriesId.archive(partition)).isEmpty());
     }

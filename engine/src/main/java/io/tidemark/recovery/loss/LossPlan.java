@@ -61,6 +61,7 @@ final class LossPlan {
   private record Tail(LaneRemains lane, LaneRemains.Cut cut, Range times) {}
 
   private final Layout layout;
+  private final LossRecords records;
   private final Ballot ballot;
   private final NavigableMap<Integer, Report> reports;
   private final ColdWindows cold;
@@ -83,7 +84,6 @@ final class LossPlan {
   private final long fenceMicros;
   private final List<Tail> tails = new ArrayList<>();
   private final List<LostEntries> lost = new ArrayList<>();
-  private final List<LostEntries> lostEarlier;
   private final List<Ending> endings = new ArrayList<>();
 
   /**
@@ -100,6 +100,7 @@ final class LossPlan {
       Map<Integer, List<SoundEntry>> sound) {
     this.cold = cold.archives();
     this.layout = layout;
+    this.records = records;
     this.ballot = ballot;
     this.reports = reports;
     Map<Integer, Holdings> holdings = new TreeMap<>();
@@ -113,7 +114,6 @@ final class LossPlan {
               .toList(),
           sound.getOrDefault(lane.lane(), List.of()));
     }
-    lostEarlier = records.lostEntries();
     owned = PartitionTimes.union(reports.values().stream().map(Report::owned));
     ownedEverywhere = owned.inAll(layout.partitions());
     standingAlone = remains.standingAlone();
@@ -202,7 +202,8 @@ final class LossPlan {
       unstored = unstored.with(unknownOf(tail, ownedEverywhere).without(leftToStore(tail)));
     }
     var windows = new IncompleteWindows(Windows.affectedBy(unstored, layout.settings()), Map.of());
-    List<LostEntries> allLost = Stream.concat(lostEarlier.stream(), lost.stream()).toList();
+    List<LostEntries> allLost =
+        Stream.concat(records.lostEntries().stream(), lost.stream()).toList();
     NavigableMap<Integer, Long> disks = new TreeMap<>();
     reports.forEach((node, report) -> disks.put(node, report.disk()));
     return new LossRecord(
@@ -217,7 +218,21 @@ final class LossPlan {
         changes,
         lostStatements(),
         cold,
+        onlyOnDisks(),
         fork);
+  }
+
+  private PartitionTimes onlyOnDisks() {
+    Ranges harmed = LostEntries.windows(lost, layout.settings());
+    NavigableMap<Integer, Ranges> windows = new TreeMap<>();
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      Ranges onDisks = remains.archived().of(partition).without(cold.windows().of(partition));
+      windows.put(
+          partition,
+          records.irreplaceable(partition, layout.settings()).with(harmed).within(onDisks));
+    }
+    windows.values().removeIf(Ranges::isEmpty);
+    return new PartitionTimes(windows);
   }
 
   /** From the first lost entry that no participant has searched for proposals. */

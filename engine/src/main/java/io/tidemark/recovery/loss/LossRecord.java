@@ -1,10 +1,12 @@
 package io.tidemark.recovery.loss;
 
 import io.tidemark.cluster.ChangeLists;
+import io.tidemark.cluster.Settings;
 import io.tidemark.history.Ranges;
 import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.KnownChanges;
+import io.tidemark.survey.PartitionTimes;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -31,6 +33,8 @@ import java.util.stream.Stream;
  *     back only as far as an owner needs that goes on from here
  * @param changes all that any participant knew of changes to the members
  * @param lostStatements as {@link io.tidemark.membership.LostStatements}
+ * @param onlyOnDisks the {@linkplain LossRecords#irreplaceable irreplaceable} windows that some
+ *     participant had, and the cold store had not
  * @param fork present if the cluster goes on under a new identity
  */
 public record LossRecord(
@@ -45,9 +49,13 @@ public record LossRecord(
     KnownChanges changes,
     Ranges lostStatements,
     ColdWindows cold,
+    PartitionTimes onlyOnDisks,
     Optional<Fork> fork) {
   /** It stands where earlier records have their run, and no run has that value. */
   private static final long HAS_FORK = Long.MIN_VALUE;
+
+  /** Likewise, and before {@link #HAS_FORK}. */
+  private static final long HAS_DISKS_WINDOWS = Long.MIN_VALUE + 1;
 
   static final LossRecord NOTHING = inherited(Stream.of(), Stream.of(), IncompleteWindows.NONE);
 
@@ -70,12 +78,18 @@ public record LossRecord(
         KnownChanges.NONE,
         Ranges.NONE,
         ColdWindows.NONE,
+        PartitionTimes.NONE,
         Optional.empty());
   }
 
   static LossRecord read(WireReader in, ChangeLists lists) {
     long id = in.int64();
     long run = in.int64();
+    PartitionTimes onlyOnDisks = PartitionTimes.NONE;
+    if (run == HAS_DISKS_WINDOWS) {
+      onlyOnDisks = PartitionTimes.read(in);
+      run = in.int64();
+    }
     Optional<Fork> fork = run == HAS_FORK ? Optional.of(Fork.read(in)) : Optional.empty();
     return new LossRecord(
         id,
@@ -89,6 +103,7 @@ public record LossRecord(
         KnownChanges.read(in, lists),
         Ranges.read(in),
         ColdWindows.read(in),
+        onlyOnDisks,
         fork);
   }
 
@@ -100,12 +115,25 @@ public record LossRecord(
     return disks;
   }
 
+  /** As {@link LossRecords#irreplaceable}, given the windows that were so before this record. */
+  Ranges irreplaceable(int partition, Ranges earlier, Settings settings) {
+    Ranges inStore = cold.windows().of(partition);
+    // A lane that has gone back is cut without any entry that counts as lost.
+    return earlier
+        .with(LostEntries.windows(lost, settings))
+        .with(incomplete.of(partition).pairs().within(inStore))
+        .within(inStore.with(onlyOnDisks.of(partition)));
+  }
+
   boolean wasMadeFrom(int node, long disk) {
     return Long.valueOf(disk).equals(participants.get(node));
   }
 
   WireWriter writeTo(WireWriter out, ChangeLists lists) {
     out.int64(id);
+    if (!onlyOnDisks.equals(PartitionTimes.NONE)) {
+      onlyOnDisks.writeTo(out.int64(HAS_DISKS_WINDOWS));
+    }
     fork.ifPresent(one -> one.writeTo(out.int64(HAS_FORK)));
     out.int64(run)
         .list(participants.entrySet(), (to, one) -> to.varint(one.getKey()).int64(one.getValue()))

@@ -179,6 +179,18 @@ public record LossRecords(LossRecord inherited, List<LossRecord> agreed) {
     return LostEntries.times(lostEntries());
   }
 
+  /**
+   * The windows of a partition that some archive had when the lanes lost events of them, and still
+   * had at each later record. Whether final or incomplete, they would be poorer if computed again.
+   */
+  public Ranges irreplaceable(int partition, Settings settings) {
+    Ranges windows = Ranges.NONE;
+    for (LossRecord record : agreed) {
+      windows = record.irreplaceable(partition, windows, settings);
+    }
+    return windows;
+  }
+
   /** Where a partition's windows in the cold store ended, when a record last counted them. */
   public long coldBeforeMicros(int partition) {
     return agreed.stream()

@@ -1,7 +1,9 @@
 package io.tidemark.recovery.loss;
 
+import io.tidemark.cluster.Settings;
 import io.tidemark.history.Ranges;
 import io.tidemark.lane.MissingEntries;
+import io.tidemark.membership.IncompleteWindows.Windows;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
@@ -25,9 +27,14 @@ public record LostEntries(int lane, MissingEntries entries) {
     return entries.writeTo(out.varint(lane));
   }
 
-  /** Whether it names no entry. Format 8 kept only the times of those that it cut off. */
+  /** Whether it names no entry. Entries that were cut off have only their times. */
   boolean hasOnlyTimes() {
     return entries.after() == entries.upTo();
+  }
+
+  /** The windows whose results depend on their events. */
+  static Ranges windows(List<LostEntries> all, Settings settings) {
+    return Windows.affectedBy(times(all), settings).pairs();
   }
 
   /** Where the {@code earliest} of their events lay. */

@@ -2,7 +2,11 @@ package io.tidemark.recovery.loss;
 
 import io.tidemark.cluster.Layout;
 import io.tidemark.cluster.MemberState;
+import io.tidemark.cluster.Settings;
+import io.tidemark.history.Range;
 import io.tidemark.history.Ranges;
+import io.tidemark.lane.MissingEntries;
+import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.lane.fenced.StoredLane;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.IncompleteWindows.Windows;
@@ -100,14 +104,38 @@ public final class Remains {
 
   /**
    * The older entries that no disk has, unless their loss has been accepted. Even then they count
-   * if a window that needs them is neither in an archive any more, nor incomplete.
+   * if a window that needs them is in no archive any more, and is final or irreplaceable.
    */
   public List<LostEntries> lostHistory() {
+    Settings settings = layout.settings();
+    Ranges missed =
+        IntStream.range(0, layout.partitions())
+            .mapToObj(one -> records.irreplaceable(one, settings).without(archived.of(one)))
+            .reduce(Ranges.NONE, Ranges::with);
+    List<LostEntries> history = new ArrayList<>();
+    lanes.forEach(lane -> history.addAll(onNoDisk(lane)));
+    for (LostEntries lost : records.lostEntries()) {
+      if (isMissedByAFinal(lost)
+          || !LostEntries.windows(List.of(lost), settings).within(missed).isEmpty()) {
+        history.add(lost);
+      }
+    }
+    for (Range windows : missed.without(LostEntries.windows(history, settings)).list()) {
+      history.add(cutOffIn(windows));
+    }
+    return history;
+  }
 
-    return Stream.concat(
-            lanes.stream().flatMap(lane -> onNoDisk(lane).stream()),
-            records.lostEntries().stream().filter(this::isMissedByAFinal))
-        .toList();
+  /** Stands for the entries of those times, in the first lane that was ended after they began. */
+  private LostEntries cutOffIn(Range times) {
+    int lane =
+        records
+            .endings()
+            .filter(ending -> ending.sinceMicros() > times.from())
+            .mapToInt(LaneEnding::lane)
+            .findFirst()
+            .orElse(0);
+    return new LostEntries(lane, new MissingEntries(0, 0, times.from(), times.until() - 1));
   }
 
   private boolean isMissedByAFinal(LostEntries lost) {

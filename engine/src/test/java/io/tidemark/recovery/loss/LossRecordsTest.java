@@ -8,6 +8,7 @@ import io.tidemark.lane.MissingEntries;
 import io.tidemark.lane.fenced.LaneEnding;
 import io.tidemark.membership.IncompleteWindows;
 import io.tidemark.membership.KnownChanges;
+import io.tidemark.survey.PartitionTimes;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Optional;
@@ -73,6 +74,7 @@ class LossRecordsTest {
         KnownChanges.NONE,
         Ranges.NONE,
         ColdWindows.NONE,
+        PartitionTimes.NONE,
         Optional.empty());
   }
 

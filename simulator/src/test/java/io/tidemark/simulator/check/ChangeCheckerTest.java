@@ -34,6 +34,7 @@ class ChangeCheckerTest {
             new KnownChanges(List.of(), 10, List.of(seen)),
             Ranges.of(10, 20),
             new ColdWindows(PartitionTimes.NONE, 0),
+            PartitionTimes.NONE,
             Optional.empty());
     var unseen = new Proposal(13, 2, END_OF_MOVE);
     var afterTheLoss = new Proposal(20, 3, END_OF_MOVE);

@@ -1,0 +1,14 @@
+# A node was `whole` while one of its finals gave 503
+
+**Found by.** An independent tester of the cold store, beside [returned-object-loses-to-a-poorer-window](returned-object-loses-to-a-poorer-window.md).
+
+**How it showed.** An accepted loss had taken a final's entries from the lanes, and its object in the store went missing. Reads gave 503, and all nodes said `whole`.
+
+**Cause.** An owner excused a window that can't be computed once all members had said that they lack it. That dates from when a loss left such windows unanswered for good.
+Now a record calls every window incomplete that no archive has, so any other gap is a real lack.
+
+**Fix.** No gap in an archive is excused (`Archives.lacking`).
+
+**Cost.** If the last copy is gone, its owners are not `whole` until an operator accepts that.
+
+**Test.** `HarmedColdStoreTest.anOwnerIsNotWholeWithoutAFinalThatOnlyTheStoreHad`. `HistoryTest` had asserted the excuse, and now asserts that the windows stay absent.
