@@ -25,3 +25,6 @@ The check was wrong here, and the nodes were not changed.
 **A second reading.** An independent tester read the change. Stalls in which no node waits for entries are judged as before. It is looser than it need be in two ways.
 If one node waits for entries at the limit, all nodes get the added time, whatever they wait for. And a store that stays down keeps the check from ever ending.
 The manual says that no final waits for the store, and does not name this exception.
+
+**Made stricter.** The time is now added only if waiting for such entries is all that any stalled node complains of, and at most a minute is added. `ResumeLimitTest.aStoreThatStaysDownFailsTheCheck` shows the limit.
+To ask that every stalled node names the entries was too much: a node that owns none of those finals stalls without a complaint. The manual now names the exception.

@@ -50,6 +50,16 @@ class ResumeLimitTest {
     assertThat(world.nowMicros()).isBetween(limitMicros, limitMicros + SECOND);
   }
 
+  @Test
+  void aStoreThatStaysDownFailsTheCheck() {
+    GoneCommand command = recordALoss();
+    world.store().suffer(Trouble.DOWN);
+    long limitMicros = world.nowMicros() + (60 + 30) * SECOND;
+
+    assertThatThrownBy(command::awaitFinals).isInstanceOf(Violation.class);
+    assertThat(world.nowMicros()).isBetween(limitMicros, limitMicros + SECOND);
+  }
+
   /** Returns as soon as the record is in force. */
   private GoneCommand recordALoss() {
     List<Integer> lost = story.holders(0);

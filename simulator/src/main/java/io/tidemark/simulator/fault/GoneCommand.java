@@ -25,6 +25,7 @@ public final class GoneCommand implements Cancellable {
   private static final long TELL_AGAIN_MICROS = 500 * Micros.MILLI;
   private static final long POLL_MICROS = 100 * Micros.MILLI;
   private static final long RESUME_LIMIT_MICROS = 30 * Micros.SECOND;
+  private static final long STORE_TROUBLE_LIMIT_MICROS = 60 * Micros.SECOND;
 
   private final SimulatedCluster nodes;
   private final World world;
@@ -64,8 +65,9 @@ public final class GoneCommand implements Cancellable {
 
   /**
    * Runs the world until finals flow on all but the named nodes that are down, and ends the
-   * command. If at the limit they wait for entries that no node has, only the cold store can give
-   * those. Then the time in which that was slow or down does not count.
+   * command. If at the limit they wait for nothing but entries that no node has, only the cold
+   * store can give those. Then the time in which that was slow or down does not count, up to a
+   * minute.
    */
   public void awaitFinals() {
     long sinceMicros = world.nowMicros();
@@ -74,7 +76,8 @@ public final class GoneCommand implements Cancellable {
     while (!stalled(sinceMicros).isEmpty()) {
       long overdueMicros = world.nowMicros() - sinceMicros - RESUME_LIMIT_MICROS;
       needsStore = needsStore || (overdueMicros >= 0 && waitsForStoredEntries(sinceMicros));
-      if (overdueMicros >= (needsStore ? storeTroubleMicros : 0)) {
+      if (overdueMicros
+          >= (needsStore ? Math.min(storeTroubleMicros, STORE_TROUBLE_LIMIT_MICROS) : 0)) {
         break;
       }
       storeTroubleMicros += world.store().isSlowOrDown() ? POLL_MICROS : 0;
@@ -98,16 +101,21 @@ public final class GoneCommand implements Cancellable {
   }
 
   private boolean waitsForStoredEntries(long sinceMicros) {
+    List<String> reasons =
+        stalledNodes(sinceMicros).mapToObj(nodes::notReady).flatMap(List::stream).toList();
     return word == DiskLoss.Declaration.ACCEPT_LOSS
-        && stalled(sinceMicros).stream().anyMatch(why -> why.contains(UnavailableEntries.NOWHERE));
+        && !reasons.isEmpty()
+        && reasons.stream().allMatch(why -> why.contains(UnavailableEntries.NOWHERE));
   }
 
   private List<String> stalled(long sinceMicros) {
+    return stalledNodes(sinceMicros).mapToObj(node -> node + ": " + nodes.notReady(node)).toList();
+  }
+
+  private IntStream stalledNodes(long sinceMicros) {
     return IntStream.of(world.layout().members())
         .filter(node -> !named.contains(node) || isReached(node))
-        .filter(node -> !world.machine(node).isUp() || nodes.status(node).frontier() < sinceMicros)
-        .mapToObj(node -> node + ": " + nodes.notReady(node))
-        .toList();
+        .filter(node -> !world.machine(node).isUp() || nodes.status(node).frontier() < sinceMicros);
   }
 
   private boolean isReached(int node) {
