@@ -19,3 +19,17 @@ By reading, a lane that had also gone back unnoticed before the heir left, and o
 
 The case held in a rerun. The remote case was read, and not run. It would be a wrong answer: the windows between the older rollback and the cut stay `final` without the lost events.
 They were so before the heir left, too. What is new is that the heir's date wins over a later finding without a date, which alone would have given up the whole lane. A remedy is to mark the heir's date as one that yields to such a finding.
+
+## The second fix
+
+**It was real.** In simulation, a lane's holders were reverted and went on without their only witness. An heir left, the machines were reverted to the parent, and the lanes stopped for the heir.
+Then the witness named an entry that the lane lacked. After the operator had chosen the parent, the window of that entry's payment was still `final`.
+
+**Cause.** A stopped lane took further evidence only if it had a date, since any stop used to be either dated by a witness or as wide as can be. Four places relied on that: the merge of findings, the check of a named entry, the search of a trail, and the plan of the record.
+
+**Fix.** A finding says whether an heir is its only evidence. It then gives way to any other, dated or not, and a trail that shows a lack but shares no entry now counts as an undated finding.
+So the lane is cut just where it would be without the heir.
+
+**Cost.** A lane's membership has a new kind of finding, so two stored formats rose.
+
+**Test.** `UndatedRollbackTest.anHeirDoesNotDateAnEarlierRevert`. Its case with a witness that keeps its disk failed before.

@@ -8,12 +8,12 @@ public enum Format {
   /** The data folder as a whole. It rises in each release that adds or changes a stored format. */
   FOLDER(Scope.STORED, 8, 11),
   JOURNAL(Scope.STORED, 2, 2),
-  /** The body of the journal's record of a lane's membership. */
-  MEMBERSHIP_RECORD(Scope.STORED, 1, 2),
+  /** The body of the journal's record of a lane's membership. Version 3 adds a kind of rollback. */
+  MEMBERSHIP_RECORD(Scope.STORED, 1, 3),
 
   // State files. Those that format 8 had began with its number.
   LAYOUT_FILE(Scope.STORED, 8, 11),
-  LANES_FILE(Scope.STORED, 8, 9),
+  LANES_FILE(Scope.STORED, 8, 10),
   GONE_FILE(Scope.STORED, 8, 8),
   LOST_HISTORY_FILE(Scope.RETIRED, 8, 8),
   PROGRESS_FILE(Scope.STORED, 8, 10),

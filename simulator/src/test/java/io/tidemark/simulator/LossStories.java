@@ -14,8 +14,10 @@ import io.tidemark.history.Boundary;
 import io.tidemark.history.Ranges;
 import io.tidemark.history.SeriesKind;
 import io.tidemark.history.cold.ColdStatus;
+import io.tidemark.host.ForwardingHost;
 import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
+import io.tidemark.host.ObjectStore;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.host.Tuning;
@@ -47,6 +49,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -72,6 +75,8 @@ abstract class LossStories {
 
   /** That of the next world. Two that share a cold store must not draw the same numbers. */
   long seed = 1;
+
+  record HostWithStore(Host real, Optional<ObjectStore> coldStore) implements ForwardingHost {}
 
   LossStories() {
     boot(3);

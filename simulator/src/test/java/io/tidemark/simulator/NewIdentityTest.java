@@ -14,8 +14,6 @@ import io.tidemark.event.Receipt;
 import io.tidemark.event.Receipts;
 import io.tidemark.history.cold.ColdStore;
 import io.tidemark.host.ColdStoreException;
-import io.tidemark.host.ForwardingHost;
-import io.tidemark.host.Host;
 import io.tidemark.host.MessageTopic;
 import io.tidemark.host.ObjectStore;
 import io.tidemark.host.Tuning;
@@ -990,9 +988,6 @@ class NewIdentityTest extends LossStories {
     hostOf = host -> new HostWithStore(host, Optional.of(store));
     boot(3, 4 << 10, SMALL, settings(more));
   }
-
-  private record HostWithStore(Host real, Optional<ObjectStore> coldStore)
-      implements ForwardingHost {}
 
   /** From here on the story is about a new world, whose empty nodes wait for a record. */
   private void startEmpty(int identity, Map<String, String> more) {

@@ -10,10 +10,12 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
+import io.tidemark.testkit.world.SimulatedStore;
 import io.tidemark.time.Cancellable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -23,16 +25,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A lane has gone back, and no trail shows how far. */
 @Tag("slow")
 class UndatedRollbackTest extends LossStories {
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void earlierWindowsAreIncompleteButKeepTheirEvents(boolean isWitnessEmptied) throws IOException {
-    boot(4);
-    List<Integer> holders = IntStream.of(world.layout().holders(0)).boxed().toList();
-    int witness = IntStream.range(0, 4).filter(node -> !holders.contains(node)).sum();
-    long old = save(0, "the old payment", 7);
+  private List<Integer> holders;
+  private int witness;
+
+  /** The holders go back to before the payment that it returns, and go on without the witness. */
+  private long revertUnnoticed() {
+    holders = IntStream.of(world.layout().holders(0)).boxed().toList();
+    witness = IntStream.range(0, 4).filter(node -> !holders.contains(node)).sum();
     world.runFor(150 * SECOND);
-    List<SimulatedDisk> snapshots =
-        world.machines().stream().map(machine -> machine.disk().snapshot()).toList();
+    List<SimulatedDisk> snapshots = snapshots();
     world.runFor(5 * SECOND);
     long lost = save(0, "lost", 8);
     world.runFor(20 * SECOND);
@@ -43,6 +44,15 @@ class UndatedRollbackTest extends LossStories {
     holders.forEach(node -> world.machine(node).start());
     world.runFor(60 * SECOND);
 
+    return lost;
+  }
+
+  private List<SimulatedDisk> snapshots() {
+    return world.machines().stream().map(machine -> machine.disk().snapshot()).toList();
+  }
+
+  /** It shows an entry that the lane lacks, but not its trail. */
+  private void hearOnlyTheWitnessGossip() {
     Cancellable onlyGossip =
         world
             .network()
@@ -53,6 +63,38 @@ class UndatedRollbackTest extends LossStories {
     world.machine(witness).crash();
     world.runFor(20 * SECOND);
     onlyGossip.cancel();
+  }
+
+  /** An heir in the cold store stops the lanes, with a date. Only then does the witness speak. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anHeirDoesNotDateAnEarlierRevert(boolean isWitnessEmptied) {
+    boot(4);
+    long lost = revertUnnoticed();
+    int parent = nodes[0].identity();
+    world.machines().forEach(SimulatedMachine::crash);
+    List<SimulatedDisk> ofParent = snapshots();
+    var store = new SimulatedStore(1);
+    hostOf = host -> new HostWithStore(host, Optional.of(store));
+    world.machine(0).start();
+    loseAndAccept(1, 2, 3);
+    assertThat(nodes[0].identity()).isNotEqualTo(parent);
+    uploadAll();
+    world.machines().forEach(SimulatedMachine::crash);
+    IntStream.range(0, 4)
+        .forEach(node -> world.machine(node).disk().rollBackTo(ofParent.get(node)));
+    holders.forEach(node -> world.machine(node).start());
+    world.runFor(30 * SECOND);
+
+    hearOnlyTheWitnessGossip();
+    forgetTheTrail(isWitnessEmptied);
+    runTheCommand(Set.of(), 7, parent);
+    awaitWhole();
+
+    assertThatNoAnswerIsFinal(lost);
+  }
+
+  private void forgetTheTrail(boolean isWitnessEmptied) {
     if (isWitnessEmptied) {
       empty(witness);
     } else {
@@ -61,6 +103,16 @@ class UndatedRollbackTest extends LossStories {
       world.machine(witness).start();
     }
     world.runFor(10 * SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlierWindowsAreIncompleteButKeepTheirEvents(boolean isWitnessEmptied) throws IOException {
+    boot(4);
+    long old = save(0, "the old payment", 7);
+    long lost = revertUnnoticed();
+    hearOnlyTheWitnessGossip();
+    forgetTheTrail(isWitnessEmptied);
     runTheCommand(Set.of(0, 1, 2, 3), 7);
     awaitWhole();
 

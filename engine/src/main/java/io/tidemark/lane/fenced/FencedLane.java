@@ -321,7 +321,8 @@ final class FencedLane implements Lane {
   /** Takes an entry that some node knows to have been committed. */
   void check(CommitPoint entry) {
     rollbackCheck.note(entry);
-    if (holders.isVoter() && !holders.isRolledBack() && rulesOut(entry)) {
+    boolean isKnown = holders.isRolledBack() && !replica.membership().isStoppedOnlyByHeir();
+    if (holders.isVoter() && !isKnown && rulesOut(entry)) {
       stopForLackOf(entry);
     }
   }

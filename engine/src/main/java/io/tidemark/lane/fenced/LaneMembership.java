@@ -46,6 +46,11 @@ public record LaneMembership(
     return rollback.generation() == configuration.generation();
   }
 
+  /** Whether it has stopped for an heir, and may yet turn out to lack entries of its own. */
+  public boolean isStoppedOnlyByHeir() {
+    return isRolledBack() && rollback.isOnlyByHeir();
+  }
+
   public Incarnation incarnationOf(int node) {
     return incarnations.getOrDefault(node, Incarnation.NONE);
   }

@@ -264,7 +264,7 @@ final class RollbackCheck {
       stop(LaneRollback.undated(lane.generation()));
     } else {
       // Only an heir has gone further, so no trail will show a cut.
-      stopAfter(lane.generation(), SoundEntry.lastCommittedIn(log));
+      stop(findingAfter(lane.generation(), SoundEntry.lastCommittedIn(log)).byHeir());
     }
   }
 
@@ -366,8 +366,12 @@ final class RollbackCheck {
   }
 
   private void stopAfter(int generation, SoundEntry sound) {
+    stop(findingAfter(generation, sound));
+  }
+
+  private LaneRollback findingAfter(int generation, SoundEntry sound) {
     LaneDoubt doubt = lane.holders.configuration().doubt();
-    stop(LaneRollback.after(generation, sound.number(), sound.frontierMicros(), doubt));
+    return LaneRollback.after(generation, sound.number(), sound.frontierMicros(), doubt);
   }
 
   private void stop(LaneRollback finding) {

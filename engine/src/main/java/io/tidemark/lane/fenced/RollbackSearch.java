@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 /**
  * Holds one copy of a lane that has gone back against one witness's {@link Trail}. It finds the
  * last entry that both have, before the first that the copy lacks. There is none if the copy lacks
- * nothing of the trail, or if they share nothing before that.
+ * nothing of the trail, and it is {@link SoundEntry#UNKNOWN} if they share nothing before that.
  */
 public final class RollbackSearch {
   private final Host host;
@@ -106,7 +106,9 @@ public final class RollbackSearch {
   }
 
   private Optional<SoundEntry> lastShared() {
-    return shared.map(entry -> committedUpTo(entry.number(), entry.frontierMicros()));
+    return shared
+        .map(entry -> committedUpTo(entry.number(), entry.frontierMicros()))
+        .or(() -> Optional.of(SoundEntry.UNKNOWN));
   }
 
   /** Only committed entries stay in the lane. The others are salvaged. */

@@ -7,6 +7,9 @@ import io.tidemark.wire.WireWriter;
 
 /** The last entry of a lane that is surely from before the lane went back. */
 public record SoundEntry(long number, long frontierMicros) {
+  /** The lane has gone back, but its witness can't show how far. */
+  static final SoundEntry UNKNOWN = new SoundEntry(0, Micros.BEGINNING);
+
   /** A lane's first entry has no events, so that one is always sound. */
   static SoundEntry lastCommittedIn(LaneLog log) {
     long committed = log.committed();

@@ -100,7 +100,8 @@ public final class LaneRemains {
             || seen.stream()
                 .filter(entry -> entry.generation() == configuration.generation())
                 .anyMatch(entry -> !best.covers(new LogPosition(entry.term(), entry.number())));
-    if (lacksEntry && membership.configuration().exists() && !isStranded()) {
+    boolean isNews = !isStranded() || membership.isStoppedOnlyByHeir();
+    if (lacksEntry && membership.configuration().exists() && isNews) {
       membership = membership.with(LaneRollback.undated(configuration.generation()));
     }
     if (membership.isRolledBack()) {
