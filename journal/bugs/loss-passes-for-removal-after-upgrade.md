@@ -18,3 +18,8 @@ Requiring every holder was rejected, since one disk that is replaced during an u
 ## A second reading
 
 Only the changed tests were read. `RaisedKeepTest` now forbids both a 410 and a result until the loss is accepted, and `HistoryTest` keeps its assertions for a removal by two holders, beside a new test for one. Neither is weaker.
+
+## Why the rest has no fix
+
+Take three holders of 0.3.0, of which two have removed a stretch, and the third is then emptied. Whether the third had removed it too, or had kept it, the disks that are left have the same bytes.
+The first is how every cluster with `keep` looks when one disk is replaced during its upgrade, and that must not need an operator. In the second, a `keep` that most holders had been given has passed that history.

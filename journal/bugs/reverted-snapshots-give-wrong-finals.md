@@ -64,3 +64,4 @@ When most holders of a lane restart together, it makes two requests of the cold 
 
 **Tests.** In `CopiedFoldersTest`, the cases `SNAPSHOT_ON_A_NEW_VOLUME` and `theColdStoreShowsThatEveryMachineHasGoneBack`. `FolderGuardTest`, `DrivesTest`, `MemoryNotesTest`, and `BackupsTest` on real processes.
 These show the rest, and are expected to fail: the two `BARE_SNAPSHOT` cases in `CopiedFoldersTest`.
+So is `FinalsAfterLossTest.finalsDifferIfALaneGoesBackWhileAllItsWitnessesAreAway`, in which one owner gives a final with no signals, and another one with over a hundred.

@@ -12,6 +12,7 @@ import io.tidemark.host.MessageTopic;
 import io.tidemark.recovery.loss.DiskLoss;
 import io.tidemark.simulator.check.Inventory;
 import io.tidemark.simulator.fault.GoneCommand;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedDisk;
 import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.testkit.world.World;
@@ -263,9 +264,56 @@ class FinalsAfterLossTest {
   @CsvSource({"2, false, false", "0, false, true", "0, true, false", "0, true, true"})
   void aRevertBySecondsSpoilsNoMoreOfALongTerm(int cutOff, boolean isBusy, boolean areOthersAway) {
     var story = new LossStory(5, "2s");
-    List<Integer> holders = story.holders(0);
-    List<Integer> reverted = holders.stream().filter(n -> !n.equals(holders.get(cutOff))).toList();
+    List<Integer> reverted = otherHolders(story, cutOff);
     long early = story.save(0, "early", KEY, 3);
+    long lostWindow = revertBySeconds(story, cutOff, isBusy, areOthersAway);
+    if (isBusy && areOthersAway) {
+      // The next test compares the busy key's finals before the word.
+      assertThat(story.readOnAllOwners(KEY, early)).containsOnly("FINAL 3");
+      story.finish(
+          new GoneCommand(story.nodes, new TreeSet<>(reverted), DiskLoss.Declaration.ACCEPT_LOSS));
+    } else {
+      story.acceptLoss(reverted);
+    }
+    story.awaitWhole();
+    Inventory.takeAll(story.nodes, SECOND);
+
+    for (long window = lostWindow; window <= lostWindow + 2 * SECOND; window += SECOND) {
+      assertThat(story.readOnAllOwners("busy", window)).containsOnly("INCOMPLETE 0");
+    }
+    assertThat(story.readOnAllOwners(KEY, early)).containsOnly("FINAL 3");
+    assertThat(story.readOnAllOwners(KEY, lostWindow)).containsOnly("INCOMPLETE 0");
+    // The checks of end() do not expect the finals that the lane gave before it was found out.
+    story.world.runFor(story.world.layout().settings().recomputeMicros() + 3 * SECOND);
+    assertThat(story.readOnAllOwners(KEY, story.save(0, "last", KEY, 7))).containsOnly("FINAL 7");
+  }
+
+  /** The story's checker compares each final that is read with all earlier ones. */
+  @Test
+  void finalsDifferIfALaneGoesBackWhileAllItsWitnessesAreAway() {
+    var story = new LossStory(5, "2s");
+    story.save(0, "early", KEY, 3);
+    long lostWindow = revertBySeconds(story, 0, true, true);
+
+    KnownBug.expectFailure(
+        "reverted-snapshots-give-wrong-finals",
+        () -> {
+          for (long window = lostWindow; window <= lostWindow + 2 * SECOND; window += SECOND) {
+            story.readOnAllOwners("busy", window);
+          }
+        });
+  }
+
+  private static List<Integer> otherHolders(LossStory story, int cutOff) {
+    List<Integer> holders = story.holders(0);
+    return holders.stream().filter(node -> !node.equals(holders.get(cutOff))).toList();
+  }
+
+  /** Returns the first lost window, once the lane has been found out. */
+  private static long revertBySeconds(
+      LossStory story, int cutOff, boolean isBusy, boolean areOthersAway) {
+    List<Integer> holders = story.holders(0);
+    List<Integer> reverted = otherHolders(story, cutOff);
     story.world.runFor(60 * SECOND);
     List<SimulatedDisk> snapshots = story.backUp();
     long lostWindow = story.world.layout().settings().windowOf(story.world.nowMicros());
@@ -291,26 +339,7 @@ class FinalsAfterLossTest {
     }
     story.world.runFor(12 * SECOND);
     assertThat(story.nodes.notReady(0).toString()).contains("has gone back");
-    if (isBusy && areOthersAway) {
-      // With its witnesses away, the lane has given the busy key a second set of finals. The
-      // guarantees allow that, so no reader compares them until the loss has taken both back.
-      assertThat(story.readOnAllOwners(KEY, early)).containsOnly("FINAL 3");
-      story.finish(
-          new GoneCommand(story.nodes, new TreeSet<>(reverted), DiskLoss.Declaration.ACCEPT_LOSS));
-    } else {
-      story.acceptLoss(reverted);
-    }
-    story.awaitWhole();
-    Inventory.takeAll(story.nodes, SECOND);
-
-    for (long window = lostWindow; window <= lostWindow + 2 * SECOND; window += SECOND) {
-      assertThat(story.readOnAllOwners("busy", window)).containsOnly("INCOMPLETE 0");
-    }
-    assertThat(story.readOnAllOwners(KEY, early)).containsOnly("FINAL 3");
-    assertThat(story.readOnAllOwners(KEY, lostWindow)).containsOnly("INCOMPLETE 0");
-    // The checks of end() do not expect the finals that the lane gave before it was found out.
-    story.world.runFor(story.world.layout().settings().recomputeMicros() + 3 * SECOND);
-    assertThat(story.readOnAllOwners(KEY, story.save(0, "last", KEY, 7))).containsOnly("FINAL 7");
+    return lostWindow;
   }
 
   @Test
