@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.host.SizeLimit;
 import io.tidemark.lane.store.Journal;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.SimulatedStore.Trouble;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
@@ -21,10 +20,7 @@ class SlowStoreInLossTest extends LossStories {
   void theNodesGoOnWithinHalfAMinuteThoughEachCallTakesUpToTwoSeconds() {
     assertThat(microsToRecordALoss(Trouble.NONE)).isLessThan(10 * SECOND);
 
-    long slowMicros = microsToRecordALoss(Trouble.SLOW);
-
-    KnownBug.expectFailure(
-        "slow-store-prolongs-a-loss", () -> assertThat(slowMicros).isLessThan(30 * SECOND));
+    assertThat(microsToRecordALoss(Trouble.SLOW)).isLessThan(30 * SECOND);
   }
 
   private long microsToRecordALoss(Trouble trouble) {

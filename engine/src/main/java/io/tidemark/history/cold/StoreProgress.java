@@ -1,10 +1,12 @@
 package io.tidemark.history.cold;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * How far one cluster's part of a cold store had come when somebody listed it. The marks of one
@@ -22,32 +24,48 @@ public record StoreProgress(NavigableMap<String, Long> reached) {
 
   /** It blocks, and throws as the {@link ColdStore} does. */
   public static StoreProgress of(ColdStore store) {
-    NavigableMap<String, Long> reached = new TreeMap<>();
-    for (String signature : store.list("nodes/", Integer.MAX_VALUE)) {
-      reached.put(signature.replaceFirst("\\..*", ""), 0L);
-    }
+    return union(listingsOf(store, "").stream().map(Supplier::get).toList());
+  }
+
+  /**
+   * Finds the series, and returns the listings that give the marks. They may be made side by side.
+   * It blocks, and so do they.
+   *
+   * @param prefix comes before each mark's name, to tell the identities of one store apart
+   */
+  public static List<Supplier<StoreProgress>> listingsOf(ColdStore store, String prefix) {
+    List<Supplier<StoreProgress>> listings = new ArrayList<>();
+    listings.add(() -> signaturesIn(store, prefix));
     store.list("", Integer.MAX_VALUE).stream()
         .filter(folder -> folder.matches("[a-z]+-\\d+/"))
         .limit(MAX_SERIES)
-        .forEach(
-            folder ->
-                store.list(folder + "manifests/", 1).stream()
-                    .map(name -> name.substring(name.lastIndexOf('/') + 1))
-                    .filter(countdown -> countdown.matches("[0-7][0-9a-f]{15}"))
-                    .forEach(
-                        countdown ->
-                            reached.put(folder, Long.MAX_VALUE - Long.parseLong(countdown, 16))));
+        .forEach(folder -> listings.add(() -> newestManifestIn(store, folder, prefix)));
+    return listings;
+  }
+
+  private static StoreProgress signaturesIn(ColdStore store, String prefix) {
+    NavigableMap<String, Long> reached = new TreeMap<>();
+    for (String signature : store.list("nodes/", Integer.MAX_VALUE)) {
+      reached.put(prefix + signature.replaceFirst("\\..*", ""), 0L);
+    }
     return new StoreProgress(reached);
   }
 
-  /** With the marks of other identities in the same store too. It blocks. */
-  public static StoreProgress of(ColdStore store, List<Integer> others) {
-    NavigableMap<String, Long> reached = new TreeMap<>(of(store).reached);
-    for (int identity : others) {
-      of(store.of(identity))
-          .reached
-          .forEach((name, mark) -> reached.put(ColdStore.folderOf(identity) + name, mark));
-    }
+  private static StoreProgress newestManifestIn(ColdStore store, String folder, String prefix) {
+    NavigableMap<String, Long> reached = new TreeMap<>();
+    store.list(folder + "manifests/", 1).stream()
+        .map(name -> name.substring(name.lastIndexOf('/') + 1))
+        .filter(countdown -> countdown.matches("[0-7][0-9a-f]{15}"))
+        .forEach(
+            countdown ->
+                reached.put(prefix + folder, Long.MAX_VALUE - Long.parseLong(countdown, 16)));
+    return new StoreProgress(reached);
+  }
+
+  /** Of listings that have no name in common. */
+  public static StoreProgress union(List<StoreProgress> listed) {
+    NavigableMap<String, Long> reached = new TreeMap<>();
+    listed.forEach(one -> reached.putAll(one.reached));
     return new StoreProgress(reached);
   }
 

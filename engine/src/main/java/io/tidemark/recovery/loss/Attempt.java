@@ -235,34 +235,25 @@ final class Attempt {
   }
 
   /**
-   * Goes on once all see the same store, or none has one. Uploads may end meanwhile, so this node
-   * looks before the others and after them, and what they see must lie between.
+   * Goes on once all see the same store, or none has one. Uploads may end meanwhile, so all look
+   * twice, and no second look may show less than a first.
    */
   private void compareStores(Runnable agreed) {
-    ObservedStore.take(
-        node,
-        records,
-        ballot.word(),
-        coldReads,
-        before ->
-            askAll(
-                Calls.Kind.LIST_STORE,
-                out -> {},
-                ObservedStore::read,
-                observations ->
-                    ObservedStore.take(
-                        node,
-                        records,
-                        ballot.word(),
-                        coldReads,
-                        after -> {
-                          doubt = doubtAbout(before, observations, after);
-                          if (doubt.isEmpty()) {
-                            agreed.run();
-                          } else {
-                            host.loop().schedule(Timing.REFRESH_MICROS, () -> compareAgain(agreed));
-                          }
-                        })));
+    listStores(
+        first ->
+            listStores(
+                second -> {
+                  doubt = doubtAbout(first, second);
+                  if (doubt.isEmpty()) {
+                    agreed.run();
+                  } else {
+                    host.loop().schedule(Timing.REFRESH_MICROS, () -> compareAgain(agreed));
+                  }
+                }));
+  }
+
+  private void listStores(Consumer<Map<Integer, ObservedStore>> done) {
+    askAll(Calls.Kind.LIST_STORE, out -> {}, ObservedStore::read, done);
   }
 
   private void compareAgain(Runnable agreed) {
@@ -272,14 +263,18 @@ final class Attempt {
   }
 
   private Optional<String> doubtAbout(
-      ObservedStore before, Map<Integer, ObservedStore> observations, ObservedStore after) {
+      Map<Integer, ObservedStore> first, Map<Integer, ObservedStore> second) {
     Cluster cluster = host.layout().cluster();
-    for (Map.Entry<Integer, ObservedStore> theirs : observations.entrySet()) {
-      ObservedStore observed = theirs.getValue();
-      if (!observed.follows(before) || !after.follows(observed)) {
+    int one = reports.firstKey();
+    ObservedStore before = Objects.requireNonNull(first.get(one));
+    ObservedStore after = Objects.requireNonNull(second.get(one));
+    for (var theirs : first.entrySet()) {
+      int other = theirs.getKey();
+      ObservedStore observed = Objects.requireNonNull(second.get(other));
+      if (!observed.follows(before) || !after.follows(theirs.getValue())) {
         return Optional.of(
             ObservedStore.describeConflict(
-                cluster.name(host.self()), after, cluster.name(theirs.getKey()), observed));
+                cluster.name(one), after, cluster.name(other), observed));
       }
     }
     // A running cluster leaves objects within seconds, and restored nodes leave none.

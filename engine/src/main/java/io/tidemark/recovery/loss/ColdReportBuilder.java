@@ -18,14 +18,13 @@ import io.tidemark.membership.IncompleteWindows.Windows;
 import io.tidemark.membership.KnownChanges;
 import io.tidemark.survey.PartitionTimes;
 import io.tidemark.time.Micros;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,6 +41,7 @@ final class ColdReportBuilder {
   private final LossRecords records;
   private final NavigableMap<Integer, StoredLane> lanes = new TreeMap<>();
   private final NavigableMap<Integer, Ranges> windows = new TreeMap<>();
+  private final Map<Integer, SeriesSnapshot> archives = new TreeMap<>();
   private ClusterTimes times = ClusterTimes.UNKNOWN;
   private long describedBeforeMicros = Micros.BEGINNING;
 
@@ -54,21 +54,19 @@ final class ColdReportBuilder {
 
   /** Calls back with the store's description of the cluster, if it has one. */
   void start(Collection<Report> reports, Consumer<Optional<RecordsNotice>> done) {
+    List<Supplier<Runnable>> readings = new ArrayList<>();
     for (int number = 0; number < layout.cluster().size(); number++) {
       int lane = number;
       List<Boundary> edges =
           reports.stream().flatMap(report -> report.edgesOf(lane).stream()).distinct().toList();
       Ranges suspects = onNoDisk(lane, reports);
-      read(
-          SeriesId.lane(lane),
-          copy -> asDisk(lane, copy.without(suspects), edges),
-          lanes,
-          () -> {
-            if (lanes.size() == layout.cluster().size()) {
-              readArchives(reports, done);
-            }
-          });
+      readings.add(
+          reading(SeriesId.lane(lane), copy -> asDisk(lane, copy.without(suspects), edges), lanes));
     }
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      readings.add(reading(SeriesId.archive(partition), copy -> copy, archives));
+    }
+    readAll(readings, () -> readArchives(reports, done));
   }
 
   /**
@@ -83,24 +81,23 @@ final class ColdReportBuilder {
             .reduce(records.missingFromLanes(), Ranges::with);
     Ranges dependent = Windows.affectedBy(lostTimes, layout.settings()).pairs();
     var archived = PartitionTimes.union(reports.stream().map(one -> one.holdings().archived()));
-    for (int partition = 0; partition < layout.partitions(); partition++) {
+    List<Supplier<Runnable>> readings = new ArrayList<>();
+    for (var archive : archives.entrySet()) {
+      int partition = archive.getKey();
       Ranges held = archived.of(partition);
       Ranges suspects =
           dependent
               .with(records.irreplaceable(partition, layout.settings()))
               .within(Micros.BEGINNING, held.end())
               .without(held);
-      read(
-          SeriesId.archive(partition),
-          copy -> windowsOf(copy, suspects),
-          windows,
+      readings.add(
           () -> {
-            // A description is written before the manifests that vouch for it, so it comes last.
-            if (windows.size() == layout.partitions()) {
-              readDescription(store, done);
-            }
+            Ranges found = windowsOf(archive.getValue(), suspects);
+            return () -> windows.put(partition, found);
           });
     }
+    // A description is written before the manifests that vouch for it, so it comes last.
+    readAll(readings, () -> readDescription(store, done));
   }
 
   private void readDescription(ColdStore store, Consumer<Optional<RecordsNotice>> done) {
@@ -116,21 +113,12 @@ final class ColdReportBuilder {
                 });
     reads.read(
         descriptions::series,
-        all -> {
-          Set<SeriesId> unread = new HashSet<>(all);
-          for (SeriesId id : all) {
-            reads.read(
-                () -> descriptions.note(id),
-                noted -> {
-                  if (unread.remove(id) && unread.isEmpty()) {
-                    choose.run();
-                  }
-                });
-          }
-          if (all.isEmpty()) {
-            choose.run();
-          }
-        });
+        all ->
+            reads.readAll(
+                all.stream()
+                    .<Supplier<DescriptionChooser>>map(id -> () -> descriptions.note(id))
+                    .toList(),
+                noted -> choose.run()));
   }
 
   private Layout layoutWith(RecordsNotice described) {
@@ -161,17 +149,25 @@ final class ColdReportBuilder {
         : described;
   }
 
-  private <T> void read(
-      SeriesId id, Function<SeriesSnapshot, T> summary, Map<Integer, T> into, Runnable next) {
+  private <T> Supplier<Runnable> reading(
+      SeriesId id, Function<SeriesSnapshot, T> summary, Map<Integer, T> into) {
     Supplier<SeriesSnapshot> newest = node.history().coldSnapshot(id);
-    reads.read(
-        () -> {
-          SeriesSnapshot copy = newest.get();
-          return Map.entry(copy.clusterTimes(), summary.apply(copy));
-        },
-        found -> {
-          times = times.and(found.getKey());
-          into.put(id.number(), found.getValue());
+    return () -> {
+      SeriesSnapshot copy = newest.get();
+      T found = summary.apply(copy);
+      return () -> {
+        times = times.and(copy.clusterTimes());
+        into.put(id.number(), found);
+      };
+    };
+  }
+
+  /** Each reading runs in a job, and returns what notes its result on the loop. */
+  private void readAll(List<Supplier<Runnable>> readings, Runnable next) {
+    reads.readAll(
+        readings,
+        notes -> {
+          notes.forEach(Runnable::run);
           next.run();
         });
   }

@@ -1,14 +1,17 @@
 package io.tidemark.recovery.loss;
 
+import io.tidemark.history.cold.ColdStore;
 import io.tidemark.history.cold.StoreProgress;
 import io.tidemark.host.SavedIdentity;
 import io.tidemark.wire.WireReader;
 import io.tidemark.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -33,11 +36,25 @@ record ObservedStore(Optional<StoreProgress> marks) {
             .toList();
     node.history()
         .coldStore()
-        .ifPresentOrElse(
-            store ->
-                reads.read(
-                    () -> new ObservedStore(Optional.of(StoreProgress.of(store, others))), done),
-            () -> done.accept(UNSET));
+        .ifPresentOrElse(store -> list(store, others, reads, done), () -> done.accept(UNSET));
+  }
+
+  private static void list(
+      ColdStore store,
+      List<Integer> others,
+      RetriedStoreReads reads,
+      Consumer<ObservedStore> done) {
+    List<Supplier<List<Supplier<StoreProgress>>>> folders = new ArrayList<>();
+    folders.add(() -> StoreProgress.listingsOf(store, ""));
+    for (int other : others) {
+      folders.add(() -> StoreProgress.listingsOf(store.of(other), ColdStore.folderOf(other)));
+    }
+    reads.readAll(
+        folders,
+        listings ->
+            reads.readAll(
+                listings.stream().flatMap(List::stream).toList(),
+                marks -> done.accept(new ObservedStore(Optional.of(StoreProgress.union(marks))))));
   }
 
   /** Whether both have no store, or this may be the same store at the same time or later. */

@@ -17,7 +17,8 @@ import java.util.function.Supplier;
  * Reads of the cold store for one ballot, each tried until it succeeds. Use it on the node's loop.
  */
 final class RetriedStoreReads {
-  private static final int READS_AT_ONCE = 8;
+  /** All nodes stand still meanwhile, so a slow store must not cost its delay for each series. */
+  private static final int READS_AT_ONCE = 128;
 
   private final Host host;
   private final List<Worker> workers = new ArrayList<>();
@@ -37,6 +38,24 @@ final class RetriedStoreReads {
       workers.add(host.worker("cold-remains", host.loop()));
     }
     attempt(begun++, reading, done);
+  }
+
+  /** Side by side. {@code done} gets the results in any order. */
+  <T> void readAll(List<Supplier<T>> readings, Consumer<List<T>> done) {
+    List<T> results = new ArrayList<>();
+    for (Supplier<T> reading : readings) {
+      read(
+          reading,
+          result -> {
+            results.add(result);
+            if (results.size() == readings.size()) {
+              done.accept(results);
+            }
+          });
+    }
+    if (readings.isEmpty()) {
+      done.accept(results);
+    }
   }
 
   /** What it waits for, in words for an operator. */
