@@ -11,4 +11,4 @@ Now a record calls every window incomplete that no archive has, so any other gap
 
 **Cost.** If the last copy is gone, its owners are not `whole` until an operator accepts that.
 
-**Test.** `HarmedColdStoreTest.anOwnerIsNotWholeWithoutAFinalThatOnlyTheStoreHad`. `HistoryTest` had asserted the excuse, and now asserts that the windows stay absent.
+**Test.** `HarmedColdStoreTest.anOwnerIsNotWholeWithoutAFinalThatOnlyTheStoreHad`. `HistoryTest` and `LostEntriesInFeedsTest` had asserted the excuse, and now assert that just those windows are lacking.

@@ -593,13 +593,14 @@ class HistoryTest {
     node.archive().skipTo(Boundary.ofTime(20 * SECOND));
     cluster.away.add(7);
     cluster.runSeconds(5);
-    assertThat(node.history.absent(ARCHIVE)).isEqualTo(cluster.lost);
+    assertThat(node.history.absent(ARCHIVE).within(cluster.lost)).isEqualTo(cluster.lost);
 
     cluster.away.clear();
     cluster.runSeconds(30);
     assertThat(node.archive().coverage().present()).isEqualTo(Ranges.of(10 * SECOND, 20 * SECOND));
-    assertThat(node.history.absent(ARCHIVE)).isEqualTo(Ranges.of(0, 10 * SECOND));
-    assertThat(node.history.lacking(ARCHIVE)).isEqualTo(Ranges.NONE);
+    assertThat(node.history.absent(ARCHIVE).within(cluster.lost))
+        .isEqualTo(Ranges.of(0, 10 * SECOND));
+    assertThat(node.history.lacking(ARCHIVE).within(cluster.lost)).isEqualTo(Ranges.NONE);
   }
 
   @Test

@@ -41,7 +41,7 @@ class LostEntriesInFeedsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void incompleteWindowsAreComputedFromWhatIsLeft(boolean skipsAhead) {
-    startAfterLoss(LOST, skipsAhead);
+    assertThat(missingAfterLoss(LOST, skipsAhead)).isEmpty();
 
     assertWindow(10, Status.FINAL, 1);
     assertWindow(140, Status.FINAL, 1);
@@ -53,7 +53,9 @@ class LostEntriesInFeedsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void finalsThatRestOnLostEventsAreLeftToTheArchivesThatHaveThem(boolean skipsAhead) {
-    startAfterLoss(Ranges.of(ms(240_000), ms(250_000)), skipsAhead);
+    assertThat(missingAfterLoss(Ranges.of(ms(240_000), ms(250_000)), skipsAhead))
+        .hasSize(fixture.owner.partitions().size())
+        .allMatch(lack -> lack.endsWith(Ranges.of(ms(149_000), ms(240_000)) + "."));
 
     int partition = fixture.partitionOf(KEY);
     assertWindow(140, Status.FINAL, 1);
@@ -105,10 +107,10 @@ class LostEntriesInFeedsTest {
     assertThat(fixture.feedsOpened).as("it has not started again").isEqualTo(feedsOpened);
   }
 
-  private void startAfterLoss(Ranges inNoArchive, boolean skipsAhead) {
+  private List<String> missingAfterLoss(Ranges inNoArchive, boolean skipsAhead) {
     restartAfterLoss(inNoArchive, skipsAhead);
     fixture.settle(ms(500_000));
-    fixture.fillGaps(ms(500_000));
+    return fixture.missingAfterFillingGaps(ms(500_000));
   }
 
   private void restartAfterLoss(Ranges inNoArchive, boolean skipsAhead) {

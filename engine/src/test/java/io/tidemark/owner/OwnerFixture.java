@@ -111,13 +111,18 @@ final class OwnerFixture implements Clock {
 
   /** Gives every feed, those of recomputations too, all it needs until the archive has no gap. */
   void fillGaps(long frontier) {
+    assertThat(missingAfterFillingGaps(frontier)).isEmpty();
+  }
+
+  /** The same for ten seconds at most. Returns what the owner then says it lacks. */
+  List<String> missingAfterFillingGaps(long frontier) {
     for (int second = 0;
         second < 10 && (second < 2 || !owner.missingHistory().isEmpty());
         second++) {
       List.copyOf(feeds).forEach(feed -> feed.deliver(frontier, frontier, 1));
       world.runFor(Micros.SECOND);
     }
-    assertThat(owner.missingHistory()).isEmpty();
+    return owner.missingHistory();
   }
 
   /** Delivers all events before the frontier, some after it, and some again, in any order. */
