@@ -17,5 +17,6 @@ But counting a window lists the pages of the 75 or so before it, whose records w
 **Cost.** In a catch-up, about one more second of events is in memory.
 
 **Test.** `ManyOpenWindowsTest.aCatchUpReadsNoNeighboursBackFromTheArchive`.
+`theSameEventsAreMadeUpAboutAsSoonInShortWindowsAsInLongOnes`, expected to fail, shows what is left: one simulated owner makes up 12 s in 7 ms with windows of 1 s, and in 637 ms with windows of 10 ms. That counts only hand-overs between threads. Jobs for several windows at once were not built.
 
-**A second reading.** Three nodes took 8,000 events a second behind a hold of 20 s, with two partitions and `memory_mb` at 8. Subscribers were current 5 s after it, and all finals were right. What is left has no test: a simulation of the six nodes took too long to be one.
+**A second reading.** Three nodes took 8,000 events a second behind a hold of 20 s, with two partitions and `memory_mb` at 8. Subscribers were current 5 s after it, and all finals were right.

@@ -20,6 +20,7 @@ import io.tidemark.result.KeyFilter;
 import io.tidemark.result.Result;
 import io.tidemark.result.ResultBlock;
 import io.tidemark.result.Stage;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.oracle.Oracle;
 import io.tidemark.time.Micros;
 import io.tidemark.time.Stamp;
@@ -231,6 +232,29 @@ class ManyOpenWindowsTest {
     fixture.world.runFor(10 * Micros.SECOND);
 
     assertThat(fixture.owner.workedBeforeMicros(0)).isEqualTo(ms(20_000));
+  }
+
+  /** Each window takes jobs of its own, so the time follows their number and not their events. */
+  @Test
+  void theSameEventsAreMadeUpAboutAsSoonInShortWindowsAsInLongOnes() {
+    long inLongOnes = microsToMakeUp("1s");
+    long inShortOnes = microsToMakeUp("10ms");
+
+    KnownBug.expectFailure(
+        "short-windows-catch-up-slowly", () -> assertThat(inShortOnes).isLessThan(10 * inLongOnes));
+  }
+
+  private static long microsToMakeUp(String window) {
+    Settings settings = Settings.of(Map.of("window", window, "partitions", "1"));
+    OwnerFixture fixture = new OwnerFixture(1, settings, 64 << 20, steady(12, 100));
+    fixture.settle(ms(0), ms(12_000));
+    long startMicros = fixture.world.nowMicros();
+    fixture.feed().deliver(ms(20_000), ms(20_000), 1);
+    while (fixture.owner.workedBeforeMicros(0) < ms(20_000)) {
+      fixture.world.runFor(Micros.MILLI);
+      assertThat(fixture.world.nowMicros() - startMicros).isLessThan(60 * Micros.SECOND);
+    }
+    return fixture.world.nowMicros() - startMicros;
   }
 
   @Test
