@@ -18,25 +18,26 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the partials of this node's partitions to the {@link PartialFeed}s that ask, its own too.
  *
  * <p>A new round is made once for all shares, and kept a moment for those that ask late. Older ones
- * are read from the archive a few jobs at a time, each for all who wait for it by then. Those for
+ * are read from the archive a few jobs at a time, each for all shares that wait for it or are on
+ * their way to it. The share that is furthest behind goes first, so they stay together. Those for
  * single keys take turns with the others, so that no number of reads keeps a view from catching up.
- * Nothing else is remembered of a feed. Used on the node's loop.
+ * Of a feed, only its last position is remembered. Used on the node's loop.
  */
 final class PartialSource {
   /** How long an ask waits for its windows to become final. */
@@ -44,7 +45,14 @@ final class PartialSource {
 
   static final int REPLY_BYTES = 1 << 20;
 
+  /** A share that has not asked for this long is no longer expected. */
+  static final long TRAIL_MICROS = Timing.GIVE_UP_MICROS;
+
   private static final int OLD_SCANS_AT_ONCE = 2;
+
+  /** A share that is further behind than this is read for by itself, and holds up no other. */
+  private static final int MOST_ROUNDS_APART = 64;
+
   private static final long MOST_MICROS = 86_400 * Micros.SECOND;
 
   private static final Answer OTHER_VERSION =
@@ -58,11 +66,19 @@ final class PartialSource {
     LargeInstants.Place instant() {
       return new LargeInstants.Place(view, variant, onlyKey, want.partition(), want.fromMicros());
     }
+
+    Trail trail() {
+      return new Trail(view, variant, want.partition());
+    }
   }
 
-  private record Queued(ViewPlan plan, Scan scan) {}
+  /** One partition's partials of one view, which each of the view's shares goes through. */
+  private record Trail(long view, long variant, int partition) {}
 
-  private record Made(Partials partials, long atMicros) {}
+  /** From when on a share last asked for old partials. */
+  private record Walker(long fromMicros, long atMicros) {}
+
+  private record Queued(ViewPlan plan, Scan scan) {}
 
   private final ViewContext context;
   private final Host host;
@@ -70,12 +86,13 @@ final class PartialSource {
   private final ViewMemory.Holding holding;
   private final LargeInstants instants;
   private final Map<Scan, List<Gathering>> waiting = new HashMap<>();
-  private final Map<Scan, Made> recent = new LinkedHashMap<>();
+  private final MadeRounds<Scan> recent;
+  private final MadeRounds<Scan> old;
+  private final Map<Trail, Map<Integer, Walker>> walkers = new HashMap<>();
   private final Deque<Queued> oldScansOfShares = new ArrayDeque<>();
   private final Deque<Queued> oldScansOfKeys = new ArrayDeque<>();
   private boolean isTurnOfKeys;
   private int oldScansRunning;
-  private long recentBytes;
 
   /** In all replies that wait for further partitions. */
   private long gatheredBytes;
@@ -85,6 +102,8 @@ final class PartialSource {
     this.host = context.host;
     this.owner = owner;
     holding = context.memory.open();
+    recent = MadeRounds.ofThePresent(context.memory);
+    old = MadeRounds.ofThePast(context.memory);
     instants = new LargeInstants(context);
   }
 
@@ -97,12 +116,16 @@ final class PartialSource {
     Gathering reply = new Gathering(node, ask);
     for (Exchange.Want want : ask.wants()) {
       Scan scan = new Scan(ask.view(), ask.variant(), ask.onlyKey(), want);
-      Made made = recent.get(scan);
       List<Gathering> others = waiting.get(scan);
       if (plan == null || plan.variant() != ask.variant() || ask.share() >= shares(plan, scan)) {
         reply.add(new Exchange.Outcome(want, null, OTHER_VERSION));
-      } else if (made != null) {
-        reply.add(new Exchange.Outcome(want, made.partials(), null));
+        continue;
+      }
+      noteWalker(plan, scan, ask.share());
+      Partials made = recent.take(scan, ask.share());
+      made = made == null ? old.take(scan, ask.share()) : made;
+      if (made != null) {
+        reply.add(new Exchange.Outcome(want, made, null));
       } else if (others == null) {
         waiting.put(scan, new ArrayList<>(List.of(reply)));
         begin(plan, scan);
@@ -111,6 +134,15 @@ final class PartialSource {
       } else {
         others.add(reply);
       }
+    }
+  }
+
+  private void noteWalker(ViewPlan plan, Scan scan, int share) {
+    long fromMicros = scan.want().fromMicros();
+    if (shares(plan, scan) > 1 && !plan.isCurrent(fromMicros, context.frontierMicros())) {
+      walkers
+          .computeIfAbsent(scan.trail(), unused -> new HashMap<>())
+          .put(share, new Walker(fromMicros, host.loop().nowMicros()));
     }
   }
 
@@ -131,7 +163,14 @@ final class PartialSource {
   /** Frees what nobody has lately asked for. */
   void tidy() {
     instants.tidy();
-    forgetBefore(host.loop().nowMicros() - Timing.SILENCE_MICROS);
+    long now = host.loop().nowMicros();
+    recent.tidy(now);
+    old.tidy(now);
+    for (Map<Integer, Walker> ofTrail : walkers.values()) {
+      ofTrail.values().removeIf(walker -> walker.atMicros() < now - TRAIL_MICROS);
+    }
+    walkers.values().removeIf(Map::isEmpty);
+    charge();
   }
 
   /** Whether it has nothing on the disk. */
@@ -139,21 +178,8 @@ final class PartialSource {
     return instants.isEmpty();
   }
 
-  /** Forgets the rounds that were made before that time of the loop. */
-  private void forgetBefore(long loopMicros) {
-    for (Iterator<Made> oldest = recent.values().iterator(); oldest.hasNext(); ) {
-      Made made = oldest.next();
-      if (made.atMicros() >= loopMicros && recentBytes <= 2 * context.memory.jobBytes()) {
-        break;
-      }
-      recentBytes -= made.partials().sizeBytes();
-      oldest.remove();
-    }
-    charge();
-  }
-
   private void charge() {
-    holding.set(recentBytes + gatheredBytes + instants.heapBytes());
+    holding.set(recent.bytes() + old.bytes() + gatheredBytes + instants.heapBytes());
   }
 
   private int shares(ViewPlan plan, Scan scan) {
@@ -177,13 +203,14 @@ final class PartialSource {
     while (oldScansRunning < OLD_SCANS_AT_ONCE
         && !(oldScansOfShares.isEmpty() && oldScansOfKeys.isEmpty())) {
       boolean takesKey = oldScansOfShares.isEmpty() || (isTurnOfKeys && !oldScansOfKeys.isEmpty());
-      Queued next = (takesKey ? oldScansOfKeys : oldScansOfShares).remove();
+      Queued next = takesKey ? oldScansOfKeys.remove() : takeRearmost();
       BitSet wanted = new BitSet();
       requireNonNull(waiting.get(next.scan())).forEach(reply -> wanted.set(reply.ask.share()));
       if (wanted.isEmpty()) {
         waiting.remove(next.scan());
         continue;
       }
+      addFollowers(next.plan(), next.scan(), wanted);
       oldScansRunning++;
       isTurnOfKeys = !takesKey;
       read(
@@ -196,6 +223,56 @@ final class PartialSource {
             beginOldScans();
           });
     }
+  }
+
+  /** Of the scans on the trail whose turn it is, the one that is furthest behind. */
+  private Queued takeRearmost() {
+    Queued first = oldScansOfShares.element();
+    Queued rearmost =
+        oldScansOfShares.stream()
+            .filter(one -> one.scan().trail().equals(first.scan().trail()))
+            .filter(one -> isFollowing(first.plan(), one.scan().want().fromMicros(), first.scan()))
+            .min(Comparator.comparingLong(one -> one.scan().want().fromMicros()))
+            .orElse(first);
+    oldScansOfShares.remove(rearmost);
+    if (!rearmost.equals(first)) {
+      oldScansOfShares.add(oldScansOfShares.remove());
+    }
+    return rearmost;
+  }
+
+  /** Adds the shares that will soon come to that scan. They would each read its events again. */
+  private void addFollowers(ViewPlan plan, Scan scan, BitSet wanted) {
+    walkers
+        .getOrDefault(scan.trail(), Map.of())
+        .forEach(
+            (share, walker) -> {
+              if (isFollowing(plan, walker.fromMicros(), scan)) {
+                wanted.set(share);
+              }
+            });
+  }
+
+  private boolean isFollowing(ViewPlan plan, long fromMicros, Scan scan) {
+    long behindMicros = scan.want().fromMicros() - fromMicros;
+    return shares(plan, scan) > 1
+        && behindMicros > 0
+        && behindMicros <= MOST_ROUNDS_APART * plan.roundMicros();
+  }
+
+  /** Where the next stretch begins that others have or want. A scan that ends there joins them. */
+  private long nextSharedMicros(ViewPlan plan, Scan scan) {
+    if (shares(plan, scan) == 1
+        || plan.isCurrent(scan.want().fromMicros(), context.frontierMicros())) {
+      return Micros.NEVER;
+    }
+    return Stream.concat(old.stretches(), waiting.keySet().stream())
+        .filter(other -> other.onlyKey() == null && other.trail().equals(scan.trail()))
+        .mapToLong(other -> other.want().fromMicros())
+        .filter(micros -> micros > scan.want().fromMicros())
+        .map(micros -> plan.roundEnd(micros - 1))
+        .min()
+        .orElse(Micros.NEVER);
   }
 
   private void read(ViewPlan plan, Scan scan, BitSet wanted, long waitMicros, Runnable over) {
@@ -219,7 +296,7 @@ final class PartialSource {
             Math.min(
                 plan.settings.windowOf(want.fromMicros() + mostMicros),
                 firstEndMicros + (rounds - 1) * plan.roundMicros()),
-            Math.max(firstEndMicros, plan.stopMicros()));
+            Math.max(firstEndMicros, Math.min(plan.stopMicros(), nextSharedMicros(plan, scan))));
 
     Consumer<Exchange.Outcome> end =
         outcome -> {
@@ -303,12 +380,8 @@ final class PartialSource {
   }
 
   private void finish(ViewPlan plan, Scan scan, BitSet wanted, Exchange.Outcome outcome) {
-    if (outcome.partials() != null
-        && wanted.cardinality() == shares(plan, scan)
-        && wanted.cardinality() > 1) {
-      recent.put(scan, new Made(outcome.partials(), host.loop().nowMicros()));
-      recentBytes += outcome.partials().sizeBytes();
-      forgetBefore(Long.MIN_VALUE);
+    if (outcome.partials() != null) {
+      keep(plan, scan, wanted, outcome.partials());
     } else if (outcome.refusal() instanceof Answer.Missing missing) {
       owner.demand(scan.want().partition(), missing.fromMicros());
     }
@@ -324,6 +397,22 @@ final class PartialSource {
       waiting.put(scan, cameLate);
       begin(plan, scan);
     }
+  }
+
+  private void keep(ViewPlan plan, Scan scan, BitSet wanted, Partials partials) {
+    long now = host.loop().nowMicros();
+    BitSet shares = (BitSet) wanted.clone();
+    if (shares.cardinality() == shares(plan, scan)
+        && shares.cardinality() > 1
+        && plan.isCurrent(scan.want().fromMicros(), context.frontierMicros())) {
+      recent.add(scan, partials, shares, now);
+    } else {
+      requireNonNull(waiting.get(scan)).forEach(reply -> shares.clear(reply.ask.share()));
+      if (!shares.isEmpty()) {
+        old.add(scan, partials, shares, now);
+      }
+    }
+    charge();
   }
 
   /** The reply to one ask. It goes once it has an outcome for each partition, or is large. */

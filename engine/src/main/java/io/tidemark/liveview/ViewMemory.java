@@ -36,6 +36,11 @@ final class ViewMemory {
     return Math.max(LEAST_JOB_BYTES, Math.min(MOST_JOB_BYTES, workBytes / 64));
   }
 
+  /** What old partials may take that wait for further shares of their view. */
+  long trailBytes() {
+    return Math.min(16 * jobBytes(), budget.ceilingBytes(MemoryBudget.Use.STATE) / 16);
+  }
+
   /** What the tails may take that one job finds. */
   long tailBytes() {
     return Math.max(LEAST_TAIL_BYTES, jobBytes());
