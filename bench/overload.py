@@ -49,11 +49,13 @@ ROWS = [
     ("generator", "generator", 0.1),
     ("stand-ins asked/s", "feed_failovers_total", 1),
 ]
-# It is cheap to keep up, and each read of it asks all partitions.
-VIEW = """ALTER TABLE events ADD COLUMN card STRING;
-CREATE VIEW by_card AS SELECT card, COUNT(*) AS n
-FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '20' SECONDS))
-WHERE kind = 'authorization' AND amount < 1000 GROUP BY window_start, window_end, card HAVING n >= 5"""
+# They are cheap to keep up, and each read of one asks all partitions.
+VIEWS = "ALTER TABLE events ADD COLUMN card STRING;" + "".join(
+    f"""CREATE VIEW by_card_{seconds} AS SELECT card, COUNT(*) AS n
+    FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '{seconds}' SECONDS))
+    WHERE kind = 'authorization' AND amount < 1000 GROUP BY window_start, window_end, card HAVING n >= 5;"""
+    for seconds in (10, 20, 30)
+)
 
 
 class Sample(NamedTuple):
@@ -141,7 +143,7 @@ def run(options: argparse.Namespace, load: dict[str, Any]) -> tuple[Report, list
     with tempfile.TemporaryDirectory() as folder:
         file, out = Path(folder, "workload.json"), Path(folder, "report.json")
         file.write_text(json.dumps(load))
-        Path(folder, "view.sql").write_text(VIEW)
+        Path(folder, "view.sql").write_text(VIEWS)
         command = [options.tidemark, "bench", str(file), "--dir", folder, "--port", str(options.port), *options.flags]
         with out.open("w") as report, subprocess.Popen(command, stdout=report) as bench:
             samples = watch(options, bench)
@@ -252,7 +254,7 @@ def main() -> int:
     parser.add_argument("--length", type=int, default=20, help="of the overload, in seconds")
     parser.add_argument("--after", type=int, default=45, help="how long the usual load goes on after a flood")
     parser.add_argument("--kill", action="store_true", help="a hub's node is dead from the rise on")
-    parser.add_argument("--reads", type=int, default=100_000, help="fresh reads offered in a second")
+    parser.add_argument("--reads", type=int, default=300_000, help="reads of three views offered in a second")
     parser.add_argument("--generator-cores", type=int, default=0, help="so many are kept for it alone")
     parser.add_argument("--port", type=int, default=7400, help="the first of two for each node")
     parser.add_argument("--tidemark", default="./tidemark", help="another checkout's, for a control")
