@@ -12,7 +12,7 @@ Nothing was lost or wrong. A read that fails is refused, and never answered with
 
 **Fix.** [Work under way is bounded, and only what is late alone is asked again elsewhere](../fresh-reads-past-capacity.md).
 
-**What is left.** On crowded cores [a flood still makes alerts late](fresh-read-flood-delays-alerts.md).
+**What is left.** On crowded cores [a flood still made alerts late, which was fixed later](fresh-read-flood-delays-alerts.md).
 
 **Cost.** If all of an owner's sources are late together, it asks no others. The read then waits for its reader's own hedge, after 250 ms in place of 100.
 

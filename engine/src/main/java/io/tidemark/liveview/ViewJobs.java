@@ -87,12 +87,7 @@ final class ViewJobs {
     Worker.Job<Runnable> guarded =
         () -> {
           try {
-            Runnable pace =
-                host.beginViewWork(
-                    line != Line.BEHIND
-                        && line != Line.MERGE
-                        && line != Line.COPY
-                        && line != Line.LIST);
+            Runnable pace = beginPace(line);
             T value = scratch.during(job.apply(pace));
             pace.run();
             return () -> done.accept(value);
@@ -115,6 +110,14 @@ final class ViewJobs {
                       outcome.run();
                     }));
     beginNext(line, pool);
+  }
+
+  private Runnable beginPace(Line line) {
+    return switch (line) {
+      case CURRENT, MEASURE, READ_ALERTS -> host.beginViewWork(true);
+      case BEHIND, MERGE, COPY, LIST -> host.beginViewWork(false);
+      case READ_KEYS, READ_FRESH -> host.beginViewRead();
+    };
   }
 
   private void beginNext(Line line, Pool pool) {

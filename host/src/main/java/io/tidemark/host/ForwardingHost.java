@@ -94,6 +94,11 @@ public interface ForwardingHost extends Host {
   }
 
   @Override
+  default Runnable beginViewRead() {
+    return real().beginViewRead();
+  }
+
+  @Override
   default ClockSource clock() {
     return real().clock();
   }

@@ -63,6 +63,11 @@ public interface Host {
     return () -> {};
   }
 
+  /** The same for a read of a view's keys. It gets what views leave of their share. */
+  default Runnable beginViewRead() {
+    return () -> {};
+  }
+
   ClockSource clock();
 
   RunResources resources();

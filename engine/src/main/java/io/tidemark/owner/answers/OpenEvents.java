@@ -84,7 +84,7 @@ public final class OpenEvents {
     jobs.tryToRead(
         ShardJobs.Line.FRESH,
         archive -> {
-          Runnable pace = context.host.beginViewWork(true);
+          Runnable pace = context.host.beginViewRead();
           T value = request.reading().from(archive, moment);
           pace.run();
           return value;

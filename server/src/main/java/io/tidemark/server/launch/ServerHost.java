@@ -195,6 +195,11 @@ final class ServerHost implements Host {
   }
 
   @Override
+  public Runnable beginViewRead() {
+    return viewPacer.beginRead();
+  }
+
+  @Override
   public Runnable beginViewWork(boolean keepsUp) {
     return viewPacer.begin(keepsUp);
   }

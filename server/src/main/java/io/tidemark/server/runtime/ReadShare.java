@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Holds all the threads that work for reads to a third of the process's cores, by making them
@@ -27,6 +28,9 @@ public final class ReadShare {
   /** Urgent work may use so much of the share's future. */
   private static final long ADVANCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** However much other work there is, that on leftovers gets this part of the share on top. */
+  private static final double LEAST_LEFTOVER = 0.25;
+
   public static final ReadShare OF_PROCESS = ofCores(SharedThreads.cores() / 3);
 
   /** Views read events too. With a share of their own, a costly one holds up no other read. */
@@ -46,8 +50,11 @@ public final class ReadShare {
 
   private double cores;
 
-  /** When the share will have paid for all work so far. */
+  /** When the share will have paid for all work so far, but for that on leftovers. */
   private long paidAtNanos = Long.MIN_VALUE;
+
+  /** The same with the work on leftovers. Only that waits for it. */
+  private long leftoversPaidAtNanos = Long.MIN_VALUE;
 
   ReadShare(double cores, LongSupplier nowNanos, LongSupplier threadCpuNanos, LongConsumer sleep) {
     this.cores = cores;
@@ -68,15 +75,20 @@ public final class ReadShare {
 
   /** As {@link io.tidemark.host.Host#beginRead}, for the calling thread. */
   public Runnable begin() {
-    return beginWith(0);
+    return beginWith(0, this::charge);
   }
 
   /** The same for work that waits only once all other work has long been waiting. */
   public Runnable beginUrgent() {
-    return beginWith(ADVANCE_NANOS);
+    return beginWith(ADVANCE_NANOS, this::charge);
   }
 
-  private Runnable beginWith(long advanceNanos) {
+  /** The same for urgent work that no other kind waits for, however much of it there is. */
+  public Runnable beginOnLeftovers() {
+    return beginWith(ADVANCE_NANOS, this::chargeLeftovers);
+  }
+
+  private Runnable beginWith(long advanceNanos, LongUnaryOperator charge) {
     return new Runnable() {
       private long chargedNanos = threadCpuNanos.getAsLong();
 
@@ -84,7 +96,7 @@ public final class ReadShare {
       public void run() {
         long usedNanos = threadCpuNanos.getAsLong() - chargedNanos;
         chargedNanos += usedNanos;
-        sleep.accept(Math.max(0, charge(usedNanos) - advanceNanos));
+        sleep.accept(Math.max(0, charge.applyAsLong(usedNanos) - advanceNanos));
       }
     };
   }
@@ -97,9 +109,18 @@ public final class ReadShare {
 
   /** Returns how long to wait. */
   private synchronized long charge(long usedNanos) {
-    long now = nowNanos.getAsLong();
-    paidAtNanos =
-        Math.max(paidAtNanos, now - (long) (BURST_NANOS / cores)) + (long) (usedNanos / cores);
-    return Math.max(0, paidAtNanos - now);
+    chargeLeftovers((long) (usedNanos * (1 - LEAST_LEFTOVER)));
+    paidAtNanos = paidAt(paidAtNanos, usedNanos);
+    return paidAtNanos - nowNanos.getAsLong();
+  }
+
+  private synchronized long chargeLeftovers(long usedNanos) {
+    leftoversPaidAtNanos = paidAt(leftoversPaidAtNanos, usedNanos);
+    return leftoversPaidAtNanos - nowNanos.getAsLong();
+  }
+
+  private long paidAt(long beforeNanos, long usedNanos) {
+    long earliestNanos = nowNanos.getAsLong() - (long) (BURST_NANOS / cores);
+    return Math.max(beforeNanos, earliestNanos) + (long) (usedNanos / cores);
   }
 }

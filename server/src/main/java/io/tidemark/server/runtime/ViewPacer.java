@@ -49,6 +49,12 @@ public final class ViewPacer {
     };
   }
 
+  /** As {@link io.tidemark.host.Host#beginViewRead}, for the calling thread. */
+  public Runnable beginRead() {
+    noteWork();
+    return ReadShare.OF_VIEWS.beginOnLeftovers();
+  }
+
   private void noteWork() {
     hasWorked.set(true);
     if (!isWatching.getAndSet(true)) {

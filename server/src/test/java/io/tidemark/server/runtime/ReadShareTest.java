@@ -2,7 +2,7 @@ package io.tidemark.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.testkit.KnownBug;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class ReadShareTest {
@@ -52,33 +52,46 @@ class ReadShareTest {
     assertThat(nowNanos / MILLI).isBetween(49_900L, 50_000L);
   }
 
-  /** The other thread is a fresh read's, or else that of another view which is behind. */
   @Test
   void aViewThatIsBehindCatchesUpBesideAFloodOfFreshReads() {
-    assertThat(millisForFiftyJobsOfALateView(false)).isLessThan(3_000);
+    assertThat(millisForFiftyJobs(ReadShare::begin, ReadShare::begin)).isLessThan(3_000);
 
-    long besideReads = millisForFiftyJobsOfALateView(true);
+    assertThat(millisForFiftyJobs(ReadShare::begin, ReadShare::beginOnLeftovers)).isLessThan(1_000);
+  }
 
-    KnownBug.expectFailure(
-        "fresh-read-flood-delays-alerts", () -> assertThat(besideReads).isLessThan(6_000));
+  @Test
+  void readsGetAQuarterOfTheShareBesideViewsThatTakeAllOfIt() {
+    assertThat(millisForFiftyJobs(ReadShare::beginOnLeftovers, ReadShare::begin)).isLessThan(4_000);
+  }
+
+  @Test
+  void readsAloneAreHeldToTheShare() {
+    Runnable pace = share.beginOnLeftovers();
+    for (int step = 0; step < 10_000; step++) {
+      nowNanos += MILLI;
+      cpuNanos += MILLI;
+      pace.run();
+    }
+    assertThat(nowNanos / MILLI).isBetween(38_000L, 40_000L);
   }
 
   /** Each job takes 5 ms, as do those of another thread that always has one more. */
-  private long millisForFiftyJobsOfALateView(boolean isOtherUrgent) {
+  private long millisForFiftyJobs(
+      Function<ReadShare, Runnable> timed, Function<ReadShare, Runnable> other) {
     long[] slept = {0};
     share = new ReadShare(0.25, () -> nowNanos, () -> cpuNanos, nanos -> slept[0] = nanos);
     long began = nowNanos;
-    long viewWakesAt = began;
+    long timedWakesAt = began;
     long otherWakesAt = began;
     for (int jobs = 0; jobs < 50; ) {
-      boolean isView = viewWakesAt <= otherWakesAt;
-      nowNanos = Math.min(viewWakesAt, otherWakesAt);
-      Runnable pace = isView || !isOtherUrgent ? share.begin() : share.beginUrgent();
+      boolean isTimed = timedWakesAt <= otherWakesAt;
+      nowNanos = Math.min(timedWakesAt, otherWakesAt);
+      Runnable pace = (isTimed ? timed : other).apply(share);
       cpuNanos += 5 * MILLI;
       pace.run();
       long wakesAt = nowNanos + 5 * MILLI + slept[0];
-      if (isView) {
-        viewWakesAt = wakesAt;
+      if (isTimed) {
+        timedWakesAt = wakesAt;
         jobs++;
       } else {
         otherWakesAt = wakesAt;

@@ -298,6 +298,11 @@ final class SimulatedProcess implements Host {
   }
 
   @Override
+  public Runnable beginViewRead() {
+    return machine::stepOfJob;
+  }
+
+  @Override
   public void contained(ContainedFailure failure) {
     if (!(failure.getCause() instanceof PlantedBug)) {
       halt(String.valueOf(failure.getMessage()), requireNonNull(failure.getCause()));
