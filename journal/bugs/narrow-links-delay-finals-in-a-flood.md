@@ -1,17 +1,16 @@
-# A flood behind narrow links delays finals by over a second
+# A flood behind narrow links delayed finals by over a second
 
-**Open.** No answer is wrong, and no saved event is lost.
-
-**How it shows.** Twelve simulated nodes are offered over twice what their far links carry. Intake is slowed, but one window at the onset takes 2.8 s, and later ones swing between 0.2 and 1.6 s.
+No answer was wrong, and no saved event was lost.
 
 **Found by.** [The work on back-pressure](../steering-by-age.md#what-is-left). Before it, finals fell behind without end.
 
-**Cause.** Probably this: a wait is known only when the events that had it arrive, and its report queues in the same links. So the limit acts over a second late, and overshoots.
-The onset took 1 s until far links could be widened, and 2.4 s until a limit without a surge began only at 400 ms. We did not trace either.
+**How it showed.** Twelve simulated nodes are offered over twice what their far links carry. One window at the onset took 2.8 s, and about 1.03 s once [such a rise counted as a surge](../refusing-only-the-excess.md). Five seconds later another took up to 1.3 s. Twelve seeds of twelve had a window over 1 s.
 
-A trace has since shown that the rise does not count as a surge, since its batches are few.
+**Cause,** from a trace of each home's wait and limit. Behind full links, news of a queue is about a second old, and the limit was made for 300 ms.
 
-**Fix.** [A window](../steering-by-a-window.md) kept ten seeds under 1 s, but had other faults, and was taken out.
-[Such a rise now counts as a surge](../refusing-only-the-excess.md), so the onset takes 0.8 to 1.8 s.
+- At the onset, it made up for only a third of what had been let in unheard.
+- Once the queue had gone, it learned three times as fast, and so tripled in 2 s, to twice what the link carries.
 
-**Test.** `OverloadTest.farLinksThatCarryTooLittleDelayNoWindowByASecond`, expected to fail.
+**Fix.** The quicker learning is removed. The first debt allows for three round trips, up to half a second of the limit. [The options and what they cost](../a-flood-and-its-excess.md#narrow-links).
+
+**Test.** `OverloadTest.farLinksThatCarryTooLittleDelayNoWindowByASecond` requires that of each of 20 seeds. The longer story beside it has its limit of 1 s for the first 12 windows again, where it had 3 and 2.

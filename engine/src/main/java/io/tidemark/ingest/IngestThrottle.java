@@ -21,8 +21,6 @@ final class IngestThrottle {
   /** What "lately" means. */
   private static final long MEMORY_MICROS = 2 * Timing.REFRESH_MICROS;
 
-  private static final long CALM_MEMORY_MICROS = MEMORY_MICROS / 3;
-
   /** A deep cut or a lull says little of capacity, so it counts as this share of the usual rate. */
   private static final double LEAST_LEARNT = 0.75;
 
@@ -34,6 +32,9 @@ final class IngestThrottle {
 
   /** From when an event is taken until news of its wait has come back, about. */
   private static final long UNHEARD_MICROS = Timing.ROUND_TRIP_MICROS;
+
+  /** The first news of a queue is older still, since it has waited in the links that filled. */
+  private static final long FIRST_UNHEARD_MICROS = 3 * UNHEARD_MICROS;
 
   /**
    * In a steep rise the usual rate is far below capacity, and the present one above it. The first
@@ -71,6 +72,9 @@ final class IngestThrottle {
   private static final long HICCUP_MICROS = Timing.RETRY_MICROS;
 
   private static final long MAKE_UP_MICROS = 2 * Timing.FAILOVER_MICROS;
+
+  /** Such a wait has begun to fall after this time. One that has not is no hiccup. */
+  private static final long UNRELIEVED_MICROS = Timing.SILENCE_MICROS;
 
   /** Machines that stop for moments are idle in between, unless about this much work waits. */
   private static final long TARGET_MICROS = Timing.QUEUE_MICROS * 3 / 2;
@@ -110,6 +114,7 @@ final class IngestThrottle {
   private long earlierMicros;
 
   private long shortAtMicros;
+  private long fellAtMicros;
   private long steeredAtMicros;
   private long drainedAtMicros = Micros.BEGINNING;
   private long queuedAtMicros = Micros.BEGINNING;
@@ -119,7 +124,7 @@ final class IngestThrottle {
   IngestThrottle(Loop loop, double floor) {
     this.loop = loop;
     this.floor = floor;
-    steeredAtMicros = shortAtMicros = loop.nowMicros();
+    steeredAtMicros = shortAtMicros = fellAtMicros = loop.nowMicros();
   }
 
   /** The rate that a node of such a cluster takes however long the wait. */
@@ -177,10 +182,7 @@ final class IngestThrottle {
   void steer(long heardMicros, Onset onset) {
     long now = loop.nowMicros();
     long elapsed = now - steeredAtMicros;
-    learn(
-        elapsed,
-        now - queuedAtMicros,
-        heardMicros > 2 * Timing.QUEUE_MICROS && heardMicros >= earlierMicros);
+    learn(elapsed, heardMicros > 2 * Timing.QUEUE_MICROS && heardMicros >= earlierMicros);
     steeredAtMicros = now;
 
     earlierMicros += (heardMicros - earlierMicros) * elapsed / (elapsed + UNHEARD_MICROS);
@@ -189,12 +191,14 @@ final class IngestThrottle {
     long trendMicros = isSurge || isLimiting() ? heardMicros - earlierMicros : 0;
     long waitMicros = heardMicros + Math.max(0, trendMicros);
     shortAtMicros = waitMicros >= BORNE_MICROS ? shortAtMicros : now;
+    fellAtMicros = heardMicros < earlierMicros ? now : Math.max(fellAtMicros, shortAtMicros);
     drainedAtMicros = waitMicros < Timing.QUEUE_MICROS / 2 ? now : drainedAtMicros;
     // A wait that keeps ending by itself is no queue, and does not slow the search for more.
     queuedAtMicros = now - drainedAtMicros > Timing.QUEUE_MICROS ? now : queuedAtMicros;
     congestedAtMicros = waitMicros > TARGET_MICROS ? now : congestedAtMicros;
     if (limit == UNLIMITED) {
-      boolean lasts = isNotMadeUp(heardMicros, now - shortAtMicros);
+      boolean stands = now - fellAtMicros > UNRELIEVED_MICROS;
+      boolean lasts = stands || isNotMadeUp(heardMicros, now - shortAtMicros);
       if (waitMicros > TARGET_MICROS
           && usual > floor
           && (lasts || onset == Onset.AT_ONCE || (onset == Onset.IN_A_SURGE && isSurge))) {
@@ -202,8 +206,10 @@ final class IngestThrottle {
         limit = limitFor(heardMicros, trendMicros, 0);
         // The news is old. What a steep rise has let in since is still to join the queue.
         double debt =
-            Math.min(Math.max(0, recent - usual) * UNHEARD_MICROS, limit * Timing.REFRESH_MICROS);
-        allowance.reset(Allowance.mostBytes(limit) - debt, now);
+            Math.min(
+                Math.max(0, recentOnTime - usual) * FIRST_UNHEARD_MICROS,
+                limit * Timing.RETRY_MICROS);
+        allowance.reset((stands ? 0 : Allowance.mostBytes(limit)) - debt, now);
         usual = Math.max(usual, Math.min(FIRST_GUESS * recent, MOST_FIRST_GUESS * usual));
       }
     } else if (now - Math.max(congestedAtMicros, refusedAtMicros) > MEMORY_MICROS) {
@@ -227,15 +233,12 @@ final class IngestThrottle {
             > LEAST_SURGE_BATCHES * batchBytes;
   }
 
-  private void learn(long elapsedMicros, long calmMicros, boolean isGrowing) {
+  private void learn(long elapsedMicros, boolean isGrowing) {
     double bytes = admittedBytes;
-    long memoryMicros = MEMORY_MICROS;
     if (limit != UNLIMITED) {
       // A queue that grows all the same shows that even less drains.
       double least = isGrowing ? 0 : LEAST_LEARNT;
       bytes += Math.max(0, least * usual - recent) * Math.min(elapsedMicros, MEMORY_MICROS);
-      // News of a queue would have come by now, so the cluster bears what was taken.
-      memoryMicros = calmMicros > Timing.ROUND_TRIP_MICROS ? CALM_MEMORY_MICROS : MEMORY_MICROS;
     }
     double excess = admittedBytes - usual * elapsedMicros;
     double onTime = admittedBytes - Math.max(0, Math.min(excess, missedBytes));
@@ -246,7 +249,7 @@ final class IngestThrottle {
             * MEMORY_MICROS
             / (elapsedMicros + MEMORY_MICROS);
     recentOnTime += (onTime - recentOnTime * elapsedMicros) / (elapsedMicros + Timing.QUEUE_MICROS);
-    usual += (bytes - usual * elapsedMicros) / (elapsedMicros + memoryMicros);
+    usual += (bytes - usual * elapsedMicros) / (elapsedMicros + MEMORY_MICROS);
     recent += (admittedBytes - recent * elapsedMicros) / (elapsedMicros + Timing.QUEUE_MICROS);
     admittedBytes = 0;
   }

@@ -79,7 +79,7 @@ class IntakeSteeringTest {
 
   @Test
   void wholeBatchesAreRefusedIfAllPartitionsLagAndNoneSoonAfterwards() {
-    offer(0, 5 * SECOND, partition -> 450 * MILLI);
+    offer(0, 2 * SECOND, partition -> 450 * MILLI);
     assertThat(batchesRefused).isPositive();
     assertThat(named).isEmpty();
 

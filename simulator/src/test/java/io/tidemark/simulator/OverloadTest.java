@@ -7,7 +7,6 @@ import io.tidemark.event.Receipt;
 import io.tidemark.gossip.Trouble;
 import io.tidemark.host.Counter;
 import io.tidemark.route.Feeds;
-import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.world.LinkLimit;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
@@ -104,8 +103,7 @@ class OverloadTest {
 
     Burst.Outcome flood = burst.offer(900_000, 12);
     assertThat(flood.savedPerSecond()).isGreaterThan(300_000);
-    assertThat(flood.lagsMillis()).allMatch(lag -> lag < 3_000);
-    assertThat(flood.lagsMillis().subList(6, 12)).allMatch(lag -> lag < 2_000);
+    assertThat(flood.lagsMillis()).allMatch(lag -> lag < 1_000);
     assertThat(flood.failovers()).isLessThan(100);
     // A queue that passed for distance, or an owner that was left behind, would show by now.
     assertThat(burst.offer(900_000, 84).lagsMillis()).allMatch(lag -> lag < 3_000);
@@ -115,16 +113,15 @@ class OverloadTest {
     burst.checkResults();
   }
 
-  @Test
-  void farLinksThatCarryTooLittleDelayNoWindowByASecond() {
-    KnownBug.expectFailure(
-        "narrow-links-delay-finals-in-a-flood",
-        () -> {
-          for (long seed = 1; seed <= 20; seed++) {
-            assertThat(behindNarrowLinks(seed).offer(900_000, 12).lagsMillis())
-                .allMatch(lag -> lag < 1_000);
-          }
-        });
+  static LongStream twentySeeds() {
+    return LongStream.rangeClosed(1, 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("twentySeeds")
+  void farLinksThatCarryTooLittleDelayNoWindowByASecond(long seed) {
+    assertThat(behindNarrowLinks(seed).offer(900_000, 12).lagsMillis())
+        .allMatch(lag -> lag < 1_000);
   }
 
   private static Burst behindNarrowLinks(long seed) {
