@@ -204,7 +204,15 @@ public final class Gateway {
         moves);
   }
 
-  /** Whether another node may take what one has refused. All nodes feel an overload. */
+  /** Whether the node has refused a batch as a whole and unread, for its lane's sake. */
+  static boolean isOverload(Receipts receipts) {
+    return receipts.usual() instanceof Receipt.Refused refused
+        && refused.refusal() == Refusal.OVERLOADED
+        && refused.busy() == null
+        && receipts.exceptions().isEmpty();
+  }
+
+  /** Whether a refusal is a reason to leave the node. All nodes may feel an overload. */
   static boolean blamesNode(Receipt.Refused refused) {
     return refused.refusal().tryAnotherNode() && refused.refusal() != Refusal.OVERLOADED;
   }
@@ -340,9 +348,28 @@ public final class Gateway {
         batch.redirected = true;
         batchesRedirected++;
         add(batch, false);
-      } else {
+      } else if (!isOverload(receipts) || !spill(batch)) {
         settle(batch).receipts(receipts);
       }
+    }
+
+    /**
+     * One lane may be short of room alone, as after its node's start. Only the excess goes to a
+     * neighbour: if gateways moved, a flood would herd them all onto the last node that is open.
+     */
+    private boolean spill(HeldBatch batch) {
+      Uplink neighbour = batch.redirected ? null : uplinks.withRoom();
+      if (neighbour == null) {
+        return false;
+      }
+      batch.redirected = true;
+      batchesRedirected++;
+      if (neighbour == inUse) {
+        add(batch, false);
+      } else {
+        neighbour.send(List.of(batch), batch.sizeBytes(), OptionalLong.empty());
+      }
+      return true;
     }
 
     @Override

@@ -73,6 +73,7 @@ final class Uplink implements GatewayLink.Listener {
   private long pingedAtTick;
   private long receiptAtTick;
   private long healthyTicks;
+  private long overloadedAtMicros = Micros.BEGINNING;
 
   /** The shortest so far, or {@link Micros#NEVER} until the node has answered. */
   private long roundTripMicros = Micros.NEVER;
@@ -112,6 +113,13 @@ final class Uplink implements GatewayLink.Listener {
   /** Whether it also answers on time. */
   boolean isHealthy() {
     return isWilling() && silentTicks() < paced(SUSPECT_TICKS) + roundTripMicros / TICK_MICROS;
+  }
+
+  /** Whether it is in this region, and has lately refused no batch as overloaded. */
+  boolean mayHaveRoom() {
+    return near
+        && isHealthy()
+        && overloadedAtMicros < host.loop().nowMicros() - Timing.FAILOVER_MICROS;
   }
 
   long healthyForMicros() {
@@ -261,6 +269,8 @@ final class Uplink implements GatewayLink.Listener {
     if (receipts.usual() instanceof Receipt.Refused refused && Gateway.blamesNode(refused)) {
       blocker = refused;
       events.changed();
+    } else if (Gateway.isOverload(receipts)) {
+      overloadedAtMicros = host.loop().nowMicros();
     }
     Stamp ownClock = outcome == Outcome.STAMP_KEPT ? batch.ownClock : null;
     events.answered(batch, new Receipts(receipts.usual(), receipts.exceptions(), ownClock));

@@ -97,6 +97,17 @@ final class Uplinks {
     return inUse != null && inUse.isWilling() ? inUse : null;
   }
 
+  /** The best node for a batch that another has refused as overloaded, if any is worth a try. */
+  @Nullable Uplink withRoom() {
+    for (int node : preference.nodes()) {
+      Uplink uplink = open.get(node);
+      if (uplink != null && uplink.mayHaveRoom()) {
+        return uplink;
+      }
+    }
+    return null;
+  }
+
   void remove(Uplink uplink, String why) {
     open.remove(uplink.node);
     lostAtMicros.put(uplink.node, host.loop().nowMicros());
