@@ -24,7 +24,7 @@ A lone look-up stopped at its copy, but first read the records of all 61 windows
 
 That is one run after the fix, on four cores that also ran other work.
 
-**What is left.** An authorization's pairs are counted for each look-up by itself, which we take to be most of the remaining 3 to 10 ms. Look-ups beyond the capacity fail when their time is up, and not at once.
+**What is left.** An authorization's pairs are counted for each look-up by itself, which we take to be most of the remaining 3 to 10 ms. Look-ups beyond the capacity [are now refused at once](look-ups-beyond-capacity-time-out.md).
 
 **Tests.** In `SharedSearchTest`: `aFewSavedEventsAreFoundNoSlowerTogetherThanOneAfterAnother`, `aSavedEventCostsAFewWindowsAndNotTwoHorizons` and `aLookUpThatIsAskedAgainGoesOnWhereItWasWithdrawn`. They count reads of the disk in place of time.
 The first now reads once before it counts. Its first half used to pay four reads for opening the files, which had not mattered at 287 against 132.

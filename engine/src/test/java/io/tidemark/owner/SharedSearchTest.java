@@ -135,6 +135,34 @@ class SharedSearchTest {
     assertThat(reads).isLessThan(readsForAll / 5);
   }
 
+  @Test
+  void lookUpsBeyondWhatIsAnsweredInTimeAreRefusedAtOnce() {
+    fixture.settle(ms(300_000));
+    fixture.machine.disk().setDelay(8 * Micros.MILLI);
+    List<Long> foundAfterMicros = new ArrayList<>();
+    List<Long> refusedAfterMicros = new ArrayList<>();
+    Runnable lookUp =
+        () -> {
+          int n = 200 + fixture.random.nextInt(100);
+          long askedAt = fixture.world.nowMicros();
+          fixture.owner.ask(
+              find("a" + n, 500L * n),
+              "reader",
+              0,
+              answer ->
+                  (answer.equals(Query.FindEvent.BUSY) ? refusedAfterMicros : foundAfterMicros)
+                      .add(fixture.world.nowMicros() - askedAt));
+        };
+
+    fixture.world.loop().every(2 * Micros.MILLI, lookUp);
+    fixture.world.runFor(15 * Micros.SECOND);
+
+    assertThat(foundAfterMicros)
+        .hasSizeGreaterThan(1_000)
+        .allMatch(took -> took < 4 * Micros.SECOND);
+    assertThat(refusedAfterMicros).isNotEmpty().allMatch(took -> took < 10 * Micros.MILLI);
+  }
+
   private Query find(String id, long sentMillis) {
     return new Query.FindEvent(
         fixture.partitionOf(KEY), KEY, Kind.AUTHORIZATION, id, ms(sentMillis));

@@ -277,6 +277,11 @@ public sealed interface Query {
   /** Answered by {@link Answer.Found} or {@link Answer.NotFound}. {@code sent} may be null. */
   record FindEvent(int partition, String key, Kind kind, String id, @Nullable Long sent)
       implements OfKey {
+    /** The owner is well, and would come to this look-up only once its reader has given up. */
+    public static final Answer BUSY =
+        new Answer.Unavailable(
+            "The owners have more look-ups of this token than they can answer in time. Keep fewer open, or give a longer wait.");
+
     /** How long after the wait an owner may take to make sure that the event is absent. */
     public static final long CONFIRMATION_MICROS = 2 * Micros.SECOND;
 

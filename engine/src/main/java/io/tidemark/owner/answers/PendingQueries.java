@@ -37,6 +37,7 @@ public final class PendingQueries {
   private final QueryJobs jobs;
   private final Set<PendingQuery> open = new LinkedHashSet<>();
   private final OpenQueries counts = new OpenQueries(MAX_QUESTIONS);
+  private final OpenSearches searches;
   private final WindowAnswers windows;
   private final ChangeAnswers changes;
   private final VanishedKeys.Answers vanished;
@@ -54,6 +55,7 @@ public final class PendingQueries {
       Consumer<DamagedException> onDamage) {
     this.context = context;
     this.state = state;
+    searches = new OpenSearches(context.loop);
     QueryLimits limits = new QueryLimits(context);
     turns = new QueryTurns(context, limits, this::lineFor, this::takeTurn);
     waits = new QueryWaits(context, state, turns, this::attempt);
@@ -78,12 +80,23 @@ public final class PendingQueries {
               "This owner has its limit of " + MAX_QUESTIONS + " open queries. Ask another."));
       return;
     }
+    boolean isSearch =
+        pending.query instanceof Query.FindEvent find && events.isSearching(pending, find);
+    OpenSearches.Search search = isSearch ? searches.tryBegin(pending.token) : null;
+    if (isSearch && search == null) {
+      counts.close(pending.token);
+      pending.answer(Query.FindEvent.BUSY);
+      return;
+    }
     open.add(pending);
     pending.isLive = isLive(pending.query);
     pending.onEnd =
         () -> {
           if (open.remove(pending)) {
             counts.close(pending.token);
+            if (search != null) {
+              search.end(pending.isAnswered);
+            }
           }
           pending.stopSleeping();
           pending.queue().waiting.remove(pending);

@@ -83,6 +83,9 @@ public final class PendingQuery {
   /** The shard's frontier when work on the answer last began. All that it reads is newer. */
   long frontierMicros;
 
+  /** Whether it has ended by an answer, and not by its reader's leaving. */
+  boolean isAnswered;
+
   Cancellable timer = Cancellable.NOTHING;
   Runnable onEnd = () -> {};
   Consumer<Answer> afterAnswer = answer -> {};
@@ -134,6 +137,7 @@ public final class PendingQuery {
   public void answer(Answer answer) {
     if (!ended) {
       Consumer<Answer> reader = reply;
+      isAnswered = true;
       end();
       reader.accept(
           query instanceof Query.Finals ? answer : CompleteBefore.set(answer, frontierMicros));
