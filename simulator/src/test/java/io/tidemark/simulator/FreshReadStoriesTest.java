@@ -240,8 +240,8 @@ class FreshReadStoriesTest {
         .asString()
         .contains("out of its reach");
     feeds.cancel();
-    // Being whole does not wait for views, so the first read that is answered is judged.
-    long deadlineMicros = world.nowMicros() + 10 * SECOND;
+    // Nodes stay whole in a stall, so that does not tell when the feeds are back.
+    long deadlineMicros = world.nowMicros() + SECOND;
     FreshRead read;
     do {
       assertThat(world.nowMicros()).isLessThan(deadlineMicros);
@@ -250,6 +250,7 @@ class FreshReadStoriesTest {
     } while (read.failure() != null);
     assertThat(count(read.results().get(0))).isEqualTo(1);
     story.awaitWhole();
+    assertThat(count(read(owner, null, "m", view).get(0))).isEqualTo(1);
     end(1);
   }
 
