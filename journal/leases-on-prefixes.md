@@ -42,6 +42,9 @@ One node on three cores, three runs each:
 - With `grace=200ms`, a pipe's first stamped row was `frontier-passed` in 2 of 2 runs. The guess was that the process's first HTTP call is slow, but a call made in advance changed nothing: each call to the table takes 100 to 230 ms.
   So a pipe with `--time` takes its lease before the first row. With columns `earliest` and `latest`, that row still waits.
 
+On three real nodes with a horizon of 8 s, a pipe of ten rows a second saved 400 of 400 while its node was paused for 16 s and another was then killed. No receipt came more than 0.61 s after the one before.
+Of two pipes that sent their first rows at the same moment, one won in two races, and both were refused in two. The finals had exactly the saved rows.
+
 ## What is left
 
 An input with the same first row is believed to be a repeat if that row has a time, or if it comes with a `--sent` that is no later than the first run's. Then the user has said so, and the cluster keeps no rows to hold it against.
