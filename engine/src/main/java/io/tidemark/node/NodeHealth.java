@@ -256,7 +256,8 @@ final class NodeHealth {
     }
     addTroubles(reasons);
     addLanes(reasons);
-    if (!owner.isReady()) {
+    // One that has fallen behind later still saves events, and load balancers go by this.
+    if (!owner.hasGivenFinals()) {
       reasons.add(Kind.CATCHING_UP.of("It is catching up on the results of its keys."));
     }
     // One stray folder must not make the nodes that work without it unready.
@@ -347,6 +348,9 @@ final class NodeHealth {
               name(holder) + " is leaving, but still holds " + name(lane.id()) + "'s lane.");
         }
       }
+    }
+    if (owner.hasGivenFinals() && !owner.isReady()) {
+      reasons.add("It has fallen behind with the results of its keys, and is catching up.");
     }
     reasons.addAll(owner.missingHistory());
     reasons.addAll(history.doubts());

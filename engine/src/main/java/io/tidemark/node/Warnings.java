@@ -103,7 +103,9 @@ record Warnings(
     String text =
         lagMicros - settings.graceMicros() > settings.paced(Timing.GIVE_UP_MICROS)
             ? "Its own finals are up to %d s old.".formatted(lagMicros / Micros.SECOND)
-            : "";
+            : owner.hasGivenFinals() && !owner.isReady()
+                ? "It has fallen so far behind that it starts its partitions again."
+                : "";
     return late.isEmpty() ? Optional.empty() : Optional.of(Kind.FINALS_LATE.of(text, late));
   }
 

@@ -78,6 +78,7 @@ public final class Owner {
   /** Whether the frontier feed goes on from a group that did not keep the node from being ready. */
   private boolean wasReady;
 
+  private boolean hasGivenFinals;
   private boolean frozen;
   private boolean waitsForRoom;
 
@@ -299,6 +300,11 @@ public final class Owner {
     return caughtUp() && groups.stream().noneMatch(PartitionGroup::owesFinals);
   }
 
+  /** Whether it has been ready since the node started, however far it has fallen behind since. */
+  public boolean hasGivenFinals() {
+    return hasGivenFinals || isReady();
+  }
+
   /** Whether it is still copying what its own partitions have missed. That always ends. */
   public boolean isCopying() {
     return groups.stream()
@@ -398,6 +404,7 @@ public final class Owner {
     if (frozen) {
       return;
     }
+    hasGivenFinals = hasGivenFinals();
     startPlacedPartitions(false);
     for (PartitionGroup group : List.copyOf(groups)) {
       if (group.isFarBehind(

@@ -88,6 +88,30 @@ class DiagnosisTest {
   }
 
   @Test
+  void anOwnerThatStartsItsPartitionsAgainStaysReadyButIsNotWhole() {
+    boot(6);
+    int owner = world.layout().owners(0)[2];
+    Cancellable loss =
+        world
+            .network()
+            .drop(
+                (from, to, message) ->
+                    to == owner
+                        && (message[0] == MessageTopic.ROUTE.code()
+                            || (message[0] == MessageTopic.ARCHIVE.code() && message.length > 99)));
+
+    for (int second = 0; second < 40; second++) {
+      world.runFor(SECOND);
+      assertThat(cluster.node(owner).status().ready()).isTrue();
+    }
+
+    assertThat(cluster.node(owner).status().copies().whole()).isFalse();
+    expect("owner-behind", false, Risk.NONE, owner);
+    loss.cancel();
+    awaitHealth();
+  }
+
+  @Test
   void nodesThatDieDuringFoundingAreTheOnlyOnesNamed() {
     bootEmpty(60);
     expect("unfounded", true, Risk.UNKNOWN);
