@@ -172,7 +172,7 @@ class PageCallsTest extends BrowserFixture {
       open(
           node.url,
           """
-          if (path.includes('window_end=%d') && !window.refused) return (window.refused = refuse());
+          if (path.includes('window_end=%d') && !window.hasFailed) return (window.hasFailed = refuse());
           if (path.includes('window_end=%<d')) window.askedAgain = true;"""
               .formatted(first));
       awaitText("#alerts-note", "No grade has changed");

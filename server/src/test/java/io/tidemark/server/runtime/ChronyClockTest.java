@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,8 +129,10 @@ class ChronyClockTest {
     }
 
     // Without answers, chronyd may have stopped in a slew of 400 ppm, beside the crystal's drift.
+    long narrowest =
+        LongStream.range(0, 20).map(any -> clock.read().uncertainty()).min().orElseThrow();
     Thread.sleep(2_000);
-    assertThat(clock.read().uncertainty()).isGreaterThanOrEqualTo(2 * 2 * 600);
+    assertThat(clock.read().uncertainty() - narrowest).isGreaterThan(2 * 2 * 500);
 
     stepMicros.set(-5 * Micros.SECOND);
     for (int poll = 0; poll < 3; poll++) {
