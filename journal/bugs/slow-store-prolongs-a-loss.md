@@ -28,6 +28,7 @@ That shortens the wait, but it still grows with the store's delay and with the n
 | All nodes list twice. The coordinator had listed before and after them, which made three rounds | 21 to 23, over the same seeds |
 
 **What is left.** About twenty calls still follow each other, so the wait still grows with the store's delay. For a moment the coordinator has up to 128 more threads.
+Manifests of 256 KB or more, as [a long history](long-history-makes-manifests-large.md) makes them, take a second request. They are still read eight at a time, lest they fill the heap (`LargeDocumentsTest`).
 
 **Test.** `SlowStoreInLossTest`. It also requires that the stored event still counts.
 

@@ -28,6 +28,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -57,6 +58,13 @@ public final class ColdStore {
 
   /** A manifest or a description is written from one array, so none is larger. */
   private static final int MAX_DOCUMENT_BYTES = Integer.MAX_VALUE - 8;
+
+  /**
+   * Many series' manifests may be read at once, and each has all statements that there ever were.
+   */
+  private static final int LARGE_DOCUMENT_BYTES = 256 << 10;
+
+  private static final int LARGE_DOCUMENTS_AT_ONCE = 8;
 
   /** However small the cache is, it has the way down the index to one block. */
   private static final int MIN_CACHED = 8;
@@ -90,6 +98,7 @@ public final class ColdStore {
   private final ObjectStore objects;
   private final Counters counters;
   private final long cacheBytes;
+  private final Semaphore largeDocuments = new Semaphore(LARGE_DOCUMENTS_AT_ONCE);
 
   /** The one that was used last comes last. */
   private final Map<String, Cached> cache = new LinkedHashMap<>(16, 0.75f, true);
@@ -369,7 +378,19 @@ public final class ColdStore {
   }
 
   <T> T document(String name, Format format, Function<WireReader, T> decoder) {
-    byte[] bytes = read(name, 0, MAX_DOCUMENT_BYTES);
+    byte[] start = read(name, 0, LARGE_DOCUMENT_BYTES);
+    if (start.length < LARGE_DOCUMENT_BYTES) {
+      return decode(name, start, format, decoder);
+    }
+    largeDocuments.acquireUninterruptibly();
+    try {
+      return decode(name, read(name, 0, MAX_DOCUMENT_BYTES), format, decoder);
+    } finally {
+      largeDocuments.release();
+    }
+  }
+
+  private <T> T decode(String name, byte[] bytes, Format format, Function<WireReader, T> decoder) {
     try {
       WireReader in = Checksums.verified(bytes);
       int version = in.int8();
