@@ -50,3 +50,22 @@ No two finals differ through it, and no event is lost. `theyAreLostIfTheSurvivor
 ## A second reading of the restarted survivor
 
 On real processes, a survivor that was killed 3.5 s after the other two kept its last empty finals through the loss.
+
+## An attempt at what is left
+
+We let an owner store and sync each idle window as soon as it is final. In simulation the survivor then lost power as soon as a reader had a final, and the other three disks were emptied.
+
+| The window that was asked for afterwards | As it is | With each idle window stored |
+|---|---|---|
+| The one just read | incomplete | final |
+| One before it | incomplete | final |
+| Four before it | incomplete | final |
+
+That was not kept, since it only narrows the case, at a high price. By count, each idle partition would sync once for each window, and not once in up to 10 s. With windows of 100 ms that is a hundred times the syncs, for as long as it is idle.
+And by reading, a final is still lost if the sync is slower than the reader, or if its window has events, which are synced only once in that period.
+
+**No fix can spare the reader a sync.** Take a survivor that loses power just after it has served a final, and one that loses power just before the lost lane's last message reaches it. In the second case that message may have had an event.
+Unless the first has synced something in between, their disks are alike, and the second must not call the window final. So a full fix puts a sync before every final, and a slow disk then holds up its owner's readers.
+What it would buy is the label of some seconds, after a loss that no setting survives. The answer is never wrong, and no two finals differ.
+
+**The comparison of owners** that `aRevertBySecondsSpoilsNoMoreOfALongTerm` gave up is back, as `finalsDifferIfALaneGoesBackWhileAllItsWitnessesAreAway`. Two finals do differ there, through [an unnoticed revert](reverted-snapshots-give-wrong-finals.md) and not through this bug, so it is expected to fail under that name.
