@@ -12,3 +12,12 @@ Now a record calls every window incomplete that no archive has, so any other gap
 **Cost.** If the last copy is gone, its owners are not `whole` until an operator accepts that.
 
 **Test.** `HarmedColdStoreTest.anOwnerIsNotWholeWithoutAFinalThatOnlyTheStoreHad`. `HistoryTest` and `LostEntriesInFeedsTest` had asserted the excuse, and now assert that just those windows are lacking.
+
+## A second cause
+
+The rerun on real processes found another. Just after a restart, a node was `whole`, and gave 503 for three stored windows: "This node's cluster has not been confirmed yet".
+A node begins to use the store at a tick that comes once a second, and could be whole before it. It now is not, if it has left anything to the store (`ColdSync.doubt`). That can cost a restart up to a second more.
+
+**Test.** `HarmedColdStoreTest.aRestartedOwnerGivesStoredFinalsAsSoonAsItIsWhole`.
+
+A store that is merely down still leaves a node `whole`, since nothing is lost. `cold.problems` says so.

@@ -182,6 +182,25 @@ class HarmedColdStoreTest extends LossStories {
   }
 
   @Test
+  void aRestartedOwnerGivesStoredFinalsAsSoonAsItIsWhole() throws IOException {
+    bootWithAStore(3);
+    long window = saveAndWait("stored");
+
+    for (int owner : ownersOfKey()) {
+      assertThat(leftToStore(owner).contains(window)).isTrue();
+      Node before = nodes[owner];
+      world.machine(owner).kill();
+      world.machine(owner).start();
+      assertThat(
+              world.runUntil(
+                  () -> !nodes[owner].equals(before) && nodes[owner].status().whole(), 30 * SECOND))
+          .isTrue();
+
+      assertThat(resultOn(owner, window).totals().sum()).isEqualTo(7);
+    }
+  }
+
+  @Test
   void whatOnlyTheStoreHadIsNamedAsMissingOnceItIsLost() {
     var settings =
         Map.of("horizon", "1s", "cold", "file:/simulated", "keep_local", "0", "partitions", "1");

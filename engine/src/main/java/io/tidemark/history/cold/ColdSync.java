@@ -192,10 +192,17 @@ public final class ColdSync {
 
   /** As {@link History#doubts}. */
   public Optional<String> doubt() {
+    if (catalog.coverage().cold().isEmpty()
+        || (cold.store().isEntered() && !series.damage().lacksManifest())) {
+      return Optional.empty();
+    }
     return Optional.of(
-            "It has left some of %s to the cold store, which does not have that."
-                .formatted(catalog.id().folder()))
-        .filter(unused -> series.damage().lacksManifest() && !catalog.coverage().cold().isEmpty());
+        "It has left some of %s to the cold store, %s."
+            .formatted(
+                catalog.id().folder(),
+                cold.store().isEntered()
+                    ? "which does not have that"
+                    : "and does not use that yet"));
   }
 
   /** Another node is about to upload that, so it may know that the store has lost it. */
@@ -311,7 +318,7 @@ public final class ColdSync {
             .findFirst()
             .map(
                 range ->
-                    "The cold store has lost objects of %s %s. Nodes keep what they have of that, compute windows again, and upload both. If this lasts, put the objects back."
+                    "The cold store has lost objects of %s %s. Nodes keep what they have of that, compute what they can, and upload both. If this lasts, put the objects back. If they are gone for good, run 'tidemark recover'."
                         .formatted(catalog.id(), range));
     return Stream.of(loss, problem.or(() -> reviewed.flatMap(Outcome::whyFilesStay)))
         .flatMap(Optional::stream)
