@@ -44,3 +44,5 @@ If no archive has one, `recover` names it as at risk, and the record of that los
 After a lane has gone back, two archives may each have a version of an incomplete window. Nothing compares them, and the store keeps the one that is uploaded.
 
 **Test.** `HarmedColdStoreTest.anIncompleteWindowKeepsItsEventsOnceItsObjectsAreBack` and `itIsComputedFromWhatIsLeftOnceThatLossIsAcceptedToo`, and `WindowsAfterLossTest.anIncompleteWindowIsNotComputedWhileItsOnlyArchiveIsOutOfReach`.
+
+**Rerun.** On real processes the window gave 503 while its objects were away, and 1200 once they were back. With the objects gone for good, `recover` offered a plan, after which the window was `incomplete` with 0, and all nodes were whole.
