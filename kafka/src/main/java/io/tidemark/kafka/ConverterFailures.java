@@ -25,6 +25,9 @@ final class ConverterFailures {
   /** By the wall clock, as records' timestamps are. */
   private long waitsSinceMicros = Micros.NEVER;
 
+  /** The rest of a batch does not wait again. */
+  private boolean hasWaitedEnough;
+
   ConverterFailures(IntakeOptions options, Bookmarks bookmarks) {
     this.bookmarks = bookmarks;
     patienceMicros = options.getInt(IntakeOptions.MAX_PAUSE_MS) * Micros.MILLI;
@@ -37,7 +40,7 @@ final class ConverterFailures {
   }
 
   /**
-   * Returns if all those failures of a batch may be dead letters.
+   * Returns if all those failures, of a batch's first records, may be dead letters.
    *
    * @param savableFromMicros older records are late already, so they are no reason to hurry
    * @throws RetriableException if the batch is to be delivered again
@@ -58,16 +61,18 @@ final class ConverterFailures {
     }
     Failed unclear =
         failures.stream().filter(one -> !one.why().isOfTheRecord()).findFirst().orElse(null);
-    if (unclear != null && hasTimeToWait(batch, savableFromMicros)) {
+    if (unclear != null && !hasWaitedEnough && hasTimeToWait(batch, savableFromMicros)) {
       throw new RetriableException(
           "The converter's registry may be out of reach, at offset %d of %s."
               .formatted(unclear.record().offset(), partitionOf(unclear.record())),
           unclear.why());
     }
-    endWait();
+    hasWaitedEnough |= unclear != null;
+    waitsSinceMicros = Micros.NEVER;
   }
 
-  void endWait() {
+  void endBatch() {
+    hasWaitedEnough = false;
     waitsSinceMicros = Micros.NEVER;
   }
 

@@ -111,6 +111,25 @@ final class EventRecords implements AutoCloseable {
     }
   }
 
+  /** Only so that the converters may see a sound record, by which they can be tried later. */
+  void tryToConvert(ConsumerRecord<byte[], byte[]> record) {
+    try {
+      if (values.members(record).stream().noneMatch(this::isKey)) {
+        keys.key(record);
+      }
+    } catch (DataException unsound) {
+      // It is judged in its turn.
+    }
+  }
+
+  private boolean isKey(Member member) {
+    return member.value() != null && nameOf(member).equals("key");
+  }
+
+  private String nameOf(Member member) {
+    return renames.getOrDefault(member.name(), member.name());
+  }
+
   private Event read(
       ConsumerRecord<byte[], byte[]> record,
       Settings settings,
@@ -120,7 +139,7 @@ final class EventRecords implements AutoCloseable {
     var fields = new EventFields(settings, schema);
     Map<String, Object> given = new HashMap<>();
     for (Member member : values.members(record)) {
-      String name = renames.getOrDefault(member.name(), member.name());
+      String name = nameOf(member);
       if (!isIgnored.test(name)) {
         fields.add(name, member.value());
       }

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -147,7 +146,7 @@ final class IntakeTask {
   private void forget(Set<TopicPartition> partitions) {
     batch.removeIf(record -> partitions.contains(partitionOf(record)));
     if (batch.isEmpty()) {
-      failures.endWait();
+      failures.endBatch();
     }
     committer.forget(partitions);
     late.revoked(partitions);
@@ -173,7 +172,8 @@ final class IntakeTask {
   }
 
   /**
-   * Does all that can be done now.
+   * Does what can be done now. If a converter is slow, it {@linkplain #hasRecordsLeft leaves
+   * records} for the next call.
    *
    * @throws RetriableException if records wait. The next call tries them again
    * @throws Committer.TopicReplaced if the consumer's fetches can't be trusted any more
@@ -286,19 +286,32 @@ final class IntakeTask {
   }
 
   private void deliver() {
-    Map<TopicPartition, List<Long>> reached = requireNonNull(sender).deliver(batch, this::watch);
-    batch.forEach(record -> bookmarks.advance(partitionOf(record), record.offset() + 1));
-    batch.clear();
+    RecordSender.Delivered delivered = requireNonNull(sender).deliver(batch, this::watch);
+    List<ConsumerRecord<byte[], byte[]>> done = batch.subList(0, delivered.count());
+    done.forEach(record -> bookmarks.advance(partitionOf(record), record.offset() + 1));
+    done.clear();
     if (hold != null) {
       long nowMicros = hold.nodeTimeMicros();
       // By medians, so that a few wrong clocks move nothing.
-      reached.forEach((partition, all) -> progress.settled(partition, median(all), nowMicros));
-      // Until a partition is open, the consumer's position in it means nothing.
-      if (bookmarks.opened().size() == assigned.size()) {
+      delivered
+          .reached()
+          .forEach((partition, all) -> progress.settled(partition, median(all), nowMicros));
+      // The consumer's position means nothing while records are left, or a partition is not open.
+      if (hasRecordsLeft()) {
+        watch();
+      } else if (bookmarks.opened().size() == assigned.size()) {
         ends.advance(assigned, nowMicros);
       }
     }
-    committer.caughtUp();
+    if (!hasRecordsLeft()) {
+      failures.endBatch();
+      committer.caughtUp();
+    }
+  }
+
+  /** Whether some that were polled are not dealt with yet. */
+  boolean hasRecordsLeft() {
+    return !batch.isEmpty();
   }
 
   private void watch() {

@@ -31,6 +31,18 @@ final class RecordSender {
           Refusal.IN_THE_FUTURE,
           "It was refused when it was first delivered. An earlier dead letter may say more.");
 
+  /**
+   * A converter may ask its registry about each record. A task that converted a whole poll at once
+   * could be thrown out of its group meanwhile, and would get the same poll again.
+   */
+  private static final long CONVERT_MICROS = Micros.SECOND;
+
+  /**
+   * @param count so many of the batch's first records are dealt with
+   * @param reached by partition, the times of the events that show how far it has come
+   */
+  record Delivered(int count, Map<TopicPartition, List<Long>> reached) {}
+
   private record Parsed(ConsumerRecord<byte[], byte[]> record, Event event) {}
 
   private record Item(
@@ -49,6 +61,9 @@ final class RecordSender {
 
   /** Each event that this task has sent, and that is due later, has had a definite receipt. */
   private long unansweredUntilMicros = Micros.BEGINNING;
+
+  /** How many records it has tried for a sign that the converter works. */
+  private long triedForASign;
 
   RecordSender(
       TidemarkClient client,
@@ -70,21 +85,23 @@ final class RecordSender {
   }
 
   /**
-   * Returns, by partition, the times of the events that show how far it has come.
+   * Deals with as many of the batch's first records as it can convert in a short time.
    *
    * @param whileWaiting is run now and then while events are not yet due
    * @throws RetriableException if the same records are to be delivered again
    */
-  Map<TopicPartition, List<Long>> deliver(
-      List<ConsumerRecord<byte[], byte[]>> records, Runnable whileWaiting) {
-    if (records.isEmpty()) {
-      return Map.of();
+  Delivered deliver(List<ConsumerRecord<byte[], byte[]>> batch, Runnable whileWaiting) {
+    if (batch.isEmpty()) {
+      return new Delivered(0, Map.of());
     }
     RecordReader reader = new RecordReader();
     List<Parsed> parsed = new ArrayList<>();
     List<Malformed> malformed = new ArrayList<>();
     List<Failed> failed = new ArrayList<>();
-    for (ConsumerRecord<byte[], byte[]> record : records) {
+    long untilMicros = MovingHold.monotonicMicros() + CONVERT_MICROS;
+    int count = 0;
+    do {
+      ConsumerRecord<byte[], byte[]> record = batch.get(count++);
       try {
         parsed.add(new Parsed(record, reader.read(record, client, events)));
       } catch (ConverterFormat.Failure e) {
@@ -93,8 +110,11 @@ final class RecordSender {
         var why = new Receipt.Refused(Refusal.MALFORMED, String.valueOf(e.getMessage()));
         malformed.add(new Malformed(record, why, loosest(record)));
       }
+    } while (count < batch.size() && MovingHold.monotonicMicros() < untilMicros);
+    if (failures.awaitsASign()) {
+      tryForASign(batch.subList(count, batch.size()));
     }
-    failures.requireFinal(failed, records, savableFromMicros());
+    failures.requireFinal(failed, batch, savableFromMicros());
     failed.forEach(
         one -> malformed.add(new Malformed(one.record(), failures.refusalOf(one), null)));
     if (events.hasConverter()) {
@@ -106,7 +126,7 @@ final class RecordSender {
       future.awaitNearlyDue(all, whileWaiting);
     }
     bookmarks.raiseLimits(
-        records.stream().map(IntakeTask::partitionOf).collect(Collectors.toSet()),
+        batch.stream().limit(count).map(IntakeTask::partitionOf).collect(Collectors.toSet()),
         future.sendUntilMicros());
     List<Item> items = new ArrayList<>();
     try {
@@ -141,7 +161,15 @@ final class RecordSender {
           .computeIfAbsent(partitionOf(item.record()), partition -> new ArrayList<>())
           .add(timeOf(item.event()));
     }
-    return reached;
+    return new Delivered(count, reached);
+  }
+
+  /** The records whose turn has not come may have the only sound one. Each call tries further. */
+  private void tryForASign(List<ConsumerRecord<byte[], byte[]>> later) {
+    long untilMicros = MovingHold.monotonicMicros() + CONVERT_MICROS;
+    for (int left = later.size(); left > 0 && MovingHold.monotonicMicros() < untilMicros; left--) {
+      events.tryToConvert(later.get(Math.floorMod(triedForASign++, later.size())));
+    }
   }
 
   private long savableFromMicros() {

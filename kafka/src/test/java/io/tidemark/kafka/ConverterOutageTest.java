@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.event.Event;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.connect.connector.Task;
@@ -28,7 +32,7 @@ class ConverterOutageTest extends TaskFixture {
   /** The schemas that the registry gives now. */
   private static Set<String> registry;
 
-  /** A record is the name of its schema. */
+  /** A record is the name of its schema. The registry takes long to deny the one called far. */
   public static final class Secretive implements Converter {
     private final Set<String> fetched = new HashSet<>();
 
@@ -43,6 +47,9 @@ class ConverterOutageTest extends TaskFixture {
     @Override
     public SchemaAndValue toConnectData(String topic, byte[] value) {
       String schema = new String(value, UTF_8);
+      if (schema.equals("far")) {
+        LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+      }
       if (!fetched.contains(schema) && !registry.contains(schema)) {
         throw new IllegalStateException("No schema " + schema);
       }
@@ -208,6 +215,38 @@ class ConverterOutageTest extends TaskFixture {
     put(sink, of("bad"));
 
     assertThat(deadLettersOnceCommitted(sink)).hasSize(1);
+  }
+
+  @Test
+  void aPollThatTakesLongToConvertIsCommittedInParts() throws Exception {
+    Task sink = typed(Map.of());
+    put(sink, of("a"));
+    var poll = slowToRefuse(40);
+    poll.add(of("b"));
+
+    sink.step(poll);
+    sink.handOver(List.of(partition(0)));
+
+    assertThat(committedOffset(0)).isBetween(2L, 30L).isEqualTo(1 + deadLetters.size());
+    Task next = typed(Map.of());
+    put(next, poll.subList(deadLetters.size(), poll.size()));
+    assertThat(deadLettersOnceCommitted(next)).hasSize(40);
+  }
+
+  @Test
+  void aSoundRecordBehindSlowOnesShowsThatTheConverterWorks() throws Exception {
+    Task sink = typed(Map.of("tidemark.max.pause.ms", "250000"));
+    var poll = slowToRefuse(25);
+    poll.add(of("a"));
+    poll.addAll(slowToRefuse(5));
+
+    put(sink, poll);
+
+    assertThat(deadLettersOnceCommitted(sink)).hasSize(30);
+  }
+
+  private List<ConsumerRecord<byte[], byte[]>> slowToRefuse(int count) {
+    return new ArrayList<>(Stream.generate(() -> of("far")).limit(count).toList());
   }
 
   private void assertWaits(Task sink, List<ConsumerRecord<byte[], byte[]>> records, String why) {

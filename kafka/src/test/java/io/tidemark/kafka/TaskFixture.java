@@ -152,9 +152,17 @@ abstract class TaskFixture {
         records.stream().collect(Collectors.groupingBy(IntakeTask::partitionOf)).forEach(task::add);
       }
       retried = records;
-      task.work();
+      do {
+        task.work();
+      } while (task.hasRecordsLeft());
       retried = List.of();
       records.forEach(one -> delivered.put(IntakeTask.partitionOf(one), one.offset() + 1));
+    }
+
+    /** Only what the task does before it polls again. */
+    void step(List<ConsumerRecord<byte[], byte[]>> records) {
+      records.stream().collect(Collectors.groupingBy(IntakeTask::partitionOf)).forEach(task::add);
+      task.work();
     }
 
     void open(List<TopicPartition> partitions) {
