@@ -108,7 +108,24 @@ public final class MembersClient {
             anyNode(url -> request(url, "/v1/members").timeout(READ_TIMEOUT), true));
     hasAnswered = true;
     learnAddresses(seen);
-    return 2 * seen.answering().size() > seen.urls().size() ? seen : secondOpinion(seen);
+    return atBestInformed(
+        2 * seen.answering().size() > seen.urls().size() ? seen : secondOpinion(seen));
+  }
+
+  /**
+   * Nodes that stand still for a loss take no changes from each other. So its coordinator alone may
+   * know a member that the cold store has shown it, and that the record waits for.
+   */
+  private MembersResponse atBestInformed(MembersResponse seen) {
+    Optional<String> url =
+        seen.incident("loss-unfinished").flatMap(any -> seen.urlAhead()).filter(urls::contains);
+    Optional<MembersResponse> newer =
+        url.flatMap(one -> bodyIfAny(get(one, "/v1/members"))).map(MembersResponse::new);
+    if (newer.isPresent()) {
+      current = urls.indexOf(url.get());
+      learnAddresses(newer.get());
+    }
+    return newer.orElse(seen);
   }
 
   /** A token that was given for TLS is sent nowhere without it. */
@@ -178,8 +195,11 @@ public final class MembersClient {
 
   /** The sums of all nodes' gateways. Empty if the node in use does not give them. */
   public Optional<JsonNode> gateways() {
-    return Optional.ofNullable(
-            get(urls.get(current), "/v1/gateways").exceptionally(failure -> null).join())
+    return bodyIfAny(get(urls.get(current), "/v1/gateways"));
+  }
+
+  private static Optional<JsonNode> bodyIfAny(CompletableFuture<HttpResponse<String>> call) {
+    return Optional.ofNullable(call.exceptionally(failure -> null).join())
         .filter(response -> response.statusCode() == 200)
         .map(MembersClient::bodyOf);
   }

@@ -1,6 +1,7 @@
 package io.tidemark.cli.members;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -65,6 +66,23 @@ public record MembersResponse(JsonNode json) {
     return nodes().stream()
         .allMatch(
             node -> node.path("version").asInt(Integer.MAX_VALUE) >= json.get("version").asInt());
+  }
+
+  /** The address of the node that knows most changes, if that is more than this answer has. */
+  Optional<String> urlAhead() {
+    return nodes().stream()
+        .filter(node -> node.path("version").asInt() > json.path("version").asInt())
+        .max(Comparator.comparingInt(node -> node.path("version").asInt()))
+        .map(node -> node.get("http").asText());
+  }
+
+  /** The nodes that the diagnosis blames for an incident with that code, if it has one. */
+  public Optional<List<String>> incident(String code) {
+    return json.at("/diagnosis/incidents")
+        .valueStream()
+        .filter(incident -> incident.path("code").asText().equals(code))
+        .map(incident -> texts(incident.path("nodes")))
+        .findFirst();
   }
 
   /** What is under way, each item after the name of its node. */

@@ -171,13 +171,9 @@ public final class Situation {
     }
   }
 
-  /** The nodes that the diagnosis blames for an incident with that code, if it has one. */
+  /** As {@link MembersResponse#incident}, and empty if no node answers. */
   Optional<List<String>> incident(String code) {
-    return membersIfAny().stream()
-        .flatMap(seen -> seen.json().at("/diagnosis/incidents").valueStream())
-        .filter(incident -> incident.path("code").asText().equals(code))
-        .map(incident -> MembersResponse.texts(incident.path("nodes")))
-        .findFirst();
+    return membersIfAny().flatMap(seen -> seen.incident(code));
   }
 
   /** One line. */

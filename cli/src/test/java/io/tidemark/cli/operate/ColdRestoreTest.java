@@ -194,6 +194,39 @@ class ColdRestoreTest {
   }
 
   @Test
+  void aJoinerWithoutAMachineIsGivenUpAtANodeThatHasNotHeardOfIt() throws Exception {
+    String url = "file:" + root.resolve("store");
+    LocalCluster cluster = start(3, url);
+    Path dir = cluster.dir();
+    String founders = Files.readString(dir.resolve("cluster.toml"));
+    succeed("members", "add", "--dir", dir);
+    cluster.reload();
+    String stored = saveAFinal(cluster.address(0), "stored");
+    JsonNode totals = calls.get(cluster.address(0) + stored).get("totals");
+    uploadAll(cluster);
+    cluster.nodes().forEach(cluster::wipe);
+    Folders.delete(dir);
+    Files.writeString(Files.createDirectory(dir).resolve("cluster.toml"), founders);
+    LocalCluster restored = LocalCluster.start(new LocalSpec(dir));
+    String coordinator = restored.address(0);
+    String other = restored.address(2);
+    for (int number : restored.nodes()) {
+      until(() -> calls.get(restored.address(number) + "/v1/status").hasNonNull("found_code"));
+    }
+
+    var waiting = new FutureTask<>(() -> recover("cold-store", "--cold", url, "--url", other));
+    new Thread(waiting).start();
+    until(() -> calls.get(coordinator + "/v1/members").path("nodes").size() == 4);
+    until(() -> tidemark("status", "--url", other).out().contains("frankfurt-0"));
+    recovered("lost", "frankfurt-0", "--url", other);
+
+    waiting.get();
+    until(() -> totals.equals(calls.get(other + stored).get("totals")));
+    assertThat(calls.get(other + "/v1/members").path("removed").toString()).contains("frankfurt-0");
+    saveAFinal(other, "new");
+  }
+
+  @Test
   void aRehearsalOnACopyLeavesAMemberAloneThatOnlyTheStoreKnows() throws Exception {
     LocalCluster live = start(3, "file:" + root.resolve("store"));
     Path dir = root.resolve("new");
