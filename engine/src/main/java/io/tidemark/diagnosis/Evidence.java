@@ -155,6 +155,16 @@ final class Evidence {
                     .isEmpty());
   }
 
+  /**
+   * The nodes that lack older entries which no waiting brings back. It is empty while a silent node
+   * or a failing store may have those, and in a stall, which has to be ended first.
+   */
+  List<Integer> withLostHistory() {
+    return silent().isEmpty() && with(Kind.COLD_STORE).isEmpty() && !isStalled()
+        ? with(Kind.HISTORY_LOST).stream().filter(this::hasGapThatNoneFills).toList()
+        : List.of();
+  }
+
   private Stream<StoredLane> copiesOn(int node) {
     return Stream.ofNullable(seen.get(node))
         .flatMap(one -> one.copies().holdings().lanes().stream());

@@ -161,7 +161,7 @@ final class LocalTroubles {
     List<Integer> nodes =
         evidence.answering(
             one -> one.copies().ready() && !one.copies().whole() && !one.copies().hasItsData());
-    if (!nodes.isEmpty()) {
+    if (!evidence.withLostHistory().containsAll(nodes)) {
       found.add(
           new Incident(
               "copying-history",

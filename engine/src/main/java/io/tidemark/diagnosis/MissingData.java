@@ -75,7 +75,26 @@ record MissingData(Evidence evidence, Commands commands) {
                   new Step("Start the nodes that have them, or put a backup in a holder's place."),
                   new Step("If no disk has them:", commands.tidemark("recover")))));
     }
+    List<Integer> lacking = evidence.withLostHistory();
+    if (!lacking.isEmpty()) {
+      incidents.add(lostHistory(lacking));
+    }
     return incidents;
+  }
+
+  private Incident lostHistory(List<Integer> nodes) {
+    return new Incident(
+        "lost-history",
+        nodes,
+        "older history is on no disk",
+        evidence.quote(nodes.get(0), Kind.HISTORY_LOST),
+        Risk.AT_RISK,
+        List.of(
+            new Step(
+                "If a cold store has it, set cold to that, or put its objects back. If a backup has it, restore one holder from that. Neither loses anything."),
+            new Step(
+                "If nothing has it, see what the loss costs, and accept it. Some windows may become incomplete for good:",
+                commands.tidemark("recover backup"))));
   }
 
   /** These disks may be just as they were left, and the heir may be running elsewhere. */

@@ -451,6 +451,11 @@ public final class History {
     return series(id).map(Series::unavailable).orElse(Ranges.NONE);
   }
 
+  /** Whether some of it is {@link #unavailable}, and any cold store has been seen to lack that. */
+  public boolean isPartlyNowhere(SeriesId id) {
+    return series(id).filter(Series::isPartlyNowhere).isPresent();
+  }
+
   /** The limit of {@code copy_mb_per_s}, for others who read old history. */
   public Throttle throttle() {
     return context.pace().steadyThrottle();

@@ -157,6 +157,11 @@ final class Series {
         : Ranges.NONE;
   }
 
+  /** As {@link History#isPartlyNowhere}. */
+  boolean isPartlyNowhere() {
+    return !unavailable().without(cold.map(ColdSync::mayHave).orElse(Ranges.NONE)).isEmpty();
+  }
+
   private Ranges inColdStore() {
     return sources
         .cold()

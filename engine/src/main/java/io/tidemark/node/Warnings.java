@@ -2,6 +2,8 @@ package io.tidemark.node;
 
 import io.tidemark.clock.CheckedClock;
 import io.tidemark.cluster.Settings;
+import io.tidemark.history.History;
+import io.tidemark.history.SeriesId;
 import io.tidemark.history.cold.ColdStatus;
 import io.tidemark.history.cold.StoredFrontiers;
 import io.tidemark.host.Host;
@@ -23,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -34,7 +35,7 @@ record Warnings(
     Ingest ingest,
     Owner owner,
     ViewOwner views,
-    Supplier<Optional<ColdStatus>> cold,
+    History history,
     ChangeLog changes,
     Optional<StoredFrontiers> stored) {
   private static final long DAY_MICROS = 86_400 * Micros.SECOND;
@@ -55,7 +56,7 @@ record Warnings(
     }
     lateFinals().ifPresent(found::add);
     ingest.overload().ifPresent(cause -> found.add(Kind.OVERLOADED.of(cause + ".")));
-    cold.get().flatMap(Warnings::describe).map(Kind.COLD_STORE::of).ifPresent(found::add);
+    history.coldStatus().flatMap(Warnings::describe).map(Kind.COLD_STORE::of).ifPresent(found::add);
     if (stored.isPresent() && changes.missingKeyMicros().isPresent()) {
       found.add(
           Kind.COLD_STORE.of(
@@ -65,6 +66,7 @@ record Warnings(
         .flatMap(StoredFrontiers::heir)
         .map(heir -> Kind.HEIR_FOUND.of("", "%08x".formatted(heir.identity())))
         .ifPresent(found::add);
+    lostHistory().ifPresent(found::add);
     views.load().failures().stream().limit(1).map(Kind.VIEW_FAILED::of).forEach(found::add);
     slowestView().ifPresent(found::add);
     addLinks(host.linkHealth(), found);
@@ -129,6 +131,19 @@ record Warnings(
                             (clock.estimateMicros() - hold.getValue().fromMicros()) / Micros.SECOND,
                             Holds.describeCaller(hold.getValue().token())),
                     hold.getKey()));
+  }
+
+  private Optional<Symptom> lostHistory() {
+    List<Integer> lanes =
+        IntStream.of(host.layout().lanesHeldBy(host.self()))
+            .filter(lane -> history.isPartlyNowhere(SeriesId.lane(lane)))
+            .limit(MAX_LANES_NAMED)
+            .boxed()
+            .toList();
+    String text =
+        "It lacks older entries of the lanes of %s, and has found them on no node, and in no cold store."
+            .formatted(names(lanes));
+    return lanes.isEmpty() ? Optional.empty() : Optional.of(Kind.HISTORY_LOST.of(text, lanes));
   }
 
   private static Optional<String> describe(ColdStatus cold) {

@@ -61,7 +61,9 @@ public record Symptom(Kind kind, String text, String subject, List<Integer> node
     /** Its plan can't be read, or computing it has met a bug. */
     VIEW_FAILED(false),
     /** The subject is the identity under which the cold store shows the cluster to have gone on. */
-    HEIR_FOUND(false);
+    HEIR_FOUND(false),
+    /** The nodes are the homes of lanes with older entries that it can find nowhere. */
+    HISTORY_LOST(false);
 
     private final boolean makesUnready;
 

@@ -3,6 +3,7 @@ package io.tidemark.simulator;
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.diagnosis.Incident;
 import io.tidemark.event.Event;
 import io.tidemark.event.Kind;
 import io.tidemark.host.Counter;
@@ -96,6 +97,37 @@ class WindowsAfterLossTest extends LossStories {
     awaitWhole();
     assertIncomplete(old, 0);
     assertThatNewEventsBecomeFinal(0);
+  }
+
+  @Test
+  void statusSaysThatWaitingDoesNotBringBackHistoryThatAllHoldersHaveLost() {
+    boot(3, 16 << 10, SizeLimit::usual);
+    long old = save(0, "old", 7);
+    world.runFor(400 * SECOND);
+    world.machines().forEach(SimulatedMachine::kill);
+    world.machines().forEach(machine -> machine.disk().lose("history/lane-0/0/0/0_"));
+    world.machines().forEach(SimulatedMachine::start);
+    world.runFor(30 * SECOND);
+
+    assertThat(incidents())
+        .singleElement()
+        .satisfies(
+            incident -> {
+              assertThat(incident.code()).isEqualTo("lost-history");
+              assertThat(incident.risk()).isEqualTo(Incident.Risk.AT_RISK);
+              assertThat(incident.steps())
+                  .map(Incident.Step::command)
+                  .contains("tidemark recover backup --url URL");
+            });
+
+    runTheCommand(Set.of(), 7);
+    awaitWhole();
+    assertThat(incidents()).isEmpty();
+    assertThat(finalSum(old)).isEqualTo(7);
+  }
+
+  private List<Incident> incidents() {
+    return BareCluster.diagnose(world, 0, nodes[0], Set.of()).incidents();
   }
 
   /** Owners that start must read the lanes' last two horizons, and here those are lost. */

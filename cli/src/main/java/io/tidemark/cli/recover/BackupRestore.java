@@ -36,6 +36,7 @@ final class BackupRestore {
     return situation.incident("copied-folders").isPresent()
         || situation.incident("loss-unfinished").isPresent()
         || situation.incident("entries-unavailable").isPresent()
+        || situation.incident("lost-history").isPresent()
         || situation.incident("cold-store").isPresent();
   }
 
