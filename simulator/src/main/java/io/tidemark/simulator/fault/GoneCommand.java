@@ -100,9 +100,14 @@ public final class GoneCommand implements Cancellable {
     again.cancel();
   }
 
+  /** No node can finish joining while the frontier stands still. */
   private boolean waitsForStoredEntries(long sinceMicros) {
     List<String> reasons =
-        stalledNodes(sinceMicros).mapToObj(nodes::notReady).flatMap(List::stream).toList();
+        stalledNodes(sinceMicros)
+            .mapToObj(nodes::notReady)
+            .flatMap(List::stream)
+            .filter(why -> !why.contains("is still joining"))
+            .toList();
     return word == DiskLoss.Declaration.ACCEPT_LOSS
         && !reasons.isEmpty()
         && reasons.stream().allMatch(why -> why.contains(UnavailableEntries.NOWHERE));
