@@ -271,12 +271,6 @@ public final class QueryTransport implements QuerySender {
     host.network().send(route.node(), message(MARK, flow.sentBytes, 64).string(route.token()));
   }
 
-  /** Whether a message of {@link MessageTopic#QUERY} comes from the reader's end. */
-  public static boolean isFromReader(byte[] message) {
-    int type = message.length > 1 ? message[1] : ANSWER;
-    return type == ASK || type == FOLLOW || type == CANCEL || type == MARK;
-  }
-
   /** Takes a message of {@link MessageTopic#QUERY}, read up to and including its topic. */
   public void receive(int from, WireReader in) {
     int type = in.below(PUSH + 1);

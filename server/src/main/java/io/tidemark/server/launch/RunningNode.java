@@ -35,7 +35,6 @@ import io.tidemark.server.runtime.NettyLoop;
 import io.tidemark.server.runtime.NetworkCutFile;
 import io.tidemark.server.runtime.NodeContext;
 import io.tidemark.server.runtime.NodeEntry;
-import io.tidemark.server.runtime.PatientMessages;
 import io.tidemark.server.runtime.PipelineEvent;
 import io.tidemark.server.runtime.RetriableSetupException;
 import io.tidemark.server.runtime.SharedThreads;
@@ -376,10 +375,7 @@ final class RunningNode implements NodeContext {
     try {
       Node node = Node.open(host);
       node.hasLayoutOf(layoutDescent);
-      network.deliverTo(
-          new PatientMessages(
-              host.loop(),
-              (from, message) -> host.network().receive(from, message, node::receive)));
+      network.deliverTo((from, message) -> host.network().receive(from, message, node::receive));
       network.reportLostConnectionsTo(node::connectionLost);
       network.greetAs(node::foundingIdentity, node::lossCount);
       network.greetWithDescent(node::descent);
