@@ -13,7 +13,7 @@ flood     A third of the capacity rises to three times it, for 20 s. Nodes must 
 merchant  One merchant sends twice its capacity, beside others who send a quarter of it. Those must get no refusal,
           and their receipts and other partitions' totals may take 50 ms longer at p99 than in a control.
 reads     Beside 70% of the capacity, scorers offer ten times the fresh reads that are answered.
-          95% of the events must be saved on time, and no window may take over 1 s.
+          95% of the events must be saved, and neither receipts at p99 nor any window may take over 1 s.
 
 Other flags go to `tidemark bench`, in the place of --wan. It prints what the nodes did in every two seconds,
 and exits with 1 if a bar is missed or an answer is wrong. Events that the clients shed are expected.
@@ -237,7 +237,8 @@ def reads(options: argparse.Namespace) -> dict[str, bool]:
     return {
         "every answer is right": is_right(report),
         f"{answered} of {options.reads} reads a second were answered": 0 < 10 * answered <= options.reads,
-        f"{saved:.1%} of the events were saved on time": saved >= 0.95,
+        f"{saved:.1%} of the events were saved": saved >= 0.95,
+        f"their receipts took {report['ack_ms']['p99']:.0f} ms at p99": report["ack_ms"]["p99"] <= 1000,
         f"the slowest window took {slowest:.0f} ms": slowest <= 1000,
     }
 

@@ -21,7 +21,7 @@ Three real nodes on three cores took 20,000 events a second, and got a hundred s
 
 The third row was not kept, since one costly view would then delay every cheap view's alerts.
 
-**What is left.** The first seconds are over before the pacer has acted, and views always get a quarter of a core. Their asks and replies take no turns, on the node's loop or on its links, and were up to half of the loop's samples in a profile. Giving them turns has not been tried.
+**What is left.** The first seconds are over before the pacer has acted, and views always get a quarter of a core. Their asks and replies take no turns, on the node's loop or on its links, and were up to half of the loop's samples in a profile. Giving them turns on the loop [gained little](../a-flood-and-its-excess.md#turns-for-asks-and-views-which-lost).
 Sending them in bundles was ("Bundle the asks and replies of many views"). In `ManyViewsTest` the node's loop then took 0.17 of a core in place of 0.24, but the slowest totals 2.9 s in place of 3.4, so it was not kept.
 The views' workers take 0.3 of a core there, on average. With 30 views totals are as quick as with one.
 Their garbage also paused the nodes for up to 370 ms.

@@ -12,5 +12,7 @@
 - Beside one merchant at twice what its owners take, the others' receipts took 244 to 676 ms at p99, against 111. Behind gateways they took longer. The generator's cores were nearly full at the onset, so a part of that is its own.
 - The clients' backlog lasts until their deadline, so "normal 5 s after it" was never seen within a run.
 
+[Later runs](../a-flood-and-its-excess.md#the-bars-on-real-processes) have a dead hub node, and a flood of reads. In the simulator the others' receipts are late in every second beside the busy merchant, and not only at the onset. With the test's probes added to the load, others also got a few refusals.
+
 **Test.** `BusyMerchantTest`, expected to fail, holds the other merchants' receipts to the bar of `bench/overload.py`. In simulated time they took 503 to 527 ms at p99 with three seeds, against 104 without the busy merchant. So the generator is not the cause.
 The bars for a flood on all partitions are missed only on real processes, where `bench/overload.py` exits with 1.

@@ -12,6 +12,8 @@ No answer was wrong.
 
 A bound on the age of the oldest, as fresh reads have, was not built: readers that ask again at once would refill the whole queue whenever it had drained.
 
+On three real nodes, with a `wait` of 1 s, 324 were then found in a second with 1,024 open, and 358 with 4,096. Those readers ask again at once, so the rest failed by the ten thousand; how many of those had waited was not counted. With a `wait` of 30 s, none of 1,024 failed.
+
 **What is left.** Nothing is remembered once none is open, so the first burst is taken whole, and its tail may still run out of time.
 
 **Tests.** `SharedSearchTest.lookUpsBeyondWhatIsAnsweredInTimeAreRefusedAtOnce`, and `BusyLookUpsTest` for the reader.
