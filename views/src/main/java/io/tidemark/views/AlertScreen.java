@@ -3,8 +3,10 @@ package io.tidemark.views;
 import io.tidemark.views.expr.Expression.Literal;
 import io.tidemark.views.expr.Operator;
 import io.tidemark.wire.WireReader;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 
@@ -109,23 +111,43 @@ public final class AlertScreen {
   }
 
   /**
-   * A rule of thresholds alone that holds wherever that one does. It adds them to the list. A
-   * formula can differ from that of an empty window only if one of its aggregates does.
+   * A rule of thresholds alone that holds wherever that one does. It adds them to the list. A rule
+   * may be a thousand levels deep, so this keeps its own stack.
    */
   private static AlertRule loosened(
-      AlertRule rule, View view, List<AlertRule.Threshold> thresholds) {
-    List<AlertRule> parts = new ArrayList<>();
-    if (rule instanceof AlertRule.Threshold threshold) {
-      thresholds.add(threshold);
-      return rule;
-    } else if (rule instanceof AlertRule.Junction junction) {
-      for (AlertRule part : junction.parts()) {
-        parts.add(loosened(part, view, thresholds));
+      AlertRule whole, View view, List<AlertRule.Threshold> thresholds) {
+    record Open(AlertRule.Junction junction, List<AlertRule> done) {}
+    Deque<Open> open = new ArrayDeque<>();
+    open.push(new Open(new AlertRule.Junction(true, List.of(whole)), new ArrayList<>()));
+    while (true) {
+      Open top = open.element();
+      if (top.done().size() == top.junction().parts().size()) {
+        open.pop();
+        if (open.isEmpty()) {
+          return top.done().get(0);
+        }
+        open.element().done().add(new AlertRule.Junction(top.junction().all(), top.done()));
+        continue;
       }
-      return new AlertRule.Junction(junction.all(), parts);
-    } else if (rule.holds(new ViewTotals(view), Measure.HIGH)) {
+      AlertRule part = top.junction().parts().get(top.done().size());
+      if (part instanceof AlertRule.Threshold threshold) {
+        thresholds.add(threshold);
+        top.done().add(part);
+      } else if (part instanceof AlertRule.Junction junction) {
+        open.push(new Open(junction, new ArrayList<>()));
+      } else {
+        top.done().add(loosenedFormula(part, view, thresholds));
+      }
+    }
+  }
+
+  /** A formula can differ from that of an empty window only if one of its aggregates does. */
+  private static AlertRule loosenedFormula(
+      AlertRule rule, View view, List<AlertRule.Threshold> thresholds) {
+    if (rule.holds(new ViewTotals(view), Measure.HIGH)) {
       return AlertRule.always();
     }
+    List<AlertRule> parts = new ArrayList<>();
     for (int aggregate : ((AlertRule.Computed) rule).comparison().aggregates()) {
       parts.add(new AlertRule.Threshold(aggregate, Operator.GREATER, 0));
       if (mayBeLarge(view.aggregates().get(aggregate))) {

@@ -16,6 +16,7 @@ import java.util.concurrent.FutureTask;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,7 +37,8 @@ class AlertScreenTest {
 
   private record Added(int hash, long amount, byte[] partial) {}
 
-  @Test
+  /** Repeated, since compiled code may take more stack than the interpreter does. */
+  @RepeatedTest(30)
   void aRuleOfAThousandLevelsIsScreenedAndComparedOnASmallStack() throws Exception {
     FutureTask<Boolean> task =
         new FutureTask<>(
