@@ -16,4 +16,7 @@ The stand-in that led the lane had the notice, but handed over to the neighbour 
 
 **Cost.** While a home is away and holds are in use, as with an intake from Kafka, its lane stays with the first stand-in, which may be in a worse place. That was not measured.
 
-**What is left.** By reading: if that stand-in fails too, before the home has learnt of the new holder, a hold that is only on the home may still be passed. One on every holder is told to the new holder within 500 ms.
+## A second reading
+
+If that stand-in failed too, the hold was still passed, even one on every holder. That is [fixed](stand-ins-heir-passes-a-hold.md).
+By reading, keeping the lead leaves no lane stuck: it puts off only the move to a better place, and not that of a leader that stops, is impaired or has lost its seat. In each round on real processes the home got its lane back.

@@ -17,7 +17,8 @@ import java.util.TreeSet;
 import java.util.function.LongSupplier;
 
 /**
- * A node with holds keeps telling the other holders of its lanes the earliest. One that leads
+ * A node with holds keeps telling the earliest to the other holders of its lanes, and to those that
+ * are next in line, since a stand-in may lead before this node hears of it. One that leads
  * another's lane keeps the frontier there, until that node has been silent for long, or its
  * connection ends. So a lane stays back while any of its holders has the hold, whoever leads it. A
  * notice is one {@code from:int64}, which is never for no hold.
@@ -86,8 +87,8 @@ public final class HoldNotices {
   }
 
   /**
-   * Whether this node knows of a hold that counts in the lane. A new holder may not: a home that
-   * has been replaced tells it only after a second or two, and never while its own disk hangs.
+   * Whether this node knows of a hold that counts in the lane. A new holder may not, if the hold's
+   * node had expected another.
    */
   boolean hasAnyFor(Lane lane) {
     return Math.min(fromMicros(lane), earliestHold.getAsLong()) < Micros.NEVER;
@@ -113,7 +114,7 @@ public final class HoldNotices {
     long from = earliestHold.getAsLong();
     Set<Integer> holders = new TreeSet<>();
     for (Lane lane : lanes.all()) {
-      for (int holder : lane.holders()) {
+      for (int holder : lane.likelyHolders()) {
         holders.add(holder);
       }
     }

@@ -24,6 +24,9 @@ public interface Lane {
   /** The nodes that hold the lane and vote in it, as far as is known here. Empty until it is. */
   int[] holders();
 
+  /** Those, and the nodes that may get a seat and the lead before this one hears of it. */
+  int[] likelyHolders();
+
   /**
    * The other holders that are silent, or have not caught up since they started. A stand-in whose
    * disk was emptied does not know that it is missed, so the others must say so.

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A producer with its own stamps holds node 0's lane back, and nodes restart. */
@@ -283,6 +284,68 @@ class HoldsThroughRestartsTest {
     awaitReady();
 
     assertThat(send(from)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  /** The neighbour may lead before the home, or any other holder, has heard that it has a seat. */
+  @ParameterizedTest
+  @CsvSource({"slow link, stop", "slow link, kill", "hung disk, stop", "hung disk, kill"})
+  void andTheEndOfTheStandInThatHasJustReplacedIt(String trouble, String end) {
+    boot(12, THREE_HOLDERS);
+    long from = hold(0);
+    SimulatedDisk disk = world.machine(0).disk();
+    if (trouble.equals("slow link")) {
+      world.network().slow(0, 400 * Micros.MILLI);
+    } else {
+      disk.hang(SimulatedDisk.Hang.BEFORE_JOBS);
+    }
+    int standIn = awaitLeaderWithoutHome();
+
+    if (end.equals("stop")) {
+      stop(standIn);
+    } else {
+      world.machine(standIn).kill();
+    }
+    world.runFor(10 * SECOND);
+    world.network().heal();
+    disk.respond();
+    world.machine(standIn).start();
+    awaitReady();
+
+    assertThat(send(from)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 130, 260, 390})
+  void aHoldOnEveryHolderOutlivesTheStopOfTheHomeAndThenOfItsStandIn(int afterMillis) {
+    boot(12, THREE_HOLDERS);
+    long from = hold(world.layout().holders(0));
+    world.runFor(afterMillis * Micros.MILLI);
+    world.machine(0).kill();
+    int standIn = awaitLeaderWithoutHome();
+
+    stop(standIn);
+    world.runFor(10 * SECOND);
+    world.machine(0).start();
+    world.machine(standIn).start();
+    awaitReady();
+
+    assertThat(send(from)).isInstanceOf(Receipt.Saved.class);
+  }
+
+  /** Returns the node that leads lane 0, as soon as its home has no seat. */
+  private int awaitLeaderWithoutHome() {
+    assertThat(
+            world.runUntil(
+                () -> IntStream.of(nodes.replication().holders(0)).noneMatch(node -> node == 0),
+                30 * SECOND))
+        .isTrue();
+    return IntStream.of(nodes.replication().holders(0))
+        .filter(
+            node ->
+                nodes.status(node).copies().lanes().stream()
+                    .anyMatch(lane -> lane.lane() == 0 && lane.leads()))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

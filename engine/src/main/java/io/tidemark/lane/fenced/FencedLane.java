@@ -141,6 +141,11 @@ final class FencedLane implements Lane {
   }
 
   @Override
+  public int[] likelyHolders() {
+    return discovery.presentAndNextHolders().mapToInt(node -> node).toArray();
+  }
+
+  @Override
   public int[] laggingHolders() {
     return holders.otherVoters().stream()
         .filter(

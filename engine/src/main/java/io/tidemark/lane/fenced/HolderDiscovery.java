@@ -1,5 +1,6 @@
 package io.tidemark.lane.fenced;
 
+import io.tidemark.cluster.Availability;
 import io.tidemark.cluster.MemberState;
 import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
@@ -210,6 +211,23 @@ final class HolderDiscovery {
                 node == holders.self
                     ? own == LaneHello.Copy.UNREADABLE
                     : holders.peer(node).hasSaid(LaneHello.Copy.UNREADABLE));
+  }
+
+  /** With those that would hold the lane if its home failed now, or this node did. */
+  Stream<Integer> presentAndNextHolders() {
+    return Stream.of(everyLead(), placedWithout(holders.lane), placedWithout(holders.self))
+        .flatMap(nodes -> nodes)
+        .filter(host.layout()::isMember);
+  }
+
+  private Stream<Integer> placedWithout(int absent) {
+    Availability now = shared.available();
+    return holders
+        .placed(
+            Availability.of(
+                node -> node != absent && now.isAvailable(node) && !now.givesUp(node, holders.lane),
+                now::hasRoomToStandIn))
+        .stream();
   }
 
   private Stream<Integer> everyLead() {
