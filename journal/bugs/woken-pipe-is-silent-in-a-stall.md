@@ -11,3 +11,8 @@
 **Cost.** In a stall, rows with `--id-prefix` wait 20 s and are then refused. A prefix stays taken for almost four horizons, in place of two.
 
 **Tests,** in `PrefixClaimTest`: `noRowGoesOutWhileAWokenPipeCannotTellWhoseItsPrefixIs` and `aPipeThatStartsInAStallRefusesItsRowsUntilTheClusterAnswers`.
+
+## A second reading
+
+All seven earlier reproductions about prefixes hold. So did a `grace` as long as the horizon, a gateway, a file that is repeated, sent `--again` or piped, the repeat and the rest of a timed pipe, and an empty pipe. No way to lose a row was found.
+Two faults were new, and are fixed: [rows from the future](future-rows-are-refused-slowly.md) and [an old row](old-row-makes-a-free-prefix-look-taken.md).

@@ -62,11 +62,10 @@ final class PrefixClaim implements AutoCloseable {
    *
    * @param nowMicros what the cluster's clocks had passed when it said so
    */
-  private record Lease(long afterMicros, long untilMicros, long nowMicros) {
-    boolean isTakenFor(Event row) {
-      return (row.stamp() == null ? nowMicros : row.stamp().earliest()) <= afterMicros;
-    }
-  }
+  private record Lease(long afterMicros, long untilMicros, long nowMicros) {}
+
+  /** The cluster's time in an answer, and this machine's from before it asked. */
+  private record Reading(long clusterMicros, long wallMicros) {}
 
   private static final long RETRY_NANOS = 200_000_000;
 
@@ -87,6 +86,7 @@ final class PrefixClaim implements AutoCloseable {
 
   private volatile FileProgress identity = new FileProgress(0, run, 0, 0, 0, 0, 0, 0);
   private volatile Lease lease = new Lease(0, 0, 0);
+  private volatile @Nullable Reading reading;
 
   private volatile String trouble = "Is a lane stalled?";
 
@@ -150,6 +150,8 @@ final class PrefixClaim implements AutoCloseable {
       if (isCovered(timed, lease)) {
         hasAdmitted = true;
         return new Verdict(timed, null);
+      } else if (isFarAhead(timed)) {
+        return refused(row, Refusal.IN_THE_FUTURE, AHEAD);
       }
       Duration left = patience.minusNanos(System.nanoTime() - beganNanos);
       if (hasGivenUp || left.isNegative()) {
@@ -162,7 +164,7 @@ final class PrefixClaim implements AutoCloseable {
               .join();
       if (fresh.isEmpty()) {
         LockSupport.parkNanos(RETRY_NANOS);
-      } else if (fresh.get().isTakenFor(timed)) {
+      } else if (isTakenFor(timed, fresh.get())) {
         isTaken = true;
       } else if (!isCovered(timed, fresh.get())) {
         return refused(row, Refusal.IN_THE_FUTURE, AHEAD);
@@ -182,7 +184,25 @@ final class PrefixClaim implements AutoCloseable {
 
   private boolean isCovered(Event row, Lease by) {
     long slackMicros = row.stamp() == null ? settings.horizonMicros() : 0;
-    return !by.isTakenFor(row) && timeOf(row) <= by.untilMicros() - slackMicros;
+    return !isTakenFor(row, by) && timeOf(row) <= by.untilMicros() - slackMicros;
+  }
+
+  /** No node saves a row that is past the horizon, so its age says nothing about the prefix. */
+  private boolean isTakenFor(Event row, Lease by) {
+    boolean isSavedAtItsStamp =
+        row.stamp() != null && timeOf(row) >= by.nowMicros() - settings.horizonMicros();
+    return (isSavedAtItsStamp ? timeOf(row) : by.nowMicros()) <= by.afterMicros();
+  }
+
+  /** By the last answer, so that an input in the wrong time zone costs no call for each row. */
+  private boolean isFarAhead(Event row) {
+    Reading last = reading;
+    if (last == null) {
+      return false;
+    }
+    long sinceMicros = wallMicros.getAsLong() - last.wallMicros();
+    return sinceMicros >= 0
+        && timeOf(row) > last.clusterMicros() + sinceMicros + settings.horizonMicros();
   }
 
   private static long timeOf(Event row) {
@@ -203,8 +223,10 @@ final class PrefixClaim implements AutoCloseable {
   /** Asks for a lease that covers rows up to that time or the present, and a while longer. */
   private Optional<Lease> ask(long rowMicros) {
     try {
+      long beganMicros = wallMicros.getAsLong();
       // It reads first, so that a run which is refused stands in nobody's way.
       FileHistory known = table.read();
+      reading = new Reading(known.nowMicros(), beganMicros);
       Lease fresh = leaseIn(known, 0);
       askedAtMicros = wallMicros.getAsLong();
       // Nodes refuse a time beyond this, and the table would not keep a lease for it long enough.

@@ -149,6 +149,30 @@ class PrefixClaimTest {
   }
 
   @Test
+  void moreSuchRowsAreRefusedWithoutACallUntilTheirTimeIsNear() {
+    Event ahead = ROW.withSent(nowMicros + 3_600 * SECOND);
+    try (PrefixClaim claim = claim(ahead, null)) {
+      for (int row = 0; row < 1_000; row++) {
+        assertThat(claim.admit(ahead).refusal().refusal()).isEqualTo(Refusal.IN_THE_FUTURE);
+      }
+      assertThat(-readsToFail.get()).as("reads").isLessThan(5);
+
+      nowMicros += 3_570 * SECOND;
+      assertThat(claim.admit(ahead).refusal()).isNull();
+    }
+  }
+
+  @Test
+  void aRowThatNoNodeWouldTakeDoesNotMakeAFreePrefixLookTaken() {
+    Event ancient = OTHER.withStamp(new Stamp(SECOND, SECOND));
+    assertThat(passes(ROW, null)).isTrue();
+    assertThat(passes(ancient, null)).isFalse();
+
+    nowMicros += 114 * SECOND;
+    assertThat(passes(ancient, null)).isTrue();
+  }
+
+  @Test
   @Tag("slow")
   void aPipeThatStartsInAStallRefusesItsRowsUntilTheClusterAnswers() throws InterruptedException {
     Event stamped = ROW.withStamp(new Stamp(nowMicros, nowMicros));
