@@ -105,6 +105,20 @@ class StaleNodeAlertsTest {
   }
 
   @Test
+  void aNodeThatIsALittleBehindDoesNotReopenAStreamThatHasEnded(@TempDir Path dir)
+      throws IOException {
+    try (var late = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady()) {
+      var http = new HttpTestClient(late.address(0), null);
+      SavedEventsFixture.runSql(http, SQL.formatted("DAY"));
+      // To this node, the end that another has given lies ahead.
+      long end = SharedClusters.now() / SECOND * SECOND + 4 * SECOND + 1;
+
+      assertThat(http.get(ALERTS + "?to=" + end, "Last-Event-ID", end + "-").status())
+          .isEqualTo(204);
+    }
+  }
+
+  @Test
   void aClientThatIsUnsureGivesNoOlderViewThanThatOfAPosition(@TempDir Path dir)
       throws IOException {
     try (var single = LocalCluster.start(new LocalSpec(dir).nodes(1)).awaitReady();

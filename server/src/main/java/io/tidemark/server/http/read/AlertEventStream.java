@@ -70,12 +70,15 @@ final class AlertEventStream implements HttpReply.Chunks {
   /** Whether that reader has had every alert that ends before {@code toMicros}. */
   private static boolean isPast(
       AlertPosition seen, long toMicros, String name, Layout layout, NodeService service) {
-    int order = seen.compareTo(AlertPosition.before(toMicros));
     // Just behind a window, a successor may yet have one with the same end.
-    return order > 0
-        || (order == 0
-            && seen.nextEndMicros(layout.schema(), name) >= toMicros
-            && knowsViewsBefore(toMicros, layout, service));
+    return seen.compareTo(AlertPosition.before(toMicros)) > 0
+        || (isAtEnd(seen, toMicros, name, layout) && knowsViewsBefore(toMicros, layout, service));
+  }
+
+  /** As far as this node knows. */
+  private static boolean isAtEnd(AlertPosition seen, long toMicros, String name, Layout layout) {
+    return seen.compareTo(AlertPosition.before(toMicros)) == 0
+        && seen.nextEndMicros(layout.schema(), name) >= toMicros;
   }
 
   /**
@@ -109,6 +112,11 @@ final class AlertEventStream implements HttpReply.Chunks {
 
   static CompletableFuture<HttpReply> open(
       EngineGateway engine, HttpCall call, ViewOutline newest) {
+    return open(engine, call, newest, 0);
+  }
+
+  private static CompletableFuture<HttpReply> open(
+      EngineGateway engine, HttpCall call, ViewOutline newest, long waitedMicros) {
     Optional<AlertPosition> lastSeen =
         Optional.ofNullable(call.header("Last-Event-ID"))
             .filter(id -> !id.isEmpty())
@@ -116,40 +124,73 @@ final class AlertEventStream implements HttpReply.Chunks {
     String name = newest.name();
     Optional<AlertPosition> from = lastSeen.or(() -> call.time("from").map(AlertPosition::before));
     long to = call.time("to").orElse(Micros.NEVER);
-    return engine.call(
-        service -> {
-          Schema schema = engine.layout().schema();
-          if (lastSeen.isPresent()) {
-            if (isPast(lastSeen.get(), to, name, engine.layout(), service)) {
-              // Only this status keeps a browser's EventSource from connecting again.
-              return HttpReply.NO_CONTENT;
-            }
-            requireKnown(lastSeen.get().view(), schema, service);
-            requireNotForgotten(lastSeen.get(), name, schema);
-          }
-          // A dropped view is there only for those who have not had its last alerts.
-          if (ViewOutline.find(schema, name).isEmpty()
-              && from.flatMap(place -> place.nextView(schema, name)).isEmpty()) {
-            throw ViewCalls.noView(name);
-          }
-          call.lease().take(Resource.STREAMS, 1);
-          call.lease().take(Resource.QUERIES, newest.shares(engine.layout().partitions()));
-          AlertPosition start =
-              from.orElseGet(
-                  () ->
-                      AlertPosition.before(
-                          ResultEventStream.oldestOpenMicros(service.status(), engine.settings())));
-          if (lastSeen.isEmpty() && to < start.endMicros()) {
-            throw Problem.malformed(
-                "to",
-                "'to' is %d, which is before the stream's start, %d."
-                    .formatted(to, start.endMicros()));
-          }
-          AlertEventStream stream = new AlertEventStream(engine, call, newest, start, to);
-          engine.cancelWith(call, stream.subscription);
-          engine.cancelWith(call, engine.loop().every(Timing.REFRESH_MICROS, stream::endIfCutOff));
-          return HttpReply.stream(HttpReply.EVENT_STREAM, stream);
-        });
+    return engine
+        .<CompletableFuture<HttpReply>>call(
+            service -> {
+              Schema schema = engine.layout().schema();
+              if (lastSeen.isPresent()) {
+                if (isPast(lastSeen.get(), to, name, engine.layout(), service)) {
+                  // Only this status keeps a browser's EventSource from connecting again.
+                  return CompletableFuture.completedFuture(HttpReply.NO_CONTENT);
+                }
+                requireKnown(lastSeen.get().view(), schema, service);
+                if (isAtEnd(lastSeen.get(), to, name, engine.layout())
+                    && !call.isOver()
+                    && waitedMicros < Timing.GIVE_UP_MICROS) {
+                  return openLater(engine, call, newest, waitedMicros);
+                }
+                requireNotForgotten(lastSeen.get(), name, schema);
+              }
+              // A dropped view is there only for those who have not had its last alerts.
+              if (ViewOutline.find(schema, name).isEmpty()
+                  && from.flatMap(place -> place.nextView(schema, name)).isEmpty()) {
+                throw ViewCalls.noView(name);
+              }
+              call.lease().resize(Resource.STREAMS, 1);
+              call.lease().take(Resource.QUERIES, newest.shares(engine.layout().partitions()));
+              AlertPosition start =
+                  from.orElseGet(
+                      () ->
+                          AlertPosition.before(
+                              ResultEventStream.oldestOpenMicros(
+                                  service.status(), engine.settings())));
+              if (lastSeen.isEmpty() && to < start.endMicros()) {
+                throw Problem.malformed(
+                    "to",
+                    "'to' is %d, which is before the stream's start, %d."
+                        .formatted(to, start.endMicros()));
+              }
+              AlertEventStream stream = new AlertEventStream(engine, call, newest, start, to);
+              engine.cancelWith(call, stream.subscription);
+              engine.cancelWith(
+                  call, engine.loop().every(Timing.REFRESH_MICROS, stream::endIfCutOff));
+              return CompletableFuture.completedFuture(
+                  HttpReply.stream(HttpReply.EVENT_STREAM, stream));
+            })
+        .thenCompose(reply -> reply);
+  }
+
+  /** Another node may have ended the stream, by statements that this one will soon know. */
+  private static CompletableFuture<HttpReply> openLater(
+      EngineGateway engine, HttpCall call, ViewOutline newest, long waitedMicros) {
+    Problem behind = behind(engine, waitedMicros);
+    if (behind != null) {
+      throw behind;
+    }
+    call.lease().resize(Resource.STREAMS, 1);
+    CompletableFuture<Void> due = new CompletableFuture<>();
+    engine.loop().schedule(Timing.HEARTBEAT_MICROS, () -> due.complete(null));
+    return due.thenComposeAsync(
+        unused -> open(engine, call, newest, waitedMicros + Timing.HEARTBEAT_MICROS),
+        call.connectionThread());
+  }
+
+  /** A view that is only slow is as slow on any other node, so that is no reason to move. */
+  private static @Nullable Problem behind(EngineGateway engine, long waitedMicros) {
+    String why = engine.whyBehind(Micros.NEVER, waitedMicros);
+    return why == null
+        ? null
+        : new Problem(503, "behind", why + " Resume on another node, with Last-Event-ID.");
   }
 
   private static AlertPosition parse(String id) {
@@ -254,12 +295,10 @@ final class AlertEventStream implements HttpReply.Chunks {
     return batch;
   }
 
-  /** A view that is only slow is as slow on any other node, so that is no reason to move. */
   private void endIfCutOff() {
-    String why = engine.whyBehind(Micros.NEVER, engine.loop().nowMicros() - dueSinceMicros);
-    if (taker != null && why != null) {
-      taker.completeExceptionally(
-          new Problem(503, "behind", why + " Resume on another node, with Last-Event-ID."));
+    Problem behind = behind(engine, engine.loop().nowMicros() - dueSinceMicros);
+    if (taker != null && behind != null) {
+      taker.completeExceptionally(behind);
     }
   }
 
