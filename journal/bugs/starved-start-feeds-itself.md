@@ -19,6 +19,20 @@ And each hello built a whole `Cluster`, only to look one name up.
 
 240 nodes were ready after 72 s even before. 400 nodes on those three cores are still not ready after four minutes, but the queues stop growing, at 90,000: at a start, each node dials about half of all others.
 
-**Cost.** Behind a proxy that takes connections and passes nothing on, a link may come back 20 s after the proxy is mended, instead of 5.
+**Cost.** Behind a proxy that takes connections and passes nothing on, a link may come back 20 s times `pace` after the proxy is mended, instead of 5 s.
 
 **Test.** `BusyPeerTest`.
+
+## A second reading
+
+Three real nodes, each behind a proxy, on crowded cores, one run each. The table gives the seconds from the end of a fault until all three had finals again. A stuck proxy dropped all bytes of its old connections and of those made meanwhile, and closed none.
+
+| Fault | `pace=1` | `pace=4` | 0.4.0, `pace=4` |
+|---|---|---|---|
+| A node is paused for 30 s | 0.3 | 0.5 | 0.3 |
+| The same, and then killed and started | 2.2 | 4.6 | 2.3 |
+| A node is cut off for 30 s by `fault cut` | 0.3 | 0.5 | 0.3 |
+| Proxies are stuck for 3 s | 2.3 | 17.7 | 2.8 |
+| Proxies are stuck for 27 s, or 90 s at `pace=4` | 16.7 | 74.9 | 6.2 |
+
+So only stuck proxies cost more, but that cost grows with `pace`: at 10 it may be 200 s.
