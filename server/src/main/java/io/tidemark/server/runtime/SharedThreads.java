@@ -43,7 +43,8 @@ public final class SharedThreads implements AutoCloseable {
     protocol =
         new MultiThreadIoEventLoopGroup(
             Math.min(nodes, loops), named("node"), Sockets.ioHandlers());
-    owners = new DefaultEventExecutorGroup(cores, named("owner"));
+    // Rounded down, 1.8 cores would give one thread, which a stall fills while cores are idle.
+    owners = new DefaultEventExecutorGroup((int) Math.ceil(cores()), named("owner"));
     forks = new ForkJoinPool(Math.max(1, cores - 1), SharedThreads::newForkThread, null, true);
     forkJoin = new PoolForkJoin(cores, forks);
     http =
