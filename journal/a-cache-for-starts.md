@@ -66,7 +66,7 @@ The host was busy in the first two. Nothing was shed, and every answer was right
 
 **They do refuse more:** about twice as many copies in all, and more in 10 of 12 pairs. Receipts took about as long, so the same events waited about as long, and were tried more often. The client's retries have not changed, and CPU is no higher.
 
-The one change to steering since is "Excuse an owner's backlog only for the ground that it gains". 0.4.0 excused owners wholly after a stall, and cold nodes stall. We suspect that change, but have not shown it.
+The one change to steering since is "Excuse an owner's backlog only for the ground that it gains". 0.4.0 excused owners wholly after a stall, and cold nodes stall. We suspected that change, but [it makes no difference in the simulator](bugs/cold-nodes-refuse-events.md).
 
 ## A second reading
 

@@ -27,5 +27,7 @@ Giving up a limited snapshot later took up to twice as long, and in one case ref
 **What is left.** Replays of lanes and a new process's own work do not give way to new events, so nodes with little to spare still refuse some. The promise is not restored.
 On six real processes that shared four cores of a very busy machine, intake collapsed both before and after. Those runs after the change could not bear the load even before the stall, so they show nothing about it.
 
+On 18 real processes at 1.4 million events a second, [a stall of a minute and its catch-up](../back-to-normal.md#the-stall) got 17 million copies refused at best, and the returning nodes were current after a minute.
+
 **Tests.** `BacklogUnderLoadTest.nodesThatReturnAfterAStallCostTheOthersFewEvents`, `StallBacklogTest` and `OverloadDetectorTest.aShortStallDoesNotEndTheTimeThatALongOneHasEarned`.
 `BacklogUnderLoadTest.aCatchUpRefusesNothingEvenWithLittleToSpare` shows what is left, and is expected to fail.

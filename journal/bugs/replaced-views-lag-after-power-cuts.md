@@ -26,6 +26,8 @@ The versions differ between runs, and other work shared the cores. We did not ti
 
 **Not done.** Turns by view would not help, since most scans are of different views. One scan for all views that want the same pages would, but it is a redesign.
 
+**A third cause** was that each share of one view read the events for itself. [That is mended in the simulator](../back-to-normal.md#the-cut), by `SharesAfterPowerCutTest`. But on 18 real processes at 500,000 events a second, five views still never caught up while the load lasted.
+
 **What is left.** On a small node, views that are behind get between a quarter of a core and half of its cores. While cuts come faster than they can catch up with that, alerts stand still.
 
 **Test.** `ViewStoriesTest`: `theAlertsOfAViewThatHasEndedNeedNoEventsFromAfterItsEnd` read 88,219 events for a view that had 600, and `anOwnerDoesNotReadWhatOthersHaveGivenWhileItWasBusy`.

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.event.Refusal;
 import io.tidemark.host.SizeLimit;
 import io.tidemark.testkit.KnownBug;
+import io.tidemark.testkit.world.SimulatedMachine;
 import io.tidemark.time.Micros;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,15 @@ class BacklogUnderLoadTest {
   }
 
   @Test
+  void nodesThatHaveJustStartedTakeWhatWarmOnesDo() {
+    assertThat(overloadedAfter(SimulatedMachine::startWarm)).isZero();
+
+    long overloaded = overloadedAfter(SimulatedMachine::start);
+
+    KnownBug.expectFailure("cold-nodes-refuse-events", () -> assertThat(overloaded).isZero());
+  }
+
+  @Test
   void finalsAndReturningNodesAreCurrentSoonAfterAStallOfAMinute() {
     long rate = 400_000;
     stall(rate, 60);
@@ -73,6 +84,17 @@ class BacklogUnderLoadTest {
     List<Integer> behind =
         away.stream().filter(node -> !burst.nodes.status(node).ownerCaughtUp()).toList();
     assertThat(behind).isEmpty();
+  }
+
+  /** The nodes have no events yet, whose replay would warm them. */
+  private static long overloadedAfter(Consumer<SimulatedMachine> start) {
+    Burst fresh = new Burst(1, 6, false, "30s");
+    fresh.world.setWarmingUp(false);
+    fresh.world.machines().forEach(SimulatedMachine::kill);
+    fresh.world.machines().forEach(start);
+    new RecoveryCheck(fresh.nodes).awaitReady();
+    fresh.offer(600_000, 8);
+    return fresh.count(Refusal.OVERLOADED);
   }
 
   private void stall(long rate, int seconds) {
