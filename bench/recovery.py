@@ -79,7 +79,7 @@ def measure(options: argparse.Namespace, bench: int) -> Sample:
                     (sample.frontiers if name == LAG else sample.views).append(float(value))
                 elif overloaded or name in (SAVED, VIEW_READS):
                     sample.counters[REFUSED if overloaded else name, node] = float(value) / 1e3
-    for process in [bench, *children(bench)]:
+    for process in [bench, *map(int, children(bench))]:
         with contextlib.suppress(OSError):
             kind = "generator" if process == bench else "nodes"
             sample.counters[kind, process] = cpu_ticks(process) / os.sysconf("SC_CLK_TCK")
