@@ -187,7 +187,10 @@ public final class ImportCommand implements Callable<Integer> {
       UUID name = sorted.nameWith(losses);
       int identity = SavedIdentity.draw(new SplittableRandom(name.getMostSignificantBits()));
       var store = new ColdStore(objects, new Counters(), 0).enter(identity);
-      var times = new ClusterTimes(sorted.span().earliest(), endMicros);
+      // Windows before the start are denied, and the old cluster ran wherever it may have had
+      // events.
+      long startedMicros = Math.min(sorted.span().earliest(), incomplete.pairs().firstFrom(0));
+      var times = new ClusterTimes(startedMicros, endMicros);
       store.takeNewsFrom(() -> ClusterNews.withoutKeys(times));
       var cluster =
           new ClusterDescription(

@@ -129,6 +129,12 @@ class ImportTest {
             .isEqualTo(isIncomplete ? "incomplete" : "final");
         assertThat(totals.path("sum").asLong()).isEqualTo(7);
       }
+      // The cut has no record from that long before, but the old cluster may have had events.
+      long before = start - 100_000_000;
+      assertThat(
+              calls.get(node + "/v1/windows/" + before + "/keys/m?wait=10s").at("/totals/status"))
+          .hasToString("\"incomplete\"");
+      succeed("tail", "m", "--url", node, "--from", before, "--to", before + 5_000_000);
       succeed("audit", "--url", node);
     } finally {
       tidemark("down", "--dir", dir);
