@@ -15,4 +15,4 @@ If the later version has other values in `SELECT`, the alert still names that on
 
 ## A second reading
 
-On a real node, a closing alert named the version of the last window, also one that 0.4.0 had replaced. [The case with other values](closing-alert-names-a-version-with-other-values.md) is open.
+On a real node, a closing alert named the version of the last window, also one that 0.4.0 had replaced. [The case with other values](closing-alert-names-a-version-with-other-values.md) was mended later, and changed how readers learn the version.

@@ -19,7 +19,8 @@ public final class AlertStream implements AutoCloseable {
   public interface Listener {
     /**
      * The alerts that follow have this view's key and windows. It comes before the first alert, and
-     * whenever a new version has other windows or columns, or counts again.
+     * whenever a new version has other windows or columns, or counts again. If a version ends
+     * without a window, the one before it comes again for its closing alerts.
      */
     default void onView(ViewOutline view) {}
 
@@ -116,6 +117,9 @@ public final class AlertStream implements AutoCloseable {
     asking = false;
     if (batch.view().id() != announcedView) {
       due.add(() -> announce(batch.view()));
+    }
+    if (batch.columns().id() != batch.view().id()) {
+      due.add(() -> listener.onView(batch.columns()));
     }
     batch.incomplete().forEach(ends -> due.add(() -> listener.onIncompleteWindows(ends)));
     for (ViewResult alert : batch.alerts()) {

@@ -4,12 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.query.AlertPosition;
 import io.tidemark.query.Answer;
-import io.tidemark.result.Heir;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewResult;
 import io.tidemark.views.LiveView;
-import io.tidemark.views.LiveViews;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -25,11 +23,10 @@ import org.jspecify.annotations.Nullable;
  * makes one page of the keys {@code after} one, or nothing if a shard has been closed meanwhile.
  */
 record RaisedKeys(ViewPlan plan, ViewShard shard, long pageBytes) {
-  /** Its heir must be a closing one. */
-  Optional<Answer.ViewResults> close(@Nullable ViewKey after) throws IOException {
-    Heir heir = requireNonNull(plan.heir);
-    long endMicros = heir.endMicros();
-    LiveView closing = new LiveViews().decode(requireNonNull(heir.closingAs()));
+  /** The alerts by which that view closes them. It is this one, or a later one without windows. */
+  Optional<Answer.ViewResults> close(ViewPlan closer, @Nullable ViewKey after) throws IOException {
+    long endMicros = requireNonNull(plan.heir).endMicros();
+    LiveView closing = closer.hasWindows() ? plan.closingAs() : closer.live;
     return page(plan, shard.raised(), plan.lastEndMicros, after)
         .map(
             raised ->

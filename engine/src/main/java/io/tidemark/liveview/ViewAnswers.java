@@ -314,7 +314,7 @@ final class ViewAnswers {
         readAlerts(
             raised.shard(),
             mayLackKeys ? Status.INCOMPLETE : Status.FINAL,
-            () -> raised.close(after));
+            () -> raised.close(plan, after));
       }
     }
 

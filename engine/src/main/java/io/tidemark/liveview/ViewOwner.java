@@ -8,10 +8,13 @@ import io.tidemark.host.Host;
 import io.tidemark.host.Timing;
 import io.tidemark.membership.LostStatements;
 import io.tidemark.owner.Owner;
+import io.tidemark.query.AlertPosition;
 import io.tidemark.query.AlertSubscription;
 import io.tidemark.query.Answer;
 import io.tidemark.query.Query;
+import io.tidemark.result.Status;
 import io.tidemark.result.ViewOutline;
+import io.tidemark.result.ViewResult;
 import io.tidemark.time.Cancellable;
 import io.tidemark.time.Micros;
 import io.tidemark.wire.WireReader;
@@ -160,10 +163,26 @@ public final class ViewOwner {
   public Cancellable ask(
       Query.OfView query, String token, long waitMicros, Consumer<Answer> reply) {
     ViewPlan plan = plans.find(query.view());
-    Answer refusal = plan == null ? whyUnknown(query) : objection(plan, query);
-    return refusal != null
-        ? host.loop().schedule(0, () -> reply.accept(refusal))
+    Answer known =
+        plan == null
+            ? whyUnknown(query)
+            : query instanceof Query.KeyOfView one && one.endMicros() == Query.KeyOfView.CLOSING
+                ? closingAlert(plan, one)
+                : objection(plan, query);
+    return known != null
+        ? host.loop().schedule(0, () -> reply.accept(known))
         : forAsker().answers().ask(query, token, waitMicros, reply);
+  }
+
+  /** Its window is empty, so the schema alone tells its values. */
+  private Answer closingAlert(ViewPlan closer, Query.KeyOfView query) {
+    ViewPlan cleared = closer.cleared == null ? null : plans.find(closer.cleared.view().id());
+    if (cleared == null) {
+      return notHeardOf("that view's closing", query);
+    }
+    ViewResult alert =
+        cleared.closingAs().closingAlert(query.key(), requireNonNull(cleared.heir).endMicros());
+    return new Answer.ViewResults(Status.FINAL, List.of(alert), AlertPosition.behind(alert), 0);
   }
 
   /** The same for a fresh read, which waits for nothing. */

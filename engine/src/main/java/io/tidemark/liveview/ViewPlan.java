@@ -1,5 +1,7 @@
 package io.tidemark.liveview;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.cluster.Schema;
 import io.tidemark.cluster.Settings;
 import io.tidemark.history.Range;
@@ -17,6 +19,7 @@ import io.tidemark.result.ViewWindows;
 import io.tidemark.time.Micros;
 import io.tidemark.views.AlertRule;
 import io.tidemark.views.LiveView;
+import io.tidemark.views.LiveViews;
 import io.tidemark.views.MergedView;
 import io.tidemark.views.PossibleKeys;
 import io.tidemark.views.View;
@@ -130,6 +133,11 @@ final class ViewPlan {
 
   boolean hasWindows() {
     return ended == null || ended.hasWindows();
+  }
+
+  /** As {@link Heir#closingAs}. Its heir must be a closing one. */
+  LiveView closingAs() {
+    return new LiveViews().decode(requireNonNull(requireNonNull(heir).closingAs()));
   }
 
   boolean takesOverAt(long endMicros) {

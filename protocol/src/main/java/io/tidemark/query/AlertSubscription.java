@@ -2,6 +2,7 @@ package io.tidemark.query;
 
 import io.tidemark.cluster.Schema;
 import io.tidemark.result.IncompleteSpan;
+import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
 import io.tidemark.time.Cancellable;
@@ -39,6 +40,8 @@ public final class AlertSubscription implements Cancellable {
    * What comes next.
    *
    * @param view the one that has these alerts
+   * @param columns the one whose columns they have. That is an earlier one if {@code view} has no
+   *     windows, and only closes that one's keys
    * @param incomplete spans of window ends, among those of this batch, whose alerts may be missing
    *     or wrong after an accepted loss
    * @param position behind this batch
@@ -46,6 +49,7 @@ public final class AlertSubscription implements Cancellable {
    */
   public record Batch(
       ViewOutline view,
+      ViewOutline columns,
       List<ViewResult> alerts,
       List<IncompleteSpan> incomplete,
       AlertPosition position,
@@ -146,7 +150,7 @@ public final class AlertSubscription implements Cancellable {
       pollers.forEach(Poller::askIfDrained);
     } else if (batch == null) {
       Answer last = OVER.equals(end) ? goOnWithNextView() : end;
-      batch = last == null ? null : new Batch(view, List.of(), List.of(), position, last);
+      batch = last == null ? null : new Batch(view, view, List.of(), List.of(), position, last);
     }
     if (batch != null) {
       reader = null;
@@ -200,7 +204,20 @@ public final class AlertSubscription implements Cancellable {
     }
     alerts.sort(Comparator.comparingLong(ViewResult::endMicros).thenComparing(ViewResult::key));
     position = reached.in(view.id());
-    return new Batch(view, alerts, List.copyOf(incomplete), position, null);
+    return new Batch(view, columnsOf(alerts), alerts, List.copyOf(incomplete), position, null);
+  }
+
+  private ViewOutline columnsOf(List<ViewResult> alerts) {
+    if (alerts.isEmpty() || !alerts.get(0).isClosing()) {
+      return view;
+    }
+    Schema schema = reads.layout().schema();
+    return schema
+        .readable(view.name())
+        .filter(one -> one.id() < view.id() && one.newest().version() >= alerts.get(0).version())
+        .findFirst()
+        .map(one -> ViewOutline.of(schema, one))
+        .orElse(view);
   }
 
   @Override
@@ -239,7 +256,44 @@ public final class AlertSubscription implements Cancellable {
           && end == null
           && alerts.isEmpty()
           && incompleteFromMicros == Micros.NEVER) {
-        asking = reads.ask(new Query.Alerts(partition, view.id(), next), Micros.NEVER, this::take);
+        asking = reads.ask(new Query.Alerts(partition, view.id(), next), Micros.NEVER, this::check);
+      }
+    }
+
+    /** A view that closes keys before its first edge may have had no window of its own. */
+    private void check(Answer answer) {
+      if (answer instanceof Answer.ViewResults page
+          && !page.results().isEmpty()
+          && page.results().get(0).isClosing()
+          && page.results().get(0).endMicros() <= view.firstEndMicros()) {
+        ViewKey key = page.results().get(0).key();
+        asking =
+            reads.ask(
+                new Query.KeyOfView(partition, view.id(), key, Query.KeyOfView.CLOSING),
+                Micros.SECOND,
+                closing -> takeAs(closing, page));
+      } else {
+        take(answer);
+      }
+    }
+
+    /** Closing alerts differ only in their keys. If two owners disagree, it asks for them again. */
+    private void takeAs(Answer closing, Answer.ViewResults page) {
+      if (closing instanceof Answer.ViewResults found
+          && found.results().get(0).endMicros() == page.results().get(0).endMicros()) {
+        ViewResult form = found.results().get(0).with(page.status());
+        List<ViewResult> all = page.results().stream().map(one -> form.with(one.key())).toList();
+        take(new Answer.ViewResults(page.status(), all, page.next(), page.completeBeforeMicros()));
+      } else {
+        asking =
+            reads
+                .loop()
+                .schedule(
+                    AWAIT_SCHEMA_MICROS,
+                    () -> {
+                      asking = null;
+                      askIfDrained();
+                    });
       }
     }
 

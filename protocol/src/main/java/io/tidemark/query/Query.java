@@ -336,11 +336,18 @@ public sealed interface Query {
   record KeyOfView(int partition, long view, ViewKey key, long endMicros) implements OfView {
     /** In place of an end: that of the newest final window, or of the first if none is final. */
     public static final long NEWEST = Micros.NEVER;
+
+    /**
+     * In place of an end: the closing alert that the key has or would have, with the version and
+     * the values of the last window. That window may be an earlier view's.
+     */
+    public static final long CLOSING = Micros.NEVER - 1;
   }
 
   /**
    * The alerts from a place on. Answered by {@link Answer.ViewResults} as soon as one window is
-   * final, even if that has none.
+   * final, even if that has none. All have this view's versions and columns, also if it has no
+   * window and closes an earlier one's keys. {@link KeyOfView#CLOSING} then has that one's.
    */
   record Alerts(int partition, long view, AlertPosition from) implements OfView {}
 

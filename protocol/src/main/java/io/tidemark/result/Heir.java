@@ -28,24 +28,14 @@ public record Heir(long view, long endMicros, Schema.@Nullable SavedView closing
         ViewWindows windows = ViewWindows.of(schema, ViewOutline.of(schema, one));
         return Optional.of(new Heir(one.id(), windows.firstEndMicros(), null));
       } else if (ended.ending() == Schema.Ending.CLEARS) {
-        // Readers take the columns from the view that they have come to, so those must fit.
-        boolean namesLastWindow =
-            ended.rules() == Rules.VERSIONS && haveSameValues(schema, old.view(), one);
-        Schema.SavedView closingAs = namesLastWindow ? upToLastWindow(old, schema) : one;
+        Schema.SavedView closingAs =
+            ended.rules() == Rules.VERSIONS ? upToLastWindow(old, schema) : one;
         return Optional.of(new Heir(one.id(), ended.closingMicros(), closingAs));
       } else if (ended.ending() != Schema.Ending.HANDS_OVER) {
         break;
       }
     }
     return Optional.empty();
-  }
-
-  private static boolean haveSameValues(
-      Schema schema, Schema.SavedView one, Schema.SavedView other) {
-    ViewOutline first = ViewOutline.of(schema, one);
-    ViewOutline second = ViewOutline.of(schema, other);
-    return first.valueNames().equals(second.valueNames())
-        && first.valueTypes().equals(second.valueTypes());
   }
 
   /** Without the revisions that came too late to grade a window. */

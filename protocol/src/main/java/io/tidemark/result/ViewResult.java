@@ -143,6 +143,10 @@ public record ViewResult(
         key, Math.min(endMicros, timeMicros), status, grade, values, origin, event);
   }
 
+  public ViewResult with(ViewKey other) {
+    return new ViewResult(other, endMicros, status, grade, values, origin, event);
+  }
+
   public ViewResult with(Origin other) {
     return new ViewResult(key, endMicros, status, grade, values, other, event);
   }

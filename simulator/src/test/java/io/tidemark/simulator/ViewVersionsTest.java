@@ -192,7 +192,6 @@ class ViewVersionsTest {
     assertThat(reader.summaries()).containsExactly("1 shop certain 900", "1 shop none null");
   }
 
-  /** See journal/bugs/closing-alert-names-a-version-with-other-values.md. */
   @Test
   void aClosingAlertNamesTheVersionOfTheLastWindowThoughTheNextSelectsOtherValues() {
     startOfStep(20);
@@ -205,9 +204,20 @@ class ViewVersionsTest {
     world.runFor(SECOND);
     assertThat(reader.alerts).map(ViewResult::isClosing).containsExactly(false, true);
 
-    KnownBug.expectFailure(
-        "closing-alert-names-a-version-with-other-values",
-        () -> assertThat(reader.alerts).map(ViewResult::version).containsExactly(1, 1));
+    assertThat(reader.alerts).map(ViewResult::version).containsExactly(1, 1);
+    assertThat(reader.alerts.get(1).named()).containsOnlyKeys("total");
+    assertThat(reader.valueNames).containsOnly(List.of("total"));
+
+    // A reader that only asks for the alerts gets the key's none in the columns that it expects.
+    ViewResult closing = reader.alerts.get(1);
+    int partition = newest().partitionOf(closing.key(), world.layout().partitions());
+    var query = new Query.Alerts(partition, newest().id(), AlertPosition.before(0));
+    List<Answer> answers = new ArrayList<>();
+    reads(world::layout).ask(query, 10 * SECOND, answers::add);
+    cluster.await("an answer", () -> !answers.isEmpty());
+    assertThat(((Answer.ViewResults) answers.get(0)).results())
+        .extracting(ViewResult::key, ViewResult::grade, one -> one.origin().valueNames())
+        .containsExactly(tuple(closing.key(), AlertGrade.NONE, newest().valueNames()));
   }
 
   @Test
@@ -481,6 +491,9 @@ class ViewVersionsTest {
   private final class Reader {
     final List<ViewResult> alerts = new ArrayList<>();
 
+    /** Those that came with each alert. */
+    final List<List<String>> valueNames = new ArrayList<>();
+
     /** For each position that it was given. */
     final Map<AlertPosition, Integer> alertsBefore = new LinkedHashMap<>();
 
@@ -529,6 +542,7 @@ class ViewVersionsTest {
     private void take(AlertSubscription.Batch batch) {
       for (ViewResult alert : batch.alerts()) {
         alerts.add(alert);
+        valueNames.add(batch.columns().valueNames());
         alertsBefore.put(batch.behind(alert), alerts.size());
       }
       alertsBefore.put(batch.position(), alerts.size());

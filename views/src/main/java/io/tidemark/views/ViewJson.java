@@ -68,7 +68,8 @@ public final class ViewJson {
     } else {
       writeEvent(out, view.name(), result.version(), event);
     }
-    List<SerializedString> names = view.valueNames().stream().map(SerializedString::new).toList();
+    List<SerializedString> names =
+        result.origin().valueNames().stream().map(SerializedString::new).toList();
     writeOutcome(
         out,
         result.status(),

@@ -216,7 +216,8 @@ final class ReceivedAlerts {
     ViewOutline view = owner.outline();
     JudgedEvent event = view.perEvent() == null ? null : parseEvent(json, view.perEvent());
     List<Bounds> values = new ArrayList<>();
-    for (String name : view.valueNames()) {
+    ViewResult.Origin origin = owner.originAt(endMicros);
+    for (String name : origin.valueNames()) {
       JsonNode bounds = json.required("values").required(name);
       values.add(
           new Bounds(number(bounds, "value"), number(bounds, "low"), number(bounds, "high")));
@@ -228,8 +229,8 @@ final class ReceivedAlerts {
         AlertGrade.valueOf(json.required("grade").asText().toUpperCase(Locale.ROOT)),
         values,
         new ViewResult.Origin(
-            json.path("version").asInt(owner.originAt(endMicros).version()),
-            view.valueNames(),
+            json.path("version").asInt(origin.version()),
+            origin.valueNames(),
             json.path("closing").asBoolean()),
         event);
   }

@@ -355,6 +355,32 @@ class ViewAuditTest {
   }
 
   @Test
+  void theLogsGiveClosingAlertsWithTheValuesOfTheLastWindowThoughTheNextHasOthers()
+      throws IOException {
+    String longer = CARDS.formatted(60).replace("n > 3", "n > 0");
+    cluster.run(longer);
+    pay(5);
+    long farEdgeSeconds = (cluster.world.nowMicros() / SECOND + 1_800) % 3_600;
+    cluster.run(
+        """
+        CREATE OR REPLACE VIEW cards AS SELECT MAX(amount) AS most
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' HOUR, INTERVAL '%d' SECOND))
+        GROUP BY till, key, window_start, window_end HAVING most > 0"""
+            .formatted(farEdgeSeconds));
+    pay(5);
+    cluster.run("DROP VIEW cards");
+    cluster.world.runFor(30 * SECOND);
+    List<String> got = receivedLines();
+    AuditSource source = folders();
+
+    assertThat(got)
+        .anyMatch(line -> line.contains("cards") && line.contains("closing"))
+        .noneMatch(line -> line.contains("most"));
+    assertThat(exported(source, WindowSpan.ALL, 2)).containsExactlyInAnyOrderElementsOf(got);
+    assertThat(audit(source, WindowSpan.ALL, AuditPart.WHOLE, got).findings()).isEmpty();
+  }
+
+  @Test
   void theLogsGiveTheWindowsThatWereCutShort() throws IOException {
     String sql =
         """

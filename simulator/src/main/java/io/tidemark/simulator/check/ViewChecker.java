@@ -147,6 +147,10 @@ public final class ViewChecker {
   }
 
   void heard(int owner, Query.OfView asked, long askedAtMicros, Answer answer) {
+    if (asked instanceof Query.KeyOfView one && one.endMicros() == Query.KeyOfView.CLOSING) {
+      // It is judged in the alerts that its subscription delivers.
+      return;
+    }
     Query.OfView query = asAnswered(owner, asked, answer);
     long now = world.nowMicros();
     String what = "%s from node %d at %d us".formatted(query, owner, now - World.EPOCH_MICROS);
@@ -277,7 +281,7 @@ public final class ViewChecker {
     } else if (truth.cleared.containsKey(end)) {
       require(
           Promise.RIGHT_ANSWERS,
-          List.of(got),
+          List.of(truth.asFollowed(got)),
           List.of(truth.closingAlert(key, end).with(got.status())),
           what);
       return;
@@ -554,19 +558,12 @@ public final class ViewChecker {
       if (ended != null && last != null && ended.ending() == Schema.Ending.HANDS_OVER) {
         raised.put(view.name(), last);
       } else if (ended != null && last != null && ended.ending() == Schema.Ending.CLEARS) {
+        var own = new ViewTruth.Version(view.newest().version(), truth.first());
         ViewTruth.Version closing =
-            ended.rules() == Define.Rules.VERSIONS
-                    && columnsOf(last.view()).equals(columnsOf(truth))
-                ? last.view().versionAt(last.endMicros())
-                : new ViewTruth.Version(view.newest().version(), truth.first());
-        truth.clearAt(ended.untilMicros() + 1, last, closing);
+            ended.rules() == Define.Rules.VERSIONS ? last.view().versionAt(last.endMicros()) : own;
+        truth.clearAt(ended.untilMicros() + 1, last, closing, last.view() == truth ? closing : own);
       }
     }
-  }
-
-  private List<?> columnsOf(ViewTruth truth) {
-    ViewOutline view = outlineOf(truth.id);
-    return List.of(view.valueNames(), view.valueTypes());
   }
 
   /** Whether owners may differ in the grades of that window. */
@@ -614,7 +611,7 @@ public final class ViewChecker {
           answer.next(),
           isHere,
           incomplete,
-          answer.results(),
+          answer.results().stream().map(requireNonNull(truths.get(view.id()))::asFollowed).toList(),
           what);
     } else if (answer.isFinal()) {
       Query.KeyOfView one = (Query.KeyOfView) query;

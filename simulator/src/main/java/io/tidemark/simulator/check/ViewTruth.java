@@ -60,6 +60,9 @@ final class ViewTruth {
   /** By the same ends. If a loss undoes that statement, the view may get later versions. */
   private final Map<Long, Version> closingVersions = new TreeMap<>();
 
+  /** As those, but as its owners give them: its own, if it has no window. */
+  private final Map<Long, Version> ownersClosingVersions = new TreeMap<>();
+
   private final Set<Long> crossedEnds = new TreeSet<>();
 
   ViewTruth(long id, NavigableMap<Long, Version> versions, long sinceMicros, List<Event> counted) {
@@ -177,7 +180,8 @@ final class ViewTruth {
         .filter(one -> one.grade() != AlertGrade.NONE);
   }
 
-  void clearAt(long end, LastWindow last, Version version) {
+  void clearAt(long end, LastWindow last, Version version, Version ofOwners) {
+    ownersClosingVersions.put(end, ofOwners);
     cleared.put(end, last);
     closingVersions.put(end, version);
   }
@@ -205,7 +209,20 @@ final class ViewTruth {
   }
 
   ViewResult closingAlert(List<Object> key, long end) {
-    Version version = requireNonNull(closingVersions.get(end));
+    return closingAlert(key, end, requireNonNull(closingVersions.get(end)));
+  }
+
+  /** What a subscription must make of an owner's alert. */
+  ViewResult asFollowed(ViewResult given) {
+    long end = given.endMicros();
+    Version version = ownersClosingVersions.get(end);
+    List<Object> key = given.key().values();
+    return version != null && given.equals(closingAlert(key, end, version).with(given.status()))
+        ? closingAlert(key, end).with(given.status())
+        : given;
+  }
+
+  private ViewResult closingAlert(List<Object> key, long end, Version version) {
     return version
         .model()
         .result(key, List.of(), this::passes, end)
