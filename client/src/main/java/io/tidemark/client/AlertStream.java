@@ -15,7 +15,10 @@ import java.util.function.Consumer;
  * listener a call takes effect at once, and from elsewhere after the callback that may be running.
  */
 public final class AlertStream implements AutoCloseable {
-  /** It runs on the client's thread, and must not block. What it throws is logged. */
+  /**
+   * It runs on the client's thread, and must not block. If it throws, the stream ends, and its
+   * {@link #position} lies before what the listener failed to take.
+   */
   public interface Listener {
     /**
      * The alerts that follow have this view's key and windows. It comes before the first alert, and
@@ -43,8 +46,8 @@ public final class AlertStream implements AutoCloseable {
     default void onCompleteBefore(long endMicros) {}
 
     /**
-     * It can't go on: {@link Answer.Invalid} after the last alerts of a dropped view or if the
-     * token is refused, or {@link Answer.Removed}.
+     * It can't go on: {@link Answer.Invalid} after the last alerts of a dropped view, if the token
+     * is refused or if this listener has thrown, or {@link Answer.Removed}.
      */
     void onEnd(Answer why);
   }
@@ -108,8 +111,25 @@ public final class AlertStream implements AutoCloseable {
         asking = true;
         subscription.next(this::take);
       } else {
-        ClientLoop.runSafely(due.remove());
+        call(due.remove());
       }
+    }
+  }
+
+  private void call(Runnable callback) {
+    AlertPosition before = position;
+    try {
+      callback.run();
+    } catch (RuntimeException | Error thrown) {
+      position = before;
+      end(GuardedListener.report(thrown));
+    }
+  }
+
+  private void end(Answer why) {
+    if (!closed) {
+      close();
+      ClientLoop.runSafely(() -> listener.onEnd(why));
     }
   }
 
@@ -131,11 +151,7 @@ public final class AlertStream implements AutoCloseable {
     }
     Answer end = batch.end();
     if (end != null) {
-      due.add(
-          () -> {
-            close();
-            listener.onEnd(end);
-          });
+      due.add(() -> end(end));
     } else {
       due.add(() -> completeUpTo(batch.view(), batch.position()));
     }

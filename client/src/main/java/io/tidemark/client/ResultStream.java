@@ -4,6 +4,7 @@ import io.tidemark.query.Position;
 import io.tidemark.query.Subscription;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * A running subscription. Any thread may call it: from its listener a call takes effect at once,
@@ -18,11 +19,11 @@ public final class ResultStream implements AutoCloseable {
   /** Complete once the stream is closed or has ended, so it needs the loop no more. */
   private final CompletableFuture<Position> lastPosition = new CompletableFuture<>();
 
-  /** {@code starter} is given what the subscription must run when it ends by itself. */
-  ResultStream(ClientLoop loop, Function<Runnable, Subscription> starter) {
+  /** {@code starter} is given what the subscription must call when it ends by itself. */
+  ResultStream(ClientLoop loop, Function<GuardedListener.Closer, Subscription> starter) {
     this.loop = loop;
     this.subscription =
-        CompletableFuture.supplyAsync(() -> starter.apply(this::close), loop::execute);
+        CompletableFuture.supplyAsync(() -> starter.apply(this::closeAt), loop::execute);
   }
 
   void whenOver(Runnable task) {
@@ -50,14 +51,18 @@ public final class ResultStream implements AutoCloseable {
 
   @Override
   public void close() {
-    onLoop(
-        () ->
-            lastPosition.completeAsync(
-                () -> {
-                  subscription.join().cancel();
-                  return subscription.join().position();
-                },
-                Runnable::run));
+    onLoop(() -> closeAt(UnaryOperator.identity()));
+  }
+
+  private boolean closeAt(UnaryOperator<Position> undo) {
+    boolean wasOpen = !lastPosition.isDone();
+    lastPosition.completeAsync(
+        () -> {
+          subscription.join().cancel();
+          return undo.apply(subscription.join().position());
+        },
+        Runnable::run);
+    return wasOpen;
   }
 
   private void onLoop(Runnable task) {

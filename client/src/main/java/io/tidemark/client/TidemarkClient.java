@@ -638,8 +638,9 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   /**
-   * Delivers each final from {@code from} on exactly once, whichever nodes fail meanwhile. What the
-   * listener throws is logged, and that final counts as delivered.
+   * Delivers each final from {@code from} on exactly once, whichever nodes fail meanwhile. If the
+   * listener throws, the stream ends with {@link Answer.Invalid}, and its position lies before the
+   * final that the listener failed to take.
    *
    * @throws IllegalArgumentException if a time looks like seconds or milliseconds
    */
@@ -651,14 +652,14 @@ public final class TidemarkClient implements AutoCloseable {
     ResultStream stream =
         new ResultStream(
             loop,
-            onEnd ->
+            closer ->
                 new Subscription(
                     reads,
                     interest,
                     from,
                     interest.shownBefore(
                         System.currentTimeMillis() * Micros.MILLI, layout().settings()),
-                    new GuardedListener(listener, shown, onEnd)));
+                    new GuardedListener(listener, shown, closer)));
     streams.add(stream);
     stream.whenOver(() -> streams.remove(stream));
     if (closed) {

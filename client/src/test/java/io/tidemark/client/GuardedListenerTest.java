@@ -19,7 +19,7 @@ class GuardedListenerTest implements Subscription.Listener {
   private final List<String> seen = new ArrayList<>();
   private final List<Long> claims = new ArrayList<>();
   private final ProvisionalKeys<Integer> shown = new ProvisionalKeys<>(SECOND);
-  private final GuardedListener guarded = new GuardedListener(this, shown, () -> {});
+  private final GuardedListener guarded = new GuardedListener(this, shown, undo -> true);
 
   @Test
   void aProvisionalResultThatNoFinalReplacesEndsInZeros() {

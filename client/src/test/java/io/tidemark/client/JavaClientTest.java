@@ -76,39 +76,36 @@ class JavaClientTest {
   }
 
   @Test
-  void aListenerThatThrowsStillGetsTheLaterWindows() throws Exception {
+  void aListenerThatThrowsEndsItsStreamBeforeThatFinal() throws Exception {
     try (TidemarkClient client = connect(cluster.token() + "\n")) {
-      long window =
-          client
-              .layout()
-              .settings()
-              .windowOf(
-                  ((Receipt.Saved) client.send(Event.signal("s", "thrower")).get())
-                      .stamp()
-                      .midpoint());
-      CompletableFuture<Void> wentOn = new CompletableFuture<>();
-      client.subscribe(
-          Interest.ALL_FINALS.withKeys(KeyFilter.only(List.of("thrower"))),
-          Position.at(window),
-          new Subscription.Listener() {
-            @Override
-            public void onFinal(ResultBlock block, int owner) {
-              throw new IllegalStateException("A listener's own bug.");
-            }
+      var saved = (Receipt.Saved) client.send(Event.signal("s", "thrower")).get();
+      long window = client.layout().settings().windowOf(saved.stamp().midpoint());
+      Position from = Position.at(window);
+      List<ResultBlock> given = new ArrayList<>();
 
-            @Override
-            public void onCompleteBefore(long next) {
-              if (next > window + 2 * Micros.SECOND) {
-                wentOn.complete(null);
-              }
-            }
+      for (int attempt = 0; attempt < 2; attempt++) {
+        CompletableFuture<Answer> end = new CompletableFuture<>();
+        ResultStream stream =
+            client.subscribe(
+                Interest.ALL_FINALS.withKeys(KeyFilter.only(List.of("thrower"))),
+                from,
+                new Subscription.Listener() {
+                  @Override
+                  public void onFinal(ResultBlock block, int owner) {
+                    given.add(block);
+                    throw new IllegalStateException("A listener's own bug.");
+                  }
 
-            @Override
-            public void onEnd(Answer why) {
-              wentOn.completeExceptionally(new AssertionError(why));
-            }
-          });
-      assertThat(wentOn).succeedsWithin(WAIT);
+                  @Override
+                  public void onEnd(Answer why) {
+                    end.complete(why);
+                  }
+                });
+        assertThat(end).succeedsWithin(WAIT).asString().contains("Invalid", "own bug");
+        from = stream.position().get();
+      }
+
+      assertThat(given).map(ResultBlock::window).containsExactly(window, window);
     }
   }
 

@@ -24,6 +24,14 @@ public record Position(long window, Map<Integer, Long> ahead) {
     return new Position(Math.max(window, laterWindow), stillAhead);
   }
 
+  /** This position, but with that partition's results from that window on not delivered yet. */
+  public Position backTo(int partition, long earlierWindow) {
+    Map<Integer, Long> stillAhead = new TreeMap<>(ahead);
+    stillAhead.put(partition, earlierWindow);
+    stillAhead.values().removeIf(next -> next <= window);
+    return new Position(window, stillAhead);
+  }
+
   public long next(int partition) {
     return ahead.getOrDefault(partition, window);
   }

@@ -229,6 +229,35 @@ class ViewReadersTest {
   }
 
   @Test
+  void aListenerThatThrowsEndsItsStreamBeforeThatAlert() throws IOException {
+    List<ViewResult> given = new ArrayList<>();
+    CompletableFuture<Answer> ended = new CompletableFuture<>();
+    var failsAtTheSecond =
+        new AlertStream.Listener() {
+          @Override
+          public void onAlert(ViewResult alert) {
+            given.add(alert);
+            if (given.size() == 2) {
+              throw new IllegalStateException("A listener's own bug.");
+            }
+          }
+
+          @Override
+          public void onEnd(Answer why) {
+            ended.complete(why);
+          }
+        };
+    try (TidemarkClient client = connect()) {
+      ViewReader view = client.view("twice");
+      AlertStream stream = view.subscribe(AlertPosition.before(0), failsAtTheSecond);
+
+      assertThat(ended).succeedsWithin(WAIT).asString().contains("Invalid", "own bug");
+      assertThat(new OneAlert(view, stream.position()).alert.join()).isEqualTo(given.get(1));
+      assertThat(given).hasSize(2);
+    }
+  }
+
+  @Test
   void aPositionAndTheCommandLeadThroughAReplacedViewAndItsSuccessor() throws IOException {
     var change =
         SavedEventsFixture.replaceViewWithinAStep(SharedClusters.node(0), "passed", at -> {});
