@@ -24,3 +24,5 @@ A batch says whose columns it has, and Java's `onView` announces them. HTTP, `vi
 
 **Tests.** `ViewVersionsTest.aClosingAlertNamesTheVersionOfTheLastWindowThoughTheNextSelectsOtherValues`, which also asks as 0.4.0 does, and `ViewAuditTest.theLogsGiveClosingAlertsWithTheValuesOfTheLastWindowThoughTheNextHasOthers`.
 The simulator's checker demands the last window's version of every subscription.
+
+On a real node, HTTP and this release's Java client got version 1 and its values for two keys. 0.4.0's client got both `none`s, live and late, and its Kafka source's code built their records. No broker took part.

@@ -141,6 +141,13 @@ final class LocalTroubles {
         new Step(
             "Repair the store, or the nodes' access to it. Uploads resume by themselves. Until then the disks fill, and reads of what only the store has fail."));
     add(
+        "files-unknown",
+        Kind.KEYS_AWAITED,
+        "it is not known which files were sent, so send is refused at ",
+        new Step("Start the node that had the newest backup. The others learn it from that one."),
+        new Step(
+            "If its disk is lost, this ends within 7 days. Until then use send --again, only for files that were not sent."));
+    add(
         "view-failed",
         Kind.VIEW_FAILED,
         "a view has failed, so its alerts may stop, at ",

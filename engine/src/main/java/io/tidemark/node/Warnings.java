@@ -57,10 +57,12 @@ record Warnings(
     lateFinals().ifPresent(found::add);
     ingest.overload().ifPresent(cause -> found.add(Kind.OVERLOADED.of(cause + ".")));
     history.coldStatus().flatMap(Warnings::describe).map(Kind.COLD_STORE::of).ifPresent(found::add);
-    if (stored.isPresent() && changes.missingKeyMicros().isPresent()) {
+    if (changes.missingKeyMicros().isPresent()) {
+      String text = "It refuses files and scripts until it has read which ones were sent.";
       found.add(
-          Kind.COLD_STORE.of(
-              "It refuses files and scripts until it has read which ones were sent. Its log names the object."));
+          stored.isPresent()
+              ? Kind.COLD_STORE.of(text + " Its log names the object.")
+              : Kind.KEYS_AWAITED.of(text));
     }
     stored
         .flatMap(StoredFrontiers::heir)

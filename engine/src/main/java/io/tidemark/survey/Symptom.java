@@ -63,7 +63,11 @@ public record Symptom(Kind kind, String text, String subject, List<Integer> node
     /** The subject is the identity under which the cold store shows the cluster to have gone on. */
     HEIR_FOUND(false),
     /** The nodes are the homes of lanes with older entries that it can find nowhere. */
-    HISTORY_LOST(false);
+    HISTORY_LOST(false),
+    /**
+     * It lacks some of what the cluster remembers of files and scripts, and only peers can have it.
+     */
+    KEYS_AWAITED(false);
 
     private final boolean makesUnready;
 

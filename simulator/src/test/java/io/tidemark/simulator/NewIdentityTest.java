@@ -412,6 +412,7 @@ class NewIdentityTest extends LossStories {
     world.runFor(20 * SECOND);
 
     assertThat(readFile(0)).isInstanceOf(KeyOutcome.Refused.class);
+    assertThat(diagnosis().incidents()).anyMatch(one -> one.code().equals("files-unknown"));
     List<KeyOutcome> ofAPrefix = new ArrayList<>();
     nodes[0].readKey(MemberChange.Operation.PREFIX, "prefix", ofAPrefix::add);
     world.runUntil(() -> !ofAPrefix.isEmpty(), 10 * SECOND);
@@ -423,6 +424,7 @@ class NewIdentityTest extends LossStories {
     world.machine(2).start();
     awaitWhole();
     assertThat(List.of(0, 1, 2)).map(this::filesKnown).containsOnly(List.of(1L));
+    assertThat(diagnosis().incidents()).noneMatch(one -> one.code().equals("files-unknown"));
   }
 
   private ObjectStore failingForKeys(AtomicBoolean fails) {
