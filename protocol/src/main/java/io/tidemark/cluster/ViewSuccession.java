@@ -197,9 +197,8 @@ final class ViewSuccession {
    */
   private void cutShort(SavedView old, SavedView next) {
     long wholeEnd = shape(old).endFrom(edgeMicros);
-    boolean hasSameKey = shape(next).keyFields(fields).equals(shape(old).keyFields(fields));
-    Ending ending = hasSameKey ? Ending.HANDS_OVER : Ending.CLEARS;
-    ended = ended.with(new EndedView(old, wholeEnd, wholeEnd, ending, change.rules()));
+    ended =
+        ended.with(new EndedView(old, wholeEnd, wholeEnd, Ending.LEAVES_RAISED, change.rules()));
     long firstEnd = shape(next).endFrom(next.fromMicros() + 1);
     if (endedOf(old.name()).anyMatch(one -> one.lastEndMicros() > firstEnd)) {
       for (EndedView one : ended.named(old.name())) {

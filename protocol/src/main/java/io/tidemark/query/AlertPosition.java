@@ -116,7 +116,10 @@ public record AlertPosition(long endMicros, @Nullable ViewKey after, long view)
   }
 
   private static boolean isCutShort(Schema schema, long viewId) {
-    return schema.ended(viewId).filter(old -> !old.rules().hasVersions()).isPresent();
+    return schema
+        .ended(viewId)
+        .filter(old -> old.ending() == Schema.Ending.LEAVES_RAISED)
+        .isPresent();
   }
 
   public String format() {

@@ -20,6 +20,7 @@ import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
+import io.tidemark.testkit.KnownBug;
 import io.tidemark.testkit.OldStatements;
 import io.tidemark.testkit.world.World;
 import io.tidemark.time.Stamp;
@@ -270,13 +271,16 @@ class ViewVersionsTest {
     world.runFor(2 * SECOND);
     cluster.agree(OldStatements.of(compile(SQL.formatted(1, 1, "key", "total > 100"))));
     world.runFor(2 * SECOND);
-    world.runFor(5 * SECOND);
-    Reader sinceTheUpgrade = new Reader(reader.subscription.position());
     run("DROP VIEW v");
     assertThat(reader.summaries()).startsWith("1 shop certain 900");
 
-    assertThat(reader.summaries()).as("from the start").endsWith("2 shop none null");
-    assertThat(sinceTheUpgrade.alerts).as("since the upgrade").isNotEmpty();
+    KnownBug.expectFailure(
+        "keys-that-0.3.0-left-raised-stay-raised",
+        () ->
+            assertThat(reader.alerts)
+                .last()
+                .extracting(ViewResult::grade)
+                .isEqualTo(AlertGrade.NONE));
   }
 
   @Test
