@@ -15,10 +15,18 @@
 
 Skipping a removed window would not do: two readers of one id would get different alerts, by when they ask. And it helps no view that stays.
 
+A second attempt handed the keys over, or cleared them, where the old version ended, as today's statements do. It is in the history too, and was undone:
+
+| Reader | Outcome |
+|---|---|
+| From the start, in the simulator | It got the `none`, without any further statement |
+| From a position 7 s after the old statement, as one that 0.3.0 had told of the key | It got nothing |
+| From an id that 0.3.0 gave, on that release's folders | It got other alerts than 0.3.0 had given, so `RecordedViewsTest` failed |
+
 **Once `keep` has passed the old version, no fix is possible.** Take two clusters in which 0.3.0 left one key raised, `a` in one and `b` in the other. Alerts are computed from events, and never stored.
 When `keep` has removed that payment and its window's totals, neither cluster has the key's name, and the two differ in nothing that names it. Yet one must send `none` for `a`, and the other for `b`.
 
-**While the events are kept, a fix is possible, and is not built.**
+**While the events are kept, a fix may be possible, and is not built.** Only the second of these ways is left, and it has not been tried.
 
 | Clear the keys | Against |
 |---|---|
