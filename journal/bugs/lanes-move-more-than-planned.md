@@ -20,3 +20,9 @@ With eleven seeds and no fault, the most seats in any one second were four, and 
 A late node that is not the first of its group may now return some seconds later. Both stories hold on seeds 1 to 11. The calm one was not rerun on those seeds just before the fix, so other changes may have mended its fifth seat.
 
 **Test.** `SlowStartTest.aRegionTakesItsLanesBackAFewAtATimeThoughItsNodesWereLateAtFirst`, which was expected to fail.
+
+## A second reading
+
+Four of twelve real nodes returned together. Calm, they took their lanes a second apart, from 2 s on. When all were stopped for 150 ms in every 500 during their first 8 s, they did so a second apart from 10 s on, and all were whole after 19 s.
+With a second cluster on the same cores, two of the four came within 0.2 s of each other, and in 0.4.0 two came at once. Nodes that stay late count as starved, and their stand-ins go on, as in 0.4.0.
+By reading, one late probe puts a waiting node's turn off by a whole step, so nodes that are late at different moments can still meet.
