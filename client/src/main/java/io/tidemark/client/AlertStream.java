@@ -35,7 +35,8 @@ public final class AlertStream implements AutoCloseable {
 
     /**
      * The windows that end in this span may lack alerts, or have wrong ones, since a loss was
-     * accepted. It comes before their alerts, and also if they have none.
+     * accepted. It comes before their alerts, and also if they have none. If the loss has taken a
+     * version back, it also names the windows whose alerts have come from that one.
      */
     default void onIncompleteWindows(IncompleteSpan ends) {}
 
@@ -141,7 +142,7 @@ public final class AlertStream implements AutoCloseable {
     if (batch.columns().id() != batch.view().id()) {
       due.add(() -> listener.onView(batch.columns()));
     }
-    batch.incomplete().forEach(ends -> due.add(() -> listener.onIncompleteWindows(ends)));
+    batch.notices().forEach(ends -> due.add(() -> listener.onIncompleteWindows(ends)));
     for (ViewResult alert : batch.alerts()) {
       due.add(
           () -> {

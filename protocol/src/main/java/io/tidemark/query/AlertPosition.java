@@ -1,6 +1,7 @@
 package io.tidemark.query;
 
 import io.tidemark.cluster.Schema;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
 import io.tidemark.result.ViewResult;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,12 +79,17 @@ public record AlertPosition(long endMicros, @Nullable ViewKey after, long view)
     return Optional.empty();
   }
 
+  /**
+   * Only a shared window needs more than the time. A later view's id says nothing else, since an
+   * accepted loss may have taken that view back, and left the earlier ones further windows.
+   */
   private boolean isPast(Schema.SavedView one, Schema.SavedView next, Schema schema) {
+    if (!isCutShort(schema, one.id())) {
+      return schema.ended(one.id()).orElseThrow().closingMicros() < endMicros;
+    }
     // A key that names no view, as release 0.2.0 gave them, is of the view that had the name then.
     boolean isBareKey = view == 0 && after != null;
-    return isBareKey
-        ? isCutShort(schema, one.id()) && next.sinceMicros() < endMicros
-        : next.id() <= view;
+    return isBareKey ? next.sinceMicros() < endMicros : next.id() <= view;
   }
 
   /** As far as that schema tells, no alert after this place has an earlier end. */
@@ -109,8 +116,37 @@ public record AlertPosition(long endMicros, @Nullable ViewKey after, long view)
             .anyMatch(gone -> view == 0 ? gone.sinceMicros() < endMicros : gone.id() == view);
   }
 
-  /** Where a reader from here goes on in that view. */
+  /** Whether that view is later than the schema, or an accepted loss has taken it back. */
+  private static boolean isUnknown(long viewId, Schema schema) {
+    return viewId != 0
+        && schema.ended(viewId).isEmpty()
+        && Stream.concat(
+                schema.views().stream(), schema.forgotten().stream().map(Schema.EndedView::view))
+            .noneMatch(one -> one.id() == viewId);
+  }
+
+  /**
+   * The ends before this place that its view may have had, if a loss has taken that back.
+   *
+   * @param next its owners have gone on from here, so a schema that has it is not merely behind
+   */
+  @Nullable IncompleteSpan takenBack(ViewOutline next, Schema schema) {
+    return view != next.id()
+            && view < endMicros
+            && isUnknown(view, schema)
+            && !isUnknown(next.id(), schema)
+        ? new IncompleteSpan(view, endMicros + (after == null ? 0 : 1), true)
+        : null;
+  }
+
+  /**
+   * Where a reader from here goes on in that view. It names an unknown view until it has moved, so
+   * that whoever resumes from it is still told what was {@linkplain #takenBack taken back}.
+   */
   AlertPosition in(ViewOutline next, Schema schema) {
+    if (isUnknown(view, schema)) {
+      return this;
+    }
     boolean mayShareWindow = view < next.id() && isCutShort(schema, view);
     return (mayShareWindow ? before(endMicros - 1) : this).in(next.id());
   }

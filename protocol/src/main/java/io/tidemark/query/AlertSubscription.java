@@ -42,6 +42,8 @@ public final class AlertSubscription implements Cancellable {
    * @param view the one that has these alerts
    * @param columns the one whose columns they have. That is an earlier one if {@code view} has no
    *     windows, and only closes that one's keys
+   * @param takenBack null, unless the reader has come from a view that an accepted loss has taken
+   *     back. It then has the ends of that view's alerts, which no later alert follows from
    * @param incomplete spans of window ends, among those of this batch, whose alerts may be missing
    *     or wrong after an accepted loss
    * @param position behind this batch
@@ -51,9 +53,15 @@ public final class AlertSubscription implements Cancellable {
       ViewOutline view,
       ViewOutline columns,
       List<ViewResult> alerts,
+      @Nullable IncompleteSpan takenBack,
       List<IncompleteSpan> incomplete,
       AlertPosition position,
       @Nullable Answer end) {
+    /** What the reader must be told before the alerts. */
+    public Stream<IncompleteSpan> notices() {
+      return Stream.concat(Stream.ofNullable(takenBack), incomplete.stream());
+    }
+
     /** The position behind one of its alerts. */
     public AlertPosition behind(ViewResult alert) {
       return AlertPosition.behind(alert).in(view.id());
@@ -150,7 +158,8 @@ public final class AlertSubscription implements Cancellable {
       pollers.forEach(Poller::askIfDrained);
     } else if (batch == null) {
       Answer last = OVER.equals(end) ? goOnWithNextView() : end;
-      batch = last == null ? null : new Batch(view, view, List.of(), List.of(), position, last);
+      batch =
+          last == null ? null : new Batch(view, view, List.of(), null, List.of(), position, last);
     }
     if (batch != null) {
       reader = null;
@@ -203,8 +212,10 @@ public final class AlertSubscription implements Cancellable {
       }
     }
     alerts.sort(Comparator.comparingLong(ViewResult::endMicros).thenComparing(ViewResult::key));
+    IncompleteSpan takenBack = position.takenBack(view, reads.layout().schema());
     position = reached.in(view.id());
-    return new Batch(view, columnsOf(alerts), alerts, List.copyOf(incomplete), position, null);
+    return new Batch(
+        view, columnsOf(alerts), alerts, takenBack, List.copyOf(incomplete), position, null);
   }
 
   private ViewOutline columnsOf(List<ViewResult> alerts) {

@@ -16,6 +16,7 @@ import io.tidemark.query.Answer;
 import io.tidemark.query.HedgedReads;
 import io.tidemark.query.Query;
 import io.tidemark.result.AlertGrade;
+import io.tidemark.result.IncompleteSpan;
 import io.tidemark.result.Status;
 import io.tidemark.result.ViewKey;
 import io.tidemark.result.ViewOutline;
@@ -69,6 +70,61 @@ class ViewVersionsTest {
             "1 rises certain 900",
             "1 stays certain 1800",
             "2 falls none null");
+  }
+
+  /** The lost version had taken over at once, while the second still waited for its first edge. */
+  @Test
+  void aPlaceInALostVersionSkipsNoWindowOfThoseThatAreLeft() {
+    startOfStep(20);
+    run(SQL.formatted(20, 0, "key", "total > 100"));
+    pay("shop", 900);
+    run(SQL.formatted(20, 1, "key", "total > 100"));
+    long lostView = world.nowMicros();
+    world.runFor(3 * SECOND);
+    Reader reader = new Reader(AlertPosition.before(world.nowMicros()).in(lostView));
+    world.runFor(35 * SECOND);
+
+    assertThat(reader.summaries()).containsExactly("1 shop certain 900", "2 shop none null");
+  }
+
+  /** Nothing will clear the keys that the lost view has raised, so it must take the list anew. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aReaderFromALostViewIsToldSoOnceThoughNoLaterWindowIsIncomplete(boolean isRemade) {
+    startOfStep(20);
+    if (!isRemade) {
+      run(SQL.formatted(20, 0, "key", "total > 100"));
+      startOfStep(20);
+    }
+    long lostView = world.nowMicros() + SECOND;
+    world.runFor(4 * SECOND);
+    long leftMicros = world.nowMicros();
+    run(isRemade ? SQL.formatted(20, 0, "key", "total > 100") : "DROP VIEW v");
+    Reader reader = new Reader(AlertPosition.before(leftMicros).in(lostView));
+    Reader second = new Reader(reader.subscription.position());
+    world.runFor(40 * SECOND);
+    Reader later = new Reader(reader.subscription.position());
+    world.runFor(20 * SECOND);
+
+    assertThat(List.of(reader.notices, second.notices))
+        .containsOnly(List.of(new IncompleteSpan(lostView, leftMicros, true)));
+    assertThat(later.notices).isEmpty();
+  }
+
+  @Test
+  void aReaderWhoseSchemaIsBehindIsToldOfNoLoss() {
+    run(SQL.formatted(1, 0, "key", "total > 100"));
+    Layout[] known = {world.layout()};
+    run(SQL.formatted(1, 1, "key", "total > 100"));
+    Reader reader =
+        new Reader(AlertPosition.before(world.nowMicros()).in(newest().id()), () -> known[0]);
+    pay("shop", 900);
+    world.runFor(3 * SECOND);
+    known[0] = world.layout();
+    world.runFor(3 * SECOND);
+
+    assertThat(reader.summaries()).containsExactly("2 shop certain 900");
+    assertThat(reader.notices).isEmpty();
   }
 
   @Test
@@ -490,6 +546,7 @@ class ViewVersionsTest {
 
   private final class Reader {
     final List<ViewResult> alerts = new ArrayList<>();
+    final List<IncompleteSpan> notices = new ArrayList<>();
 
     /** Those that came with each alert. */
     final List<List<String>> valueNames = new ArrayList<>();
@@ -540,6 +597,7 @@ class ViewVersionsTest {
     }
 
     private void take(AlertSubscription.Batch batch) {
+      batch.notices().forEach(notices::add);
       for (ViewResult alert : batch.alerts()) {
         alerts.add(alert);
         valueNames.add(batch.columns().valueNames());

@@ -344,6 +344,13 @@ public final class ViewChecker {
     checks.add(() -> judgeSubscriber(view.id(), from, to, incomplete, got));
   }
 
+  public void toldOfALostView() {
+    checks.add(
+        () ->
+            Promise.INCOMPLETE_ONLY_WHERE_LOST.require(
+                !changes.lost().isEmpty(), "a subscriber was told of a lost view, but none is"));
+  }
+
   /**
    * A subscriber has left one view at a place, and gone on in another. It began at {@code begin}.
    */

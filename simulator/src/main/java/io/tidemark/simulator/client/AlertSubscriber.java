@@ -91,6 +91,9 @@ public final class AlertSubscriber {
       start = batch.view().id() > view.id() ? begin : reached;
       view = batch.view();
     }
+    if (batch.takenBack() != null) {
+      nodes.views().toldOfALostView();
+    }
     alerts.addAll(batch.alerts());
     reached = batch.position();
     batch

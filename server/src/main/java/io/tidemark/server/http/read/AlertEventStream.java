@@ -271,7 +271,7 @@ final class AlertEventStream implements HttpReply.Chunks {
     // If the span has further windows, this view is replaced, so its next batch is not far off.
     ended = isAtEndOfSpan();
     return ended
-        ? text(StreamEvents.end(AlertPosition.before(toMicros).in(view.id()).format()))
+        ? text(StreamEvents.end(AlertPosition.before(toMicros).in(reached.view()).format()))
         : nextBatch();
   }
 
@@ -311,7 +311,8 @@ final class AlertEventStream implements HttpReply.Chunks {
     view = batch.view();
     reached = batch.position();
     String notices =
-        batch.incomplete().stream()
+        batch
+            .notices()
             .filter(span -> span.fromMicros() < toMicros)
             .map(
                 span ->
