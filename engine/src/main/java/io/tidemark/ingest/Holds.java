@@ -130,8 +130,10 @@ public final class Holds {
       return;
     }
     for (SavedHolds.Entry old : List.copyOf(restored.values())) {
-      long furthest =
-          Math.max(Math.max(old.fromMicros(), old.setAtMicros()), passedMicros - horizonMicros);
+      // No frontier passes one that only stands for a note, and that must not outlive its time.
+      long from =
+          old.fromMicros() < Micros.NEVER ? old.fromMicros() : old.setAtMicros() + horizonMicros;
+      long furthest = Math.max(Math.max(from, old.setAtMicros()), passedMicros - horizonMicros);
       if (allPassedMicros - OVERTAKEN_BY_MICROS > furthest) {
         remove(old.name());
       }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.time.Loop;
 import io.tidemark.time.Micros;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HoldsTest {
@@ -73,6 +74,19 @@ class HoldsTest {
 
     nowMicros = 40 * Micros.SECOND;
     assertThat(holds.limitMicros(0)).isEqualTo(Micros.NEVER);
+  }
+
+  @Test
+  void aRestoredHoldThatStopsNoFrontierGoesOnceAllLanesHavePassedItsLapse() {
+    holds.restore(List.of(new SavedHolds.Entry("note", Micros.NEVER, "a", 0, true)), () -> 0);
+    holds.limitMicros(0);
+    nowMicros = 10 * Micros.SECOND;
+
+    holds.dropOvertaken(29 * Micros.SECOND, 29 * Micros.SECOND);
+    assertThat(holds.namesWith("")).containsExactly("note");
+
+    holds.dropOvertaken(60 * Micros.SECOND, 60 * Micros.SECOND);
+    assertThat(holds.namesWith("")).isEmpty();
   }
 
   private long readClock() {

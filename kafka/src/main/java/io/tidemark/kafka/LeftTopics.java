@@ -4,18 +4,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.cluster.KeyHash;
 import io.tidemark.time.Micros;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The topics that tasks of this name were still waiting for when they stopped. The tasks that
@@ -37,8 +44,9 @@ final class LeftTopics {
 
   private final TidemarkClient client;
   private final String prefix;
-  private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
-  private volatile List<Pattern> patterns = List.of();
+  private final Map<Integer, CompletableFuture<?>> asking = new HashMap<>();
+  private final Map<Integer, List<String>> namesByNode = new HashMap<>();
+  private final Set<Integer> silent = new HashSet<>();
 
   LeftTopics(TidemarkClient client, String sharedName) {
     this.client = client;
@@ -62,20 +70,40 @@ final class LeftTopics {
     return true;
   }
 
-  /** Does not wait. If the node does not answer, what was known stays. */
-  void refresh(int node) {
-    if (asking.isDone()) {
-      asking =
-          client
-              .listHolds(node, prefix)
-              .orTimeout(1, TimeUnit.SECONDS)
-              .thenAccept(names -> patterns = read(prefix, names));
+  /** Does not wait. It asks them all, since any may have been away at a stop, or lost its disk. */
+  void refresh(int[] nodes) {
+    keepOnly(IntStream.of(nodes).boxed().collect(toSet()));
+    for (int node : nodes) {
+      CompletableFuture<?> last = asking.get(node);
+      if (last == null || last.isDone()) {
+        var call = client.listHolds(node, prefix).orTimeout(1, TimeUnit.SECONDS);
+        asking.put(node, call.whenComplete((names, failure) -> take(node, names)));
+      }
     }
+  }
+
+  private synchronized void keepOnly(Set<Integer> nodes) {
+    namesByNode.keySet().retainAll(nodes);
+  }
+
+  /** What a silent node has said counts until another answers. Nobody could lift it there. */
+  private synchronized void take(int node, @Nullable List<String> names) {
+    if (names == null) {
+      silent.add(node);
+    } else {
+      silent.remove(node);
+      namesByNode.put(node, names);
+      namesByNode.keySet().removeAll(silent);
+    }
+  }
+
+  private synchronized List<Pattern> patterns() {
+    return read(prefix, namesByNode.values().stream().flatMap(List::stream).distinct().toList());
   }
 
   /** Matches their names. Empty if there are none. For any thread. */
   Optional<Predicate<String>> matcher() {
-    return patterns.stream().map(Pattern::asMatchPredicate).reduce(Predicate::or);
+    return patterns().stream().map(Pattern::asMatchPredicate).reduce(Predicate::or);
   }
 
   static List<String> spell(String prefix, String pattern) {

@@ -293,7 +293,7 @@ final class MovingHold {
     }
     triedAtMicros = nowMicros;
     reviewTopics(nowMicros);
-    left.refresh(node);
+    left.refresh(client.layout().nodes(MemberState.ACTIVE));
     if (!unanswered.isEmpty() && lifting.isDone()) {
       sendLifts();
     }

@@ -2,6 +2,7 @@ package io.tidemark.kafka;
 
 import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.client.Held;
 import io.tidemark.client.TidemarkClient;
@@ -125,6 +126,29 @@ class MissedHoldsTest extends TaskFixture {
   @Test
   void aProcessThatHasStoppedInOrderLeavesANewTopicCovered() throws Exception {
     assertThat(frontierPastANewTopicMicros(true)).isNotPositive();
+  }
+
+  @Test
+  void aTaskLearnsWhatAStoppedOneHasLeftThoughItsOwnNodeLacksThat() throws Exception {
+    startCluster(3);
+    TidemarkClient client = client();
+    var hold = new MovingHold(client, "kafka/test");
+    int other = (hold.node() + 1) % 3;
+    var left = new LeftTopics(client, hold.sharedName());
+    while (client.listHolds(other, hold.sharedName() + "~").get().isEmpty()) {
+      left.leave(new int[] {other}, "new");
+      Thread.sleep(100);
+    }
+    kafka.existing = Set.of(new TopicPartition("new", 0));
+
+    Throwable thrown;
+    do {
+      Thread.sleep(100);
+      hold.moveTo(0, MovingHold.monotonicMicros());
+      thrown = catchThrowable(() -> hold.requireFor(Set.of(), kafka).join());
+    } while (thrown == null);
+
+    assertThat(thrown).hasMessageContaining("No task has a hold for [new-0]");
   }
 
   @Test
