@@ -26,7 +26,7 @@ The pattern is spelt in the names of holds that lie in the far future. Those are
 | A new field of a hold | It changes a stored format for one user |
 
 **Cost.** One more call of the binary protocol, `LIST_HOLDS`, which a task makes ten times a second. For a horizon after such a stop, tasks also list Kafka's topics that often, and `/v1/status` shows those holds.
-If a topic appears in that time that only a pattern which was given up matches, finals wait for the rest of it, or until those holds are lifted. A pattern of over 1,392 bytes keeps its hold.
+If a topic appears in that time that only a pattern which was given up matches, finals wait for the rest of it, or until those holds are lifted. A pattern of over about 1,360 bytes keeps its hold.
 
 **What it does not cover.** A process of 0.4.0 knows nothing of the patterns, and moves the shared hold on as it always did.
 

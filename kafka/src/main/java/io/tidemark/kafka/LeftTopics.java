@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -34,6 +35,11 @@ import org.jspecify.annotations.Nullable;
  * SHARED~CHECKSUM.PART.TEXT}, with the text in Base64.
  */
 final class LeftTopics {
+  /** What one task has left: the name of its {@link TopicsHold}, and the pattern in its place. */
+  record Note(String hold, String pattern) {}
+
+  private record NoteOnNode(int node, Note note) {}
+
   /** A hold's name has at most 64 characters. */
   private static final int PART_LENGTH = 29;
 
@@ -47,6 +53,7 @@ final class LeftTopics {
   private final Map<Integer, CompletableFuture<?>> asking = new HashMap<>();
   private final Map<Integer, List<String>> namesByNode = new HashMap<>();
   private final Set<Integer> silent = new HashSet<>();
+  private final Set<NoteOnNode> judged = new HashSet<>();
 
   LeftTopics(TidemarkClient client, String sharedName) {
     this.client = client;
@@ -54,8 +61,8 @@ final class LeftTopics {
   }
 
   /** False if the pattern is too long. It does not wait, but a node takes later calls after it. */
-  boolean leave(int[] nodes, String pattern) {
-    List<String> names = spell(prefix, pattern);
+  boolean leave(int[] nodes, Note note) {
+    List<String> names = spell(prefix, note);
     if (names.size() > MAX_PARTS) {
       return false;
     }
@@ -97,17 +104,38 @@ final class LeftTopics {
     }
   }
 
-  private synchronized List<Pattern> patterns() {
+  private synchronized List<Note> notes() {
     return read(prefix, namesByNode.values().stream().flatMap(List::stream).distinct().toList());
+  }
+
+  /**
+   * Gives each node that lacks a note, and the hold whose lift it must have missed with that. It
+   * judges each once, since the task may have come back for its hold before the note lapses.
+   */
+  synchronized void forEachMissedLift(BiConsumer<Integer, String> lift) {
+    List<Note> notes = notes();
+    judged.removeIf(one -> !notes.contains(one.note()));
+    for (Note note : notes) {
+      List<String> parts = spell(prefix, note);
+      namesByNode.forEach(
+          (node, names) -> {
+            if (judged.add(new NoteOnNode(node, note)) && !names.containsAll(parts)) {
+              lift.accept(node, note.hold());
+            }
+          });
+    }
   }
 
   /** Matches their names. Empty if there are none. For any thread. */
   Optional<Predicate<String>> matcher() {
-    return patterns().stream().map(Pattern::asMatchPredicate).reduce(Predicate::or);
+    return notes().stream()
+        .map(note -> Pattern.compile(note.pattern()).asMatchPredicate())
+        .reduce(Predicate::or);
   }
 
-  static List<String> spell(String prefix, String pattern) {
-    String text = Base64.getUrlEncoder().withoutPadding().encodeToString(pattern.getBytes(UTF_8));
+  static List<String> spell(String prefix, Note note) {
+    byte[] bytes = (note.hold() + " " + note.pattern()).getBytes(UTF_8);
+    String text = Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
     List<String> names = new ArrayList<>();
     for (int from = 0; from < text.length(); from += PART_LENGTH) {
       String part = text.substring(from, Math.min(text.length(), from + PART_LENGTH));
@@ -116,9 +144,9 @@ final class LeftTopics {
     return names;
   }
 
-  /** Leaves out a pattern of which a part is missing. */
-  static List<Pattern> read(String prefix, List<String> names) {
-    List<Pattern> whole = new ArrayList<>();
+  /** Leaves out a note of which a part is missing. */
+  static List<Note> read(String prefix, List<String> names) {
+    List<Note> whole = new ArrayList<>();
     names.stream()
         .sorted()
         .map(name -> name.substring(prefix.length()).split("\\."))
@@ -127,7 +155,9 @@ final class LeftTopics {
         .forEach(
             (checksum, text) -> {
               if (checksum.equals(checksumOf(text))) {
-                whole.add(Pattern.compile(new String(Base64.getUrlDecoder().decode(text), UTF_8)));
+                String both = new String(Base64.getUrlDecoder().decode(text), UTF_8);
+                int space = both.indexOf(' ');
+                whole.add(new Note(both.substring(0, space), both.substring(space + 1)));
               }
             });
     return whole;

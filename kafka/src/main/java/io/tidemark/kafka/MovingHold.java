@@ -114,7 +114,8 @@ final class MovingHold {
   /** The next task may have other topics, so the hold for these gives way to {@link LeftTopics}. */
   void close() {
     if (topics != null) {
-      if (left.leave(client.layout().nodes(MemberState.ACTIVE), topics.awaited())) {
+      var note = new LeftTopics.Note(topics.name(), topics.awaited());
+      if (note.pattern().isEmpty() || left.leave(client.layout().nodes(MemberState.ACTIVE), note)) {
         liftEverywhere(topics.name());
       }
       sendLifts();
@@ -292,8 +293,9 @@ final class MovingHold {
       return;
     }
     triedAtMicros = nowMicros;
-    reviewTopics(nowMicros);
     left.refresh(client.layout().nodes(MemberState.ACTIVE));
+    left.forEachMissedLift((each, name) -> unanswered.add(new Lift(each, name)));
+    reviewTopics(nowMicros);
     if (!unanswered.isEmpty() && lifting.isDone()) {
       sendLifts();
     }

@@ -3,26 +3,26 @@ package io.tidemark.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.event.Names;
+import io.tidemark.kafka.LeftTopics.Note;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class LeftTopicsTest {
   private static final String PREFIX = "kafka/0123456789abcdef~";
-  private static final String LONG = "(zahlungsvorg\u00e4nge|orders)\\..*|".repeat(30) + "last";
+  private static final Note LONG =
+      new Note("kafka/1-topics", "(zahlungsvorg\u00e4nge|orders)\\..*|".repeat(30) + "la st");
+  private static final Note SHORT = new Note("kafka/2-topics", "ev.*");
 
   @Test
   void patternsComeBackFromTheNamesOfHoldsInAnyOrder() {
     List<String> names = new ArrayList<>(LeftTopics.spell(PREFIX, LONG));
-    names.addAll(LeftTopics.spell(PREFIX, "ev.*"));
+    names.addAll(LeftTopics.spell(PREFIX, SHORT));
     Collections.reverse(names);
 
     assertThat(names).allMatch(name -> Names.idFault("name", name) == null);
-    assertThat(LeftTopics.read(PREFIX, names))
-        .map(Pattern::pattern)
-        .containsExactlyInAnyOrder(LONG, "ev.*");
+    assertThat(LeftTopics.read(PREFIX, names)).containsExactlyInAnyOrder(LONG, SHORT);
   }
 
   @Test

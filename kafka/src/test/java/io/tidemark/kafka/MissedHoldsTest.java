@@ -133,12 +133,7 @@ class MissedHoldsTest extends TaskFixture {
     startCluster(3);
     TidemarkClient client = client();
     var hold = new MovingHold(client, "kafka/test");
-    int other = (hold.node() + 1) % 3;
-    var left = new LeftTopics(client, hold.sharedName());
-    while (client.listHolds(other, hold.sharedName() + "~").get().isEmpty()) {
-      left.leave(new int[] {other}, "new");
-      Thread.sleep(100);
-    }
+    leaveOn(client, (hold.node() + 1) % 3, new LeftTopics.Note("kafka/1-topics", "new"));
     kafka.existing = Set.of(new TopicPartition("new", 0));
 
     Throwable thrown;
@@ -149,6 +144,33 @@ class MissedHoldsTest extends TaskFixture {
     } while (thrown == null);
 
     assertThat(thrown).hasMessageContaining("No task has a hold for [new-0]");
+  }
+
+  @Test
+  void aNodeThatMissedATasksStopIsRidOfItsHoldByAnother() throws Exception {
+    startCluster(3);
+    TidemarkClient client = client();
+    var note = new LeftTopics.Note("kafka/1-topics", "new");
+    while (!(client.holdAsFarAs(1, note.hold(), 0).get() instanceof Held.At)) {
+      Thread.sleep(100);
+    }
+    leaveOn(client, 2, note);
+
+    Task sink = sink(holdNear(0), 0);
+
+    while (find(client, 1, note.hold()).isPresent()) {
+      Thread.sleep(100);
+      put(sink);
+    }
+  }
+
+  private static void leaveOn(TidemarkClient client, int node, LeftTopics.Note note)
+      throws Exception {
+    String shared = new MovingHold(client, "kafka/test").sharedName();
+    while (LeftTopics.read(shared + "~", client.listHolds(node, shared + "~").get()).isEmpty()) {
+      new LeftTopics(client, shared).leave(new int[] {node}, note);
+      Thread.sleep(100);
+    }
   }
 
   @Test
@@ -168,7 +190,9 @@ class MissedHoldsTest extends TaskFixture {
       Thread.sleep(100);
       put(sink);
     }
-    assertThat(client.listHolds(0, shared + "~").get()).as("it has not lapsed").hasSize(1);
+    assertThat(LeftTopics.read(shared + "~", client.listHolds(0, shared + "~").get()))
+        .as("it has not lapsed")
+        .hasSize(1);
   }
 
   private static void stopOnceReady(IntakeTask task) throws InterruptedException {
