@@ -97,3 +97,14 @@ In none of these did the system have to change. Each rule now stands in one plac
 | "Names are never changed"; "no floating point" | The contract | Changes are in the changelog, and the Kafka source rounds decimals |
 | `replay` counts what a cluster would refuse | Views | Added. Refusing wide stamps would refuse files with coarse times |
 | Late events, the four assumptions, 400 nodes, a final that turns incomplete | Concepts, the guarantees and the README | They are weaker than the brief, and said so already |
+
+## A second reading of the four weaker statements
+
+None takes away what a user of 0.4.0 could rely on.
+
+| Statement | Why it is no bug |
+|---|---|
+| Bounds are of stamped moments | 0.4.0's Concepts said that an event is stamped as it arrives, and its contract that events which are stamped again may be no pair. A producer that needs the event's own time gives it |
+| A node that starts is one more failure | 0.4.0's Failures, which is part of the guarantees, said so. Its disk may be old, so not waiting would risk a wrong final |
+| The counter has only saved events | It is a share of `tidemark_gateway_events_total`, which leaves out the same events. It never proved that none was stamped again, since a crash loses it |
+| Names may change, with a line in the changelog | 0.4.0 had itself changed some. This release removes none from the contract or from `openapi.yaml` |

@@ -11,3 +11,7 @@
 **Cost.** A node's own interval is 0.4 ms wider on average. With chronyd dead, a node refuses events after 7 minutes, where it took 21.
 
 **Test.** `ChronyClockTest.aStepWidensTheIntervalThoughARealChronydHasNotNoticedIt` holds the growth to that rate.
+
+## A second reading
+
+By reading, the test needs no luck. A slow machine only adds to the growth that it demands, and a reading that is held up is left out by taking the narrowest of 20.

@@ -11,3 +11,7 @@
 **Cost.** Owners read a whole window's events again after such a statement.
 
 **Test.** `FreshReadStoriesTest.aViewKeepsItsCountsAndIsReadFreshOnceItsHavingHasNoSubquery`.
+
+## A second reading
+
+On three real nodes under load, the `EXISTS` was taken out as a hold ended, put back, and taken out again. A second after each removal, fresh reads had all the counts since the view began. In between they got 400. Three reads around that time got 503, which was not traced.

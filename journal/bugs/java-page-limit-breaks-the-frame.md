@@ -9,3 +9,7 @@
 **Fix.** The lists of events and pairs cap the limit, and refuse one below 1, as HTTP does.
 
 **Test.** `JavaClientTest`.
+
+## A second reading
+
+By reading only: no page, example or Javadoc of 0.4.0 passes a limit below 1, or says what one does.

@@ -9,3 +9,7 @@
 **Fix.** A vote keeps all its open connections, and the newest of them answers.
 
 **Test.** `GatewayTest.aGatewayStaysAWitnessIfAConnectionThatItHasGivenUpGreetsLast`.
+
+## A second reading
+
+By reading only: a name still has one vote, and one connection that answers for it.

@@ -12,3 +12,8 @@ An intake from Kafka that has caught up after an outage ends such a hold.
 **Cost.** After a stall, fresh reads are served from long tails for those seconds too, while owners catch up. They had been refused.
 
 **Test.** `FreshReadsAfterAHoldTest`, whose results are held to brute force.
+
+## A second reading
+
+Three real nodes took about 1,000 events a second, while each was read fresh. A hold lapsed after 60 s, and later two nodes were paused for 20 s. None of about 1,000 reads in the 20 s after the hold failed, and none of those in the 5 s after the stall.
+In all 6,000 answers, each count's upper bound had the events before `complete_before` and those that were saved 2 s earlier, and none that had not been sent. That was one run.

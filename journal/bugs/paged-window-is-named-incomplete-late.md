@@ -9,3 +9,7 @@
 **Fix.** The window that is being paged is named with its first incomplete page, once.
 
 **Test.** `ResultQueueTest.anIncompleteWindowIsNamedOnceBeforeTheFirstOfItsPages`.
+
+## A second reading
+
+By reading only: a span is handed over with the page that showed it, and none is dropped.

@@ -21,3 +21,8 @@ A task that waits for a sign that its converter works also tries the records beh
 On crowded cores it took 190 s, which was over the horizon, so 30 of the sound records became letters.
 
 **Tests.** `ConverterOutageTest`: `aPollThatTakesLongToConvertIsCommittedInParts`, and `aSoundRecordBehindSlowOnesShowsThatTheConverterWorks`.
+
+## A second reading
+
+With a real broker and Apicurio's converter, 2,000 bad records lay among sound ones in two partitions. During the burst the intake was killed, a second joined, the first was stopped in order, and the second was paused. All 855 sound records counted, and each bad one had one letter. That was one run.
+`TaskFixture.put` goes on until the poll is dealt with, and still ends at the first exception, so the tests that use it are as strict.

@@ -31,3 +31,9 @@ If a topic appears in that time that only a pattern which was given up matches, 
 **What it does not cover.** A process of 0.4.0 knows nothing of the patterns, and moves the shared hold on as it always did.
 
 **Tests.** `LeftTopicsTest`, and in `MissedHoldsTest`: `aProcessThatHasStoppedInOrderLeavesANewTopicCovered` and `aPatternThatWasGivenUpDelaysNothingWhileNoNewTopicMatchesIt`.
+
+## A second reading
+
+On a real broker and three nodes, the pattern outlived a crash of all nodes, and all 20 records counted. `status` of this release and of 0.4.0 both pass over such holds. With 0.4.0 as the process that remained, all 20 were letters.
+Two bugs showed, each with one node down at the stop: [the pattern was missed](returned-node-hides-a-left-pattern.md), and [the old hold came back](short-outage-keeps-a-stopped-tasks-hold.md). The first also showed if that node lost its disk afterwards.
+The loop in `MissedHoldsTest` is as strict: its 100 searches take over 10 s, and a hold that is free to move begins to after about 5.
