@@ -43,3 +43,8 @@ The slowest window at a subscriber took 0.8 to 1.4 s in the last row, against 0.
 **What is left.** With its cards 70% busy, the hub still refuses about 1% of the events around the move and the return. In a hub of three, each neighbour gets half of a node's work.
 
 **Tests.** `HubAfterALossTest`.
+
+**A second reading** found nothing to mend, on real processes at low rates. It says nothing of the peak.
+Three of a lane's five holders were killed 10 s apart. The stand-ins left the recent entries after the first and the second, and all had them 10 s after the third.
+Twice, three of five holders lost power in turn under load, and two came back empty. The audit and an outside checker found nothing lost or wrong.
+On 18 nodes, one was killed, one emptied, two slowed and one paused, with overlaps. All 611,473 events were right, and no window took over 1 s.

@@ -17,3 +17,5 @@ On three real nodes, with a `wait` of 1 s, 324 were then found in a second with 
 **What is left.** Nothing is remembered once none is open, so the first burst is taken whole, and its tail may still run out of time.
 
 **Tests.** `SharedSearchTest.lookUpsBeyondWhatIsAnsweredInTimeAreRefusedAtOnce`, and `BusyLookUpsTest` for the reader.
+
+**A second reading** looked for refusals below the capacity. With up to 2,000 look-ups open for one merchant and a `wait` of 1 s, none of 60,000 was refused or failed, on idle cores or on starved ones. So no refusal was seen on real processes either.

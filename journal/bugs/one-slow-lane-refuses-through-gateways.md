@@ -13,3 +13,7 @@ Nothing was lost or wrong.
 **Cost.** In a flood on all lanes, each gateway sends a round trip's worth of batches twice, for each neighbour and every 2 s.
 
 **Test.** `OverloadBehindGatewaysTest`. It makes a lane refuse by giving it little memory, and not by a restart. That this ends the refusals at the peak is not shown by it.
+
+**A second reading** found nothing to mend. A node gives this refusal before it has taken any event of the batch, and the neighbour judges the gateway's stamp by its own frontier.
+In two runs on real processes, the gateways' nodes had slow disks, and were paused, stopped and lost power. All 4.8 million events that counted agreed with the receipts, stamps included.
+The first run was starved of cores, and redirected 4,419 batches. The second redirected only 15. The counter does not tell these from batches that were redirected for other refusals.

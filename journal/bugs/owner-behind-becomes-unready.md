@@ -11,3 +11,5 @@
 **Cost.** `ready` no longer says that the node's own finals are current. `whole`, which rolling restarts go by, is false in the same cases as before.
 
 **Test.** `DiagnosisTest.anOwnerThatStartsItsPartitionsAgainStaysReadyButIsNotWhole`.
+
+**A second reading.** An emptied node that started in a stall already counted as having given finals, before it had ever been ready. If its partitions then start again, it may be ready before its first final. It is not whole meanwhile, so this was left.

@@ -35,3 +35,6 @@ The versions differ between runs, and other work shared the cores. We did not ti
 
 **A second reading** found nothing to mend. A withdrawal that is lost or late, or that names a position which the feed has since given up, costs only a needless scan or one more ask. No shard asks for events from after its view's end.
 Forty new seeds held. So did real processes whose members changed during 35 faults, with 14 views replaced and 9,440 alerts checked. The flood was not run again.
+
+**A second reading of the shared scans** found no wrong or missing alert. In two runs, four real nodes with eight partitions lost power 66 times, often all at once and again while they caught up, and 40 views were replaced.
+An outside checker judged 51,628 alerts by brute force. The load was 500 events a second, and nothing shows how many scans were shared.
