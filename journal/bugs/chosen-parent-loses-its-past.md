@@ -33,3 +33,7 @@ So the lane is cut just where it would be without the heir.
 **Cost.** A lane's membership has a new kind of finding, so two stored formats rose.
 
 **Test.** `UndatedRollbackTest.anHeirDoesNotDateAnEarlierRevert`. Its case with a witness that keeps its disk failed before.
+
+## A reading of the second fix
+
+An independent tester reran the first case after the second fix, and the stored window stayed final. The four changes were read, and no fault was found. The earlier revert was not tried on real processes.

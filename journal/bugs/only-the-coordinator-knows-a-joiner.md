@@ -13,3 +13,7 @@ The two tests of this case both used the first node.
 **Cost.** One more call for each list, only while nodes differ during a loss.
 
 **Test.** `ColdRestoreTest.aJoinerWithoutAMachineIsGivenUpAtANodeThatHasNotHeardOfIt`.
+
+## A second reading
+
+An independent tester read the change, and reran the case, which held.

@@ -46,3 +46,10 @@ After a lane has gone back, two archives may each have a version of an incomplet
 **Test.** `HarmedColdStoreTest.anIncompleteWindowKeepsItsEventsOnceItsObjectsAreBack` and `itIsComputedFromWhatIsLeftOnceThatLossIsAcceptedToo`, and `WindowsAfterLossTest.anIncompleteWindowIsNotComputedWhileItsOnlyArchiveIsOutOfReach`.
 
 **Rerun.** On real processes the window gave 503 while its objects were away, and 1200 once they were back. With the objects gone for good, `recover` offered a plan, after which the window was `incomplete` with 0, and all nodes were whole.
+
+## A second reading
+
+An independent tester reran the case, and tried two more, once each on real processes. All held.
+
+- 0.4.0 lost two disks, and then a lane in the store. After the upgrade every window was as before. With an archive's objects away its windows gave 503, and with them back they were the same. With them deleted, one `recover backup` made the nodes whole, and the audits passed.
+- Without a store, all holders lost a lane's older entries. The incomplete windows kept their sums through that record, an emptied disk and a swap of members. Once `keep` had passed them, an emptied node became whole, and no plan was left.

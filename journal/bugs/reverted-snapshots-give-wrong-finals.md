@@ -65,3 +65,7 @@ When most holders of a lane restart together, it makes two requests of the cold 
 **Tests.** In `CopiedFoldersTest`, the cases `SNAPSHOT_ON_A_NEW_VOLUME` and `theColdStoreShowsThatEveryMachineHasGoneBack`. `FolderGuardTest`, `DrivesTest`, `MemoryNotesTest`, and `BackupsTest` on real processes.
 These show the rest, and are expected to fail: the two `BARE_SNAPSHOT` cases in `CopiedFoldersTest`.
 So is `FinalsAfterLossTest.finalsDifferIfALaneGoesBackWhileAllItsWitnessesAreAway`, in which one owner gives a final with no signals, and another one with over a hundred.
+
+## A reading of the last test
+
+An independent tester compared `FinalsAfterLossTest` before and after it got that case. The older cases have lost no assertion. The new one expects a failure only of its reads, and not of the steps that lead to them.

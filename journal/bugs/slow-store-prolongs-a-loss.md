@@ -33,3 +33,16 @@ Manifests of 256 KB or more, as [a long history](long-history-makes-manifests-la
 **Test.** `SlowStoreInLossTest`. It also requires that the stored event still counts.
 
 **Seen again** in seed 77200464 with `--cold`, at b66c62042. The record took 24 s, and the store, which alone had the entries, was then down for ten more. With 120 s allowed, the seed passes.
+
+## A second reading
+
+An independent tester restored three nodes from MinIO, behind a proxy that held each call for 0.5 s. Each run was made once, on crowded cores.
+
+| Partitions | Calls that were reset | The nodes stood still for | `recover` took |
+|---|---|---|---|
+| 8 | none | not measured | 164 s, and 183 s with 0.4.0 |
+| 20 | 5% | 15 s | over 240 s. Finals flowed about 100 s after the record |
+| 150 | 5% | 19 s | over 240 s |
+
+So the fix holds for the record. What follows it is still slow: a node reads its series' manifests one after another, on one worker. Meanwhile `recover` says that it waits for the record, which has long been made. Neither was changed.
+The restores that ended gave every final as before. So did one from a quick store whose manifests had 388 KB.

@@ -13,3 +13,7 @@ The survey's lists of gaps alone would not do. They look the same just after a r
 **Cost.** One more kind of symptom in the survey, within the unreleased peer version.
 
 **Test.** `WindowsAfterLossTest.statusSaysThatWaitingDoesNotBringBackHistoryThatAllHoldersHaveLost`.
+
+## A second reading
+
+An independent tester reran the case, which held. Then the lanes' older entries were left to a store that took 4 s for each call, and later failed all of them. A node was emptied, all were restarted, and at last all were restored. Each node was asked for its diagnosis every second or so, and none said `lost-history`.

@@ -21,3 +21,9 @@ A node begins to use the store at a tick that comes once a second, and could be 
 **Test.** `HarmedColdStoreTest.aRestartedOwnerGivesStoredFinalsAsSoonAsItIsWhole`.
 
 A store that is merely down still leaves a node `whole`, since nothing is lost. `cold.problems` says so.
+
+## A second reading
+
+On real processes, an independent tester saw that no node was `whole` while such windows were away, and that each named them. Nodes that had left history to a store were whole after a restart, though it was slow or failed every call.
+
+`LostEntriesInFeedsTest` is as strict as before: it names the exact range where it had asked for silence. `HistoryTest` looks only within the lost range, but so did the method that it had called.
