@@ -447,3 +447,6 @@ The second survey of `members remove --gone` had [a hole](bugs/gone-takes-silenc
 had no payment: `total=null (0 to 510000)`. That is right, and the test allowed for a number there, but not for `null`. It still requires the upper bound.
 
 Wider clocks did not show it in four runs, since nodes narrow them. Giving each payment a time 1 ms after a second's end, or 1 ms before it, showed it at once. Every recipe was run both ways, and no other depends on it.
+
+To find other tests of that kind, we ran the slow tests with real processes of `server`, `client` and `cli` on a build whose nodes make every stamp 490 ms wide, so that about half lie across a window's end.
+None of the 277 that ran failed, in one run. `bench`'s own tests can't be judged that way, and the Kafka tests were left out.
