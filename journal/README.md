@@ -146,6 +146,7 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 
 | File | Question |
 |---|---|
+| [a-flood-and-its-excess.md](a-flood-and-its-excess.md) | Which bars does a flood of events or reads meet, and why did the limit overshoot behind narrow links? |
 | [overload.md](overload.md) | What happens when more is sent than the cluster can take? |
 | [steering-by-the-wait.md](steering-by-the-wait.md) | How do finals stay quick under overload, and why did 400 machines collapse? |
 | [steering-by-age.md](steering-by-age.md) | How does back-pressure see every link, and refuse only the keys that cause a lag? |
@@ -243,6 +244,7 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 
 | File | Question |
 |---|---|
+| [leases-on-prefixes.md](leases-on-prefixes.md) | How can no numbered row pass for the repeat of another run's? |
 | [http.md](http.md) | How can a result stream resume on any node? |
 | [totals-for-scorers.md](totals-for-scorers.md) | How can a scorer read a total for each authorization, in any region? |
 | [client-on-netty.md](client-on-netty.md) | Should the Java client have its own selector loop, or use Netty? |
@@ -288,6 +290,8 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 | [a-lost-region.md](a-lost-region.md) | What does a lost region cost on 400 machines now, and what is still too slow? |
 | [soak.md](soak.md) | Does a cluster with views and a cold store last through half an hour of faults on real machines? |
 | [recovery-on-separate-machines.md](recovery-on-separate-machines.md) | Do finals stay quick on 18 real machines while nodes and a whole hub recover? |
+| [back-to-normal.md](back-to-normal.md) | How soon is a cluster current after a stall, or a kill of all nodes? |
+| [a-stall-and-a-flood-again.md](a-stall-and-a-flood-again.md) | Do a stall and a flood end on separate machines, and are the answers right? |
 | [the-proof.md](the-proof.md) | Which aims does 0.4.0 meet behind 400 gateways, on separate machines? |
 
 ## How it is tested
@@ -309,6 +313,7 @@ For what still limits speed, read [where the time goes](where-the-time-goes.md) 
 
 | File | Question |
 |---|---|
+| [smaller-faults.md](smaller-faults.md) | Which of the smaller faults break a promise, and where did documents disagree? |
 | [independent-check.md](independent-check.md) | Who checks the promises without knowing the code? |
 | [final-check.md](final-check.md) | Were the promises kept on the final code? |
 | [running-every-check.md](running-every-check.md) | Did all scenarios, models, fuzzers and old reproductions hold before 0.4.0? |

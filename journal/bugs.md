@@ -295,6 +295,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [binary-ask-withdrawn-too-soon](bugs/binary-ask-withdrawn-too-soon.md): A read that took over 12 s was never answered in the binary protocol
 - [blank-learner-hides-a-loss](bugs/blank-learner-hides-a-loss.md): A blank learner made the named loss too short
 - [borders-of-a-closing-window-exhaust-heap](bugs/borders-of-a-closing-window-exhaust-heap.md): A window with millions of long keys in many partitions ended a small node as it closed
+- [broken-python-stream-passes-for-ended](bugs/broken-python-stream-passes-for-ended.md): A Python stream that had raised looked complete at the next call
 - [broker-down-in-a-rebalance-fails-the-sink](bugs/broker-down-in-a-rebalance-fails-the-sink.md): A broker that was down in a rebalance failed the sink for good
 - [busiest-empty-without-a-window](bugs/busiest-empty-without-a-window.md): The busiest keys were an empty list while a partition had no final window
 - [busiest-mixes-windows](bugs/busiest-mixes-windows.md): One list of the busiest keys had results of two windows
@@ -339,6 +340,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [cold-block-reaches-into-local-windows](bugs/cold-block-reaches-into-local-windows.md): A list of events failed where cold history met local history
 - [cold-lists-exhaust-heap](bugs/cold-lists-exhaust-heap.md): Several lists of a very large cold window could end a small node
 - [cold-look-ups-exhaust-heap](bugs/cold-look-ups-exhaust-heap.md): Look-ups in a large window of the cold store ran a node out of memory
+- [cold-nodes-refuse-events](bugs/cold-nodes-refuse-events.md): Nodes that have just started refuse events that warm ones take
 - [cold-reads-exhaust-heap](bugs/cold-reads-exhaust-heap.md): Reads of a large window from the cold store ran a node out of memory
 - [cold-reads-wait-for-each-other](bugs/cold-reads-wait-for-each-other.md): Reads of cold windows waited up to 24 s for each other
 - [cold-restore-needs-every-founder](bugs/cold-restore-needs-every-founder.md): A restore from the cold store never ended if one founder had no machine
@@ -363,8 +365,10 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [damaged-manifest-write-stops-uploads](bugs/damaged-manifest-write-stops-uploads.md): One garbled manifest stopped its series for good
 - [damaged-start-loses-votes](bugs/damaged-start-loses-votes.md): A second power cut after a damaged start lost votes
 - [data-row-taken-for-header](bugs/data-row-taken-for-header.md): A valid payment was taken for a header
+- [dead-chronyd-slews-past-the-bound](bugs/dead-chronyd-slews-past-the-bound.md): The clock's bound grew more slowly than a slew that chronyd had left running
 - [dead-peer-connection-never-redialled](bugs/dead-peer-connection-never-redialled.md): A connection that delivered nothing was never replaced
 - [deep-index-outgrows-the-cold-cache](bugs/deep-index-outgrows-the-cold-cache.md): A reader fetched the whole index again for each block of the cold store
+- [deep-rule-overflows-once-compiled](bugs/deep-rule-overflows-once-compiled.md): A deep rule overflowed a small stack once its code was compiled
 - [deleted-parent-stops-uploads](bugs/deleted-parent-stops-uploads.md): Deleting an ended parent's folder stops its heir's uploads
 - [deleted-topic-hangs-the-sink](bugs/deleted-topic-hangs-the-sink.md): A topic that was deleted during a rebalance hung the sink
 - [deleted-topic-leaves-a-hold](bugs/deleted-topic-leaves-a-hold.md): Deleting one of a Kafka sink's topics often left a hold that stopped all finals
@@ -389,6 +393,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [emptied-while-running](bugs/emptied-while-running.md): A node whose folder was emptied gave receipts for a journal that no longer existed
 - [empty-node-carries-a-rehearsals-changes](bugs/empty-node-carries-a-rehearsals-changes.md): An empty node carried a rehearsal's changes to the real cluster
 - [end-of-span-skips-new-views-first-alerts](bugs/end-of-span-skips-new-views-first-alerts.md): A stream with `to` skipped the first window of a view that replaced its own
+- [ended-alert-stream-reopens](bugs/ended-alert-stream-reopens.md): An ended stream of alerts was reopened by a node that was a little behind
 - [ended-query-keeps-closed-shard](bugs/ended-query-keeps-closed-shard.md): An answered query kept a closed shard on the heap, and a catch-up ran out of memory
 - [ended-views-stop-a-cluster-with-keep](bugs/ended-views-stop-a-cluster-with-keep.md): With `keep`, thousands of ended views blocked every node's loop
 - [engine-restart-keeps-memory](bugs/engine-restart-keeps-memory.md): The restart of an engine kept the old one on the heap, and the leases of its open calls
@@ -437,6 +442,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [forgotten-marks-of-two-starts](bugs/forgotten-marks-of-two-starts.md): Marks from before and after a restart could make an owner count a resend twice
 - [format-changed-again-but-not-raised](bugs/format-changed-again-but-not-raised.md): The formats changed again, and again their versions did not
 - [format-changed-but-not-raised](bugs/format-changed-but-not-raised.md): The formats changed, but their versions did not
+- [former-exists-refuses-fresh-reads](bugs/former-exists-refuses-fresh-reads.md): A view that had once had `EXISTS` in its `HAVING` could never be read fresh
 - [former-leader-is-never-whole](bugs/former-leader-is-never-whole.md): A former stand-in was never whole again after the cluster had grown
 - [forwarded-asks-cost-owner-its-lane](bugs/forwarded-asks-cost-owner-its-lane.md): One token's forwarded asks kept an owner from taking events
 - [forwarded-asks-fill-link](bugs/forwarded-asks-fill-link.md): Forwarded asks could fill a link between nodes
@@ -455,6 +461,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [full-disk-takes-declined-entries-at-a-restart](bugs/full-disk-takes-declined-entries-at-a-restart.md): A full disk was sent all that it had declined, once another node restarted
 - [full-disk-with-a-slow-link-fills-up](bugs/full-disk-with-a-slow-link-fills-up.md): A full disk behind a slow link took all entries again
 - [full-xfs-disk-blocks-a-restart](bugs/full-xfs-disk-blocks-a-restart.md): On XFS, a disk that another program had filled still kept a restarted node out
+- [future-rows-are-refused-slowly](bugs/future-rows-are-refused-slowly.md): Numbered rows from the future were refused at five a second
 - [gap-split-between-files](bugs/gap-split-between-files.md): A gap stayed if its entries were split between `*.unconfirmed` and `*.damaged` files
 - [garbled-reads-count-as-a-loss](bugs/garbled-reads-count-as-a-loss.md): Garbled reads made a node replace stored windows by poorer ones
 - [gateway-does-not-retry-fresh-reads](bugs/gateway-does-not-retry-fresh-reads.md): A gateway did not treat `POST /v1/views/read` as a read
@@ -505,6 +512,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [http-swallows-engine-failure](bugs/http-swallows-engine-failure.md): A failure of the engine in an HTTP call left the node running
 - [http10-large-window-cut-short](bugs/http10-large-window-cut-short.md): Over HTTP/1.0, a large final window lost its last keys and looked whole
 - [http10-partial-window](bugs/http10-partial-window.md): Over HTTP/1.0, a window's listing could end early and look whole
+- [hub-falls-behind-after-a-loss](bugs/hub-falls-behind-after-a-loss.md): A busy hub that had lost a node fell far behind
 - [huge-open-window-is-invalid](bugs/huge-open-window-is-invalid.md): Listing a huge open window was called a bad request
 - [hung-read-and-a-restart-stop-all-finals](bugs/hung-read-and-a-restart-stop-all-finals.md): One hung read and another node's restart stopped all finals and receipts
 - [hung-read-keeps-healthy-node-unready](bugs/hung-read-keeps-healthy-node-unready.md): Reads that hung on one node kept another unready
@@ -516,6 +524,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [idle-script-forgets-its-key](bugs/idle-script-forgets-its-key.md): A script that changes nothing runs again under the same `Idempotency-Key`
 - [import-believes-an-older-coverage](bugs/import-believes-an-older-coverage.md): An import believed the coverage of an earlier export
 - [import-calls-cut-windows-final](bugs/import-calls-cut-windows-final.md): An import called windows final whose events the export lacked
+- [import-denies-the-time-that-it-lacks](bugs/import-denies-the-time-that-it-lacks.md): An imported cluster denied the windows that its export had lacked
 - [import-ends-in-the-future](bugs/import-ends-in-the-future.md): With a long `window`, an import of fresh records put the frontier into the future
 - [incomplete-window-lacks-a-survivors-event](bugs/incomplete-window-lacks-a-survivors-event.md): After several losses, an incomplete window lacks an event that a survivor had
 - [init-makes-absolute-data-relative](bugs/init-makes-absolute-data-relative.md): `init` made an absolute data folder relative
@@ -528,6 +537,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [java-client-saves-broken-names](bugs/java-client-saves-broken-names.md): The Java client made one event of two
 - [java-hold-in-milliseconds-stops-finals](bugs/java-hold-in-milliseconds-stops-finals.md): A Java hold in milliseconds stopped finals
 - [java-lookup-denies-old-event](bugs/java-lookup-denies-old-event.md): Java's `findEvent` without `sent` seemed to say that an event was never saved
+- [java-page-limit-breaks-the-frame](bugs/java-page-limit-breaks-the-frame.md): Java's pages failed with the largest limit
 - [java-position-skips-new-views-first-alerts](bugs/java-position-skips-new-views-first-alerts.md): A Java reader's position skipped the first window of the new view
 - [java-start-by-time-skips-a-replaced-window](bugs/java-start-by-time-skips-a-replaced-window.md): Java's start at a time skipped a replaced view's last window
 - [java-update-stops-all-ingest](bugs/java-update-stops-all-ingest.md): An update of Java beneath running nodes made all of them refuse events
@@ -542,6 +552,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [journal-rot-in-turn-loses-event](bugs/journal-rot-in-turn-loses-event.md): Old rot in two journals lost the newest saved event
 - [json-names-stay](bugs/json-names-stay.md): Long member names stayed on the heap
 - [json-record-key-is-still-forced](bugs/json-record-key-is-still-forced.md): A Kafka record's JSON key counted as another key
+- [jumped-clocks-blame-the-right-one](bugs/jumped-clocks-blame-the-right-one.md): When two of three clocks jumped, the third looked wrong
 - [keep-during-search-gives-410](bugs/keep-during-search-gives-410.md): A look-up got a 410 for an event that was still kept
 - [keep-late-by-a-week](bugs/keep-late-by-a-week.md): `keep` ended 13 months of history up to a week late
 - [keep-late-by-two-horizons](bugs/keep-late-by-two-horizons.md): `keep` is late by two horizons
@@ -567,6 +578,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [late-disk-deletes-its-tail](bugs/late-disk-deletes-its-tail.md): A disk that came back after its loss was accepted deleted the last copies of saved events
 - [late-final-seed-5601407](bugs/late-final-seed-5601407.md): A final takes 2.03 s beside a hung disk
 - [late-gossip-cuts-a-rollback-too-late](bugs/late-gossip-cuts-a-rollback-too-late.md): Gossip that was held up past a revert cut the lane too late
+- [late-greeting-takes-a-gateways-vote](bugs/late-greeting-takes-a-gateways-vote.md): A gateway stopped being a witness if an abandoned connection greeted last
 - [late-partitions-and-frames-outside-the-budget](bugs/late-partitions-and-frames-outside-the-budget.md): Gateways' unfinished frames, and later partitions, were outside every limit
 - [late-subscribers-never-catch-up](bugs/late-subscribers-never-catch-up.md): A thousand subscribers that had fallen behind did not catch up
 - [later-havings-stop-a-long-view](bugs/later-havings-stop-a-long-view.md): Many changes of HAVING within one window's size can stop a view
@@ -576,6 +588,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [leap-of-both-clocks-moves-frontiers](bugs/leap-of-both-clocks-moves-frontiers.md): A leap of both clocks of one node moved its lanes' frontiers
 - [learner-hides-a-stranded-lane](bugs/learner-hides-a-stranded-lane.md): A record did not end a lane that waited for a damaged entry
 - [letters-need-the-consumers-rights](bugs/letters-need-the-consumers-rights.md): The intake ended if only its producer had rights on the letters
+- [lifted-hold-fails-fresh-reads](bugs/lifted-hold-fails-fresh-reads.md): Fresh reads failed for over a second when a long hold ended
 - [linked-folder-removed](bugs/linked-folder-removed.md): A linked `lanes/` was deleted at the first checkpoint
 - [list-overlooks-hung-disk](bugs/list-overlooks-hung-disk.md): `members list` counted a node whose disk hangs
 - [list-overlooks-leaving-lane](bugs/list-overlooks-leaving-lane.md): `members list` overlooked a stall in a leaving node's lane
@@ -599,6 +612,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [long-keys-refused-without-totals](bugs/long-keys-refused-without-totals.md): Long keys could not be followed in a window that had lost its totals
 - [long-reach-exhausts-heap](bugs/long-reach-exhausts-heap.md): A `within` or `max_uncertainty` of thousands of windows kept them on the heap
 - [long-rule-overflows-the-stack](bugs/long-rule-overflows-the-stack.md): A legal rule of many conditions overflowed a worker's stack
+- [long-stall-hides-a-taken-prefix](bugs/long-stall-hides-a-taken-prefix.md): After a long stall, a pipe called a taken prefix free
 - [long-stall-never-catches-up](bugs/long-stall-never-catches-up.md): After a stall of a minute, finals fell further behind for as long as the load lasted
 - [long-stall-sheds-events](bugs/long-stall-sheds-events.md): After a long stall under heavy load, finals are slow to return, and producers give up
 - [long-walk-back-never-ends](bugs/long-walk-back-never-ends.md): The look-up of an id that was repeated for hours gave 503 every time
@@ -613,6 +627,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [look-up-lost-while-copying](bugs/look-up-lost-while-copying.md): A look-up called an event lost while its owner was still copying its window
 - [look-up-of-event-left-in-lanes](bugs/look-up-of-event-left-in-lanes.md): The look-up of a saved event that an owner has left in the lanes gives 503
 - [look-up-reads-beyond-the-archive-after-a-loss](bugs/look-up-reads-beyond-the-archive-after-a-loss.md): A look-up among lost times took the end of the archive for damage
+- [look-ups-beyond-capacity-time-out](bugs/look-ups-beyond-capacity-time-out.md): Look-ups beyond an owner's capacity failed only when their time was up
 - [look-ups-starve-a-late-subscriber](bugs/look-ups-starve-a-late-subscriber.md): Look-ups starve a subscriber of the same token that is behind
 - [lookup-404-after-late-repeat](bugs/lookup-404-after-late-repeat.md): A look-up gave 404 for an event that had just been saved, or gave another event of the same id
 - [lookup-gives-another-event](bugs/lookup-gives-another-event.md): A look-up with `sent` gave another event of the same id
@@ -652,6 +667,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [nested-element-fails-batch](bugs/nested-element-fails-batch.md): One deeply nested element failed its whole batch
 - [nested-exists-halts-every-node](bugs/nested-exists-halts-every-node.md): A view that could not be read back kept every node from starting
 - [nested-file-hides-history](bugs/nested-file-hides-history.md): A file that lay inside another's range hid the positions before it
+- [new-holder-passes-a-hold](bugs/new-holder-passes-a-hold.md): A lane's new holder took the lead before it had heard of a hold
 - [new-streams-keep-a-queue-full](bugs/new-streams-keep-a-queue-full.md): After an overload, new streams kept a relay's network queue full
 - [newest-view-result-is-stale-final](bugs/newest-view-result-is-stale-final.md): A cut-off node gave an old window as a view's newest final
 - [node-binds-to-debians-loopback-name](bugs/node-binds-to-debians-loopback-name.md): A node listened only at the 127.0.1.1 that Debian gives its own name
@@ -669,6 +685,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [old-look-ups-fail-together](bugs/old-look-ups-fail-together.md): Look-ups of old events fail when several are open at once
 - [old-news-looks-new](bugs/old-news-looks-new.md): Old news of a dead node looked new
 - [old-offset-hides-a-dropped-view](bugs/old-offset-hides-a-dropped-view.md): Places that 0.2.0 had kept hid a dropped or replaced view
+- [old-row-makes-a-free-prefix-look-taken](bugs/old-row-makes-a-free-prefix-look-taken.md): One old row made a free prefix look taken
 - [old-terms-are-forgotten](bugs/old-terms-are-forgotten.md): A holder that had missed over 256 leaders dropped entries that it may have acknowledged
 - [one-batch-ends-node-with-small-heap](bugs/one-batch-ends-node-with-small-heap.md): One allowed batch ended a node with a small heap
 - [one-busy-key-throttles-all](bugs/one-busy-key-throttles-all.md): One busy key gets all other keys' events refused
@@ -684,6 +701,8 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [one-page-of-pairs-blocks-reads](bugs/one-page-of-pairs-blocks-reads.md): One page of pairs kept every other reader of the partition waiting for minutes
 - [one-revert-and-one-damaged-entry-give-final-zero](bugs/one-revert-and-one-damaged-entry-give-final-zero.md): One revert and one damaged entry gave a final 0
 - [one-short-keep-empties-the-store](bugs/one-short-keep-empties-the-store.md): One node's short `keep` emptied the cold store
+- [one-slow-lane-refuses-through-gateways](bugs/one-slow-lane-refuses-through-gateways.md): Gateways passed on one node's refusals, while its neighbours had room
+- [only-the-coordinator-knows-a-joiner](bugs/only-the-coordinator-knows-a-joiner.md): A restore that waited for an added member could be finished at only one node
 - [only-witness-of-rollback-is-away](bugs/only-witness-of-rollback-is-away.md): A lane that went back gives finals while the only node that knows is away
 - [orderly-change-of-a-transform-fails-the-sink](bugs/orderly-change-of-a-transform-fails-the-sink.md): A harmless change of a transform failed a healthy sink
 - [orderly-stop-leaves-saved-records-uncommitted](bugs/orderly-stop-leaves-saved-records-uncommitted.md): Records counted twice after a transform was changed as the manual says
@@ -693,11 +712,14 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [outvoted-owner-is-waited-for](bugs/outvoted-owner-is-waited-for.md): A lane waited for a node that could not be elected
 - [overload-after-a-stall-is-not-steered](bugs/overload-after-a-stall-is-not-steered.md): An overload soon after a stall delayed all finals by 14 s
 - [owner-begins-before-the-salvage](bugs/owner-begins-before-the-salvage.md): An emptied owner computed an incomplete window without events that an archive had
+- [owner-behind-becomes-unready](bugs/owner-behind-becomes-unready.md): An owner that was far behind took its node out of the load balancer
 - [owners-crowd-into-a-large-region](bugs/owners-crowd-into-a-large-region.md): Owners in all regions survived less than `survive` asked for
 - [pacer-starves-views](bugs/pacer-starves-views.md): Views that were behind were starved by pauses that they did not cause
 - [page-hides-a-replaced-views-alerts](bugs/page-hides-a-replaced-views-alerts.md): The page left out the alerts of a replaced version
+- [page-looks-healthy-when-it-cannot-know](bugs/page-looks-healthy-when-it-cannot-know.md): The page looked healthy when it could not know, and blamed a healthy node
 - [page-says-false-things](bugs/page-says-false-things.md): The web page said three false things
 - [page-shows-old-figures-as-live](bugs/page-shows-old-figures-as-live.md): The web page showed old figures as live ones
+- [paged-window-is-named-incomplete-late](bugs/paged-window-is-named-incomplete-late.md): A stream named an incomplete window only after its results
 - [pairs-of-empty-authorization-lists-all](bugs/pairs-of-empty-authorization-lists-all.md): `pairs --authorization ""` listed every authorization's pairs
 - [parking-takes-finals-back](bugs/parking-takes-finals-back.md): An owner that parked windows called provisional what it had called final
 - [partitions-never-split](bugs/partitions-never-split.md): A cluster that has grown computes on few of its nodes
@@ -738,6 +760,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [python-enum-key-reads-zeros](bugs/python-enum-key-reads-zeros.md): The Python client read an enum's key by its name, and got zeros
 - [python-example-dies-on-problem](bugs/python-example-dies-on-problem.md): The Python example died when its node was stopped gracefully
 - [python-example-replaces-sent](bugs/python-example-replaces-sent.md): The Python example replaced an event's `sent`, and kept the new one to itself
+- [python-tries-each-dropped-connection](bugs/python-tries-each-dropped-connection.md): Python could spend its patience on connections that a balancer had dropped
 - [python-upload-has-3s-in-all](bugs/python-upload-has-3s-in-all.md): The Python client gave a whole upload only 3 s
 - [python-wait-never-fails-over](bugs/python-wait-never-fails-over.md): The Python client gave up on a long wait without trying a second address
 - [raised-keep-leaves-finals-removed](bugs/raised-keep-leaves-finals-removed.md): With a cold store, a raised `keep` does not bring back finals whose events are still there
@@ -747,6 +770,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [reading-finals-seed-92008](bugs/reading-finals-seed-92008.md): An owner took over 30 s to give all its finals
 - [reads-of-open-window-exhaust-heap](bugs/reads-of-open-window-exhaust-heap.md): Eight reads at once of an open window ran an owner out of memory
 - [ready-before-finals-are-counted](bugs/ready-before-finals-are-counted.md): A restarted node said `ready` and `whole` while it counted a final again, for minutes
+- [ready-node-refuses-a-direct-call](bugs/ready-node-refuses-a-direct-call.md): A node that says it is ready refuses the first call that comes to it directly
 - [ready-owner-refuses-empty-finals-under-hold](bugs/ready-owner-refuses-empty-finals-under-hold.md): After a restart under a hold, a ready owner refused old empty finals
 - [recent-totals-name-an-old-window](bugs/recent-totals-name-an-old-window.md): Recent totals ended with a window that had closed seconds before
 - [recomputations-throw-work-away](bugs/recomputations-throw-work-away.md): Owners that computed the same gap threw each other's work away
@@ -797,6 +821,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [restart-ends-healthy-owners-out-of-heap](bugs/restart-ends-healthy-owners-out-of-heap.md): One node's restart ran both healthy owners out of heap
 - [restart-forgets-found-damage](bugs/restart-forgets-found-damage.md): A restart made a node `whole` whose history was known to be damaged
 - [restart-forgets-the-stores-loss](bugs/restart-forgets-the-stores-loss.md): Given-up folders forgot at a restart that the cold store had shown their loss
+- [restart-in-a-stall-hides-idle-windows](bugs/restart-in-a-stall-hides-idle-windows.md): After a restart in a stall, old windows without events gave 503
 - [restart-in-a-stall-reads-the-backlog](bugs/restart-in-a-stall-reads-the-backlog.md): An owner that restarts in a stall is not current until it has read the whole backlog
 - [restart-with-dead-member-stalls](bugs/restart-with-dead-member-stalls.md): With one node dead, a joint restart of two others stopped their lanes and all finals
 - [restarted-home-passes-its-holders-hold](bugs/restarted-home-passes-its-holders-hold.md): A restarted home moved its lane past a hold that its other holders still had
@@ -820,6 +845,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [restored-holder-hears-nobody](bugs/restored-holder-hears-nobody.md): A restored holder voted without hearing from anybody
 - [restored-joiner-stays-joining](bugs/restored-joiner-stays-joining.md): A joining node stayed joining after a restore
 - [resume-limit-counts-the-stores-outage](bugs/resume-limit-counts-the-stores-outage.md): A seed asked for finals while their only entries were in a store that was out
+- [resumed-reader-skips-a-restored-window](bugs/resumed-reader-skips-a-restored-window.md): A reader from a lost version of a view skipped a window, and was not told of the loss
 - [resumed-sink-sleeps-for-a-minute](bugs/resumed-sink-sleeps-for-a-minute.md): After a pause on a quiet topic, the Kafka sink stopped moving its holds
 - [resumed-span-ends-early-at-a-longer-step](bugs/resumed-span-ends-early-at-a-longer-step.md): A resumed span of alerts got 204 long before its `to`
 - [resumed-stream-begins-without-an-id](bugs/resumed-stream-begins-without-an-id.md): A resumed stream of results could begin without an id
@@ -828,6 +854,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [resumed-stream-skips-new-view](bugs/resumed-stream-skips-new-view.md): A stream of alerts that resumed after `CREATE OR REPLACE` skipped up to a day
 - [retention-deletes-an-old-records-letter](bugs/retention-deletes-an-old-records-letter.md): Kafka's retention deleted the dead letter of an old record at once
 - [retried-batch-damages-the-journal](bugs/retried-batch-damages-the-journal.md): A batch that waited for `mark_dir` was written again, and a crash then left damage
+- [returned-node-hides-a-left-pattern](bugs/returned-node-hides-a-left-pattern.md): A node that was down when an intake stopped hid that intake's topics from the others
 - [returned-object-loses-to-a-poorer-window](bugs/returned-object-loses-to-a-poorer-window.md): An object that is put back loses to a poorer window
 - [returning-nodes-catch-up-late](bugs/returning-nodes-catch-up-late.md): Nodes that returned after a long stall gave no finals for over a minute
 - [revert-past-a-loss-ignores-the-store](bugs/revert-past-a-loss-ignores-the-store.md): A revert to before an accepted loss gave a final 0, though the cold store had the event
@@ -864,6 +891,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [set-aside-entries-return-after-loss](bugs/set-aside-entries-return-after-loss.md): Entries whose loss was accepted came back from an old `*.damaged` file
 - [shared-changes-missed-at-wrap](bugs/shared-changes-missed-at-wrap.md): Shared provisional results missed changes when a token's count wrapped round
 - [short-horizon-shuts-clients-out](bugs/short-horizon-shuts-clients-out.md): A very short horizon hung a node, or closed its clients' connections
+- [short-outage-keeps-a-stopped-tasks-hold](bugs/short-outage-keeps-a-stopped-tasks-hold.md): A node that was down for seconds while an intake stopped stalled all finals
 - [short-windows-catch-up-slowly](bugs/short-windows-catch-up-slowly.md): Windows of 10 ms caught up at about the speed of time
 - [shorter-step-leaves-open-step-ungraded](bugs/shorter-step-leaves-open-step-ungraded.md): A replacement by a shorter step left the old view's open step ungraded
 - [shorter-step-leaves-payments-ungraded](bugs/shorter-step-leaves-payments-ungraded.md): Payments in a replaced view's open step alerted in no version
@@ -952,6 +980,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [slow-backup-gives-no-finals](bugs/slow-backup-gives-no-finals.md): A backup that took longer than `keep` gave no finals after its restore
 - [slow-clocks-end-a-loss-too-early](bugs/slow-clocks-end-a-loss-too-early.md): With slow clocks on the new machines, a final of 1200 became a final 0
 - [slow-clocks-hide-a-loss](bugs/slow-clocks-hide-a-loss.md): Slow clocks hid a loss
+- [slow-converter-stops-the-intake](bugs/slow-converter-stops-the-intake.md): A burst of records with an unknown schema stopped the intake for good
 - [slow-hub-delays-finals](bugs/slow-hub-delays-finals.md): A hub whose disks are all slow delays finals by over 100 ms
 - [slow-leader-hands-over-too-soon](bugs/slow-leader-hands-over-too-soon.md): A slow leader handed its lane over too soon
 - [slow-link-keeps-stand-ins](bugs/slow-link-keeps-stand-ins.md): A node behind a slow link kept its stand-in relays for seconds too long
@@ -993,19 +1022,24 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [stand-in-closed-by-its-own-margin](bugs/stand-in-closed-by-its-own-margin.md): A stand-in relay closed because of its own margin
 - [stand-in-copies-old-history-at-once](bugs/stand-in-copies-old-history-at-once.md): A new stand-in copied a lane's old history at once
 - [stand-in-deletes-stored-history](bugs/stand-in-deletes-stored-history.md): While manifests were missing, a stand-in deleted sound pieces
+- [stand-ins-heir-passes-a-hold](bugs/stand-ins-heir-passes-a-hold.md): A lane's next leader passed a hold that it had not heard of
 - [start-by-time-skips-replaced-views](bugs/start-by-time-skips-replaced-views.md): A stream that started at a time left out the views that were replaced
 - [start-drops-synced-entries](bugs/start-drops-synced-entries.md): A start gave up synced entries for a chunk that was never synced
 - [start-on-a-backup-deletes-the-originals-mark](bugs/start-on-a-backup-deletes-the-originals-mark.md): With `mark_dir`, a start on a backup made the original a copy
+- [starved-start-feeds-itself](bugs/starved-start-feeds-itself.md): A start that is short of cores feeds itself with dead connections
 - [state-files-never-scrubbed](bugs/state-files-never-scrubbed.md): Damage to a small state file was never found while its node ran
 - [statement-in-force-too-soon](bugs/statement-in-force-too-soon.md): A statement was answered while a node beyond a cut would still call its field `malformed`
 - [status-blames-absent-region](bugs/status-blames-absent-region.md): In a rolling restart, status said that a region was away
 - [status-calls-lost-entries-harmless](bugs/status-calls-lost-entries-harmless.md): Status said that no saved event was at risk when both copies of one were gone
 - [status-hides-an-owner-behind](bugs/status-hides-an-owner-behind.md): `status` named no problem while an owner was a minute behind
+- [status-is-silent-while-files-wait](bugs/status-is-silent-while-files-wait.md): Without a cold store, `status` said nothing while `send` was refused
+- [status-names-no-heir](bugs/status-names-no-heir.md): `status` did not say what the cold store had shown
 - [status-names-only-one-awaited-lane](bugs/status-names-only-one-awaited-lane.md): `status` named only one of the lanes whose entries finals waited for
 - [status-overlooks-the-only-history](bugs/status-overlooks-the-only-history.md): Status said "Nothing is lost" of the only disk with a lane's history
 - [status-promises-survival-in-a-stall](bugs/status-promises-survival-in-a-stall.md): Status said `survives: two-nodes` while a lane had no majority
 - [status-shows-equal-clocks-apart](bugs/status-shows-equal-clocks-apart.md): `status` showed equal clocks 44 ms apart
 - [status-shows-far-clock-ahead](bugs/status-shows-far-clock-ahead.md): `status` showed a right clock in a far region 288 ms ahead
+- [status-waits-for-lost-history](bugs/status-waits-for-lost-history.md): `status` said to wait for history that was on no disk
 - [steady-load-taken-for-a-surge](bugs/steady-load-taken-for-a-surge.md): A new owner took a steady load for a surge
 - [step-is-forgotten-with-several-sources](bugs/step-is-forgotten-with-several-sources.md): With several time sources, a step of the clock was still forgotten too soon
 - [stopped-broker-delays-finals](bugs/stopped-broker-delays-finals.md): A broker that was only stopped delayed finals by 35 s
@@ -1037,6 +1071,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [terms-lost-on-every-disk](bugs/terms-lost-on-every-disk.md): A skip dropped acknowledged entries if the leader had lost the end of their term
 - [third-dead-owner-is-never-away](bugs/third-dead-owner-is-never-away.md): Once half of the regions were dead, no further node counted as away, and some keys were not served
 - [three-star-comment-swallows-sql](bugs/three-star-comment-swallows-sql.md): The comment `/***/` swallowed SQL, so a view silently lost its `WHERE`
+- [throwing-listener-skips-results](bugs/throwing-listener-skips-results.md): A Java listener that threw skipped that alert or final
 - [timed-files-wait-until-too-late](bugs/timed-files-wait-until-too-late.md): `send` kept many timed files waiting until their events were too late
 - [times-in-seconds-mark-1970](bugs/times-in-seconds-mark-1970.md): `import --lacking`, `audit` and `export` took times in seconds for 1970
 - [tls-handshake-buffer](bugs/tls-handshake-buffer.md): A stranger filled the heap behind a TLS hello
@@ -1088,6 +1123,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [whole-though-a-chunk-is-unreadable](bugs/whole-though-a-chunk-is-unreadable.md): A node that could not read a chunk said `whole`
 - [whole-with-a-damaged-journal](bugs/whole-with-a-damaged-journal.md): A node with a damaged journal said `whole`, and a saved event was lost
 - [whole-without-a-journal](bugs/whole-without-a-journal.md): A node without a journal stayed `whole`
+- [whole-without-an-irreplaceable-final](bugs/whole-without-an-irreplaceable-final.md): A node was `whole` while one of its finals gave 503
 - [whole-without-the-oldest-windows-neighbours](bugs/whole-without-the-oldest-windows-neighbours.md): A node was whole while it lacked the windows just before the oldest kept one
 - [whole-without-the-only-finals-of-lost-times](bugs/whole-without-the-only-finals-of-lost-times.md): After `--accept-loss`, nodes were `whole` without the finals of those times
 - [wide-events-cannot-be-listed](bugs/wide-events-cannot-be-listed.md): A list of events with 64 full fields was refused, and its reading had no limit in bytes
@@ -1105,3 +1141,4 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [wrong-totals-for-a-whole-window](bugs/wrong-totals-for-a-whole-window.md): A window's listing gave wrong final totals from behind a preview
 - [young-alerts-source-hides-keep-gap](bugs/young-alerts-source-hides-keep-gap.md): A source that had only stored its start skipped what `keep` had removed
 - [young-source-skips-a-replaced-view](bugs/young-source-skips-a-replaced-view.md): A young alerts source skipped a replaced view's alerts after a crash
+- [zero-is-taken-for-thousands](bugs/zero-is-taken-for-thousands.md): `0.100` was refused as possibly thousands
