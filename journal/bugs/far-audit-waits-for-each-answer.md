@@ -15,6 +15,6 @@ The same audit then took 5.3 s, against 4.3 s without the round trips, with 21.7
 
 **Cost.** Up to two answers for each copy are fetched and never read.
 
-**What is left.** One answer says where the next begins, so a copy gives at most 1 MB for each round trip. That may still hold back a long audit of a busy partition, which was not measured.
+**What is left.** One answer says where the next begins, so a copy gives at most 1 MB for each round trip. That [still holds back long reads](long-far-reads-are-slow.md).
 
 **Test.** `FarAuditTest` counts the round trips that are waited for in a row. A lane with three holders took 9, and one with a single holder 3. They must now be equal.
