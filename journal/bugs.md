@@ -604,6 +604,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [lone-node-forgets-accepted-loss](bugs/lone-node-forgets-accepted-loss.md): A cluster of one node forgot its accepted losses if their file was damaged
 - [long-audit-fails-under-keep](bugs/long-audit-fails-under-keep.md): A long audit failed on a running cluster with `keep`
 - [long-away-after-keeps-node-out](bugs/long-away-after-keeps-node-out.md): With a long `away_after`, a restarted node never took events again
+- [long-far-reads-are-slow](bugs/long-far-reads-are-slow.md): A long read of history over far links gets one answer for each round trip
 - [long-history-makes-manifests-large](bugs/long-history-makes-manifests-large.md): A long history of statements makes every manifest large
 - [long-history-of-views-is-unreadable](bugs/long-history-of-views-is-unreadable.md): After 64 MiB of statements, a restart lost every view and field
 - [long-history-shuts-out-a-node](bugs/long-history-shuts-out-a-node.md): With a long history, a node that had missed one statement never came back
