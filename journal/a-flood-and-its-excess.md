@@ -32,7 +32,7 @@ The first two rows time the generator too. In the others the capacity was not me
 | | After | 350,000; **0** | 1,000 | 610/7,037 | 6.9 | 668/1,025 |
 
 Nothing was shed, but receipts took seconds, and **after the change alerts are on time and events are later.** A view that was behind had refused reads cheaply. Also, each node takes all of the machine's cores for its own, so the reads' share hardly binds here.
-What is left to try is that an owner begins fewer reads while its events wait. Today it is the events that are refused.
+What is left to try is that an owner begins fewer reads while its events wait. Today it is [the events that are refused](bugs/fresh-read-flood-refuses-events.md).
 
 **An audit over the regions' round trips: met.** Two windows of 1.4 million events took 8.6 s through a proxy that adds them, and 5.1 s directly. That is one run, before these changes.
 

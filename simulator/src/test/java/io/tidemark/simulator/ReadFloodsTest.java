@@ -5,6 +5,7 @@ import static io.tidemark.time.Micros.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cluster.Schema;
+import io.tidemark.event.Refusal;
 import io.tidemark.query.FreshRead;
 import io.tidemark.query.FreshReader;
 import io.tidemark.query.Query;
@@ -79,10 +80,7 @@ class ReadFloodsTest {
   @Test
   void aboutAsManyFreshReadsAreAnsweredInAFloodAsAtCapacity() {
     ViewOutline view = createViewOnNodesSlowerBy(3);
-    List<FreshReader> readers =
-        IntStream.range(0, 3)
-            .mapToObj(node -> new FreshReader(burst.nodes.reads(node, false)))
-            .toList();
+    List<FreshReader> readers = readerOnEachNode();
     readers.forEach(
         reader -> IntStream.range(0, 4).forEach(client -> readAgainAndAgain(reader, view)));
     burst.offer(RATE, 4);
@@ -90,16 +88,41 @@ class ReadFloodsTest {
     burst.offer(RATE, 4);
     int perSecond = answeredReads / 4;
 
-    world
-        .loop()
-        .every(
-            SECOND / (10 * perSecond),
-            () -> read(readers.get(world.random().nextInt(3)), view, () -> {}));
+    offerReads(10 * perSecond, readers, view);
     burst.offer(RATE, 2);
     answeredReads = 0;
     burst.offer(RATE, 8);
 
     assertThat(answeredReads / 8).isGreaterThan(perSecond * 3 / 4);
+  }
+
+  /** The events alone take about three quarters of what these nodes can save. */
+  @Test
+  void aFloodOfFreshReadsGetsNoEventRefused() {
+    long busyRate = 170_000;
+    ViewOutline view = createViewOnNodesSlowerBy(3);
+    List<FreshReader> readers = readerOnEachNode();
+    burst.offer(busyRate, 6);
+    assertThat(burst.count(Refusal.OVERLOADED)).isZero();
+
+    offerReads(1_500, readers, view);
+    burst.offer(busyRate, 6);
+
+    long refused = burst.count(Refusal.OVERLOADED);
+    KnownBug.expectFailure("fresh-read-flood-refuses-events", () -> assertThat(refused).isZero());
+  }
+
+  private List<FreshReader> readerOnEachNode() {
+    return IntStream.range(0, 3)
+        .mapToObj(node -> new FreshReader(burst.nodes.reads(node, false)))
+        .toList();
+  }
+
+  private void offerReads(int perSecond, List<FreshReader> readers, ViewOutline view) {
+    world
+        .loop()
+        .every(
+            SECOND / perSecond, () -> read(readers.get(world.random().nextInt(3)), view, () -> {}));
   }
 
   private ViewOutline createViewOnNodesSlowerBy(int slowdown) {
