@@ -121,7 +121,7 @@ public final class AlertStream implements AutoCloseable {
     AlertPosition before = position;
     try {
       callback.run();
-    } catch (RuntimeException | Error thrown) {
+    } catch (Throwable thrown) {
       position = before;
       end(GuardedListener.report(thrown));
     }

@@ -83,7 +83,7 @@ final class ClientLoop implements Loop {
   static void runSafely(Runnable task) {
     try {
       task.run();
-    } catch (RuntimeException | Error e) {
+    } catch (Throwable e) {
       LOG.log(System.Logger.Level.ERROR, "A callback on the client's thread failed.", e);
     }
   }

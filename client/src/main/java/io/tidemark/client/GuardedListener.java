@@ -80,7 +80,8 @@ record GuardedListener(
   private void call(Runnable callback, UnaryOperator<Position> undo) {
     try {
       callback.run();
-    } catch (RuntimeException | Error thrown) {
+    } catch (Throwable thrown) {
+      // Kotlin and Scala let checked exceptions through.
       Answer why = report(thrown);
       if (stream.closeAt(undo)) {
         onEnd(why);

@@ -55,14 +55,18 @@ public final class ResultStream implements AutoCloseable {
   }
 
   private boolean closeAt(UnaryOperator<Position> undo) {
-    boolean wasOpen = !lastPosition.isDone();
+    if (lastPosition.isDone()) {
+      // A listener may close its stream first, and then throw.
+      lastPosition.thenApply(undo).thenAccept(lastPosition::obtrudeValue);
+      return false;
+    }
     lastPosition.completeAsync(
         () -> {
           subscription.join().cancel();
           return undo.apply(subscription.join().position());
         },
         Runnable::run);
-    return wasOpen;
+    return true;
   }
 
   private void onLoop(Runnable task) {

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.util.internal.PlatformDependent;
 import io.tidemark.event.Event;
 import io.tidemark.event.EventWriter;
 import io.tidemark.event.Kind;
@@ -45,6 +46,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client against real processes, with TLS and tokens. */
 @Timeout(180)
@@ -73,6 +76,43 @@ class JavaClientTest {
   @AfterAll
   static void stop() {
     cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCheckedExceptionSkipsNoFinalEvenIfItsListenerHasClosedTheStream(boolean closes)
+      throws Exception {
+    try (TidemarkClient client = connect(cluster.token() + "\n")) {
+      String key = "checked-" + closes;
+      var saved = (Receipt.Saved) client.send(Event.signal(key, key)).get();
+      long window = client.layout().settings().windowOf(saved.stamp().midpoint());
+      CompletableFuture<ResultStream> stream = new CompletableFuture<>();
+      CompletableFuture<ResultBlock> given = new CompletableFuture<>();
+      stream.complete(
+          client.subscribe(
+              Interest.ALL_FINALS.withKeys(KeyFilter.only(List.of(key))),
+              Position.at(window),
+              new Subscription.Listener() {
+                @Override
+                public void onFinal(ResultBlock block, int owner) {
+                  if (closes) {
+                    stream.join().close();
+                  }
+                  given.complete(block);
+                  PlatformDependent.throwException(new IOException("As in Kotlin."));
+                }
+
+                @Override
+                public void onEnd(Answer why) {}
+              }));
+      assertThat(given).succeedsWithin(WAIT);
+      // Its receipt comes on the listener's thread, and so after the throw.
+      client.send(Event.signal("later", "later-" + key)).get();
+
+      ResultBlock failed = given.join();
+      Position last = stream.join().position().get();
+      assertThat(last.next(failed.partition())).isEqualTo(failed.window());
+    }
   }
 
   @Test

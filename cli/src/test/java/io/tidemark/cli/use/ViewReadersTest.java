@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.netty.util.internal.PlatformDependent;
 import io.tidemark.cli.Main;
 import io.tidemark.client.AlertStream;
 import io.tidemark.client.ClientConfig;
@@ -230,6 +231,15 @@ class ViewReadersTest {
 
   @Test
   void aListenerThatThrowsEndsItsStreamBeforeThatAlert() throws IOException {
+    assertEndsBeforeTheAlertThatThrows(new IllegalStateException("A listener's own bug."));
+  }
+
+  @Test
+  void soDoesOneThatThrowsACheckedException() throws IOException {
+    assertEndsBeforeTheAlertThatThrows(new IOException("A Kotlin listener's own bug."));
+  }
+
+  private void assertEndsBeforeTheAlertThatThrows(Exception thrown) throws IOException {
     List<ViewResult> given = new ArrayList<>();
     CompletableFuture<Answer> ended = new CompletableFuture<>();
     var failsAtTheSecond =
@@ -238,7 +248,7 @@ class ViewReadersTest {
           public void onAlert(ViewResult alert) {
             given.add(alert);
             if (given.size() == 2) {
-              throw new IllegalStateException("A listener's own bug.");
+              PlatformDependent.throwException(thrown);
             }
           }
 
