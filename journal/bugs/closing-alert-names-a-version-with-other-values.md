@@ -26,3 +26,8 @@ A batch says whose columns it has, and Java's `onView` announces them. HTTP, `vi
 The simulator's checker demands the last window's version of every subscription.
 
 On a real node, HTTP and this release's Java client got version 1 and its values for two keys. 0.4.0's client got both `none`s, live and late, and its Kafka source's code built their records. No broker took part.
+
+## A second reading
+
+On three real nodes, versions without a window were dropped: alone, two in a row, before another key, after a new `HAVING`, and with the name used again. One view had 60,050 raised keys. A node was killed just afterwards, or paused meanwhile.
+Live and late readers over HTTP, and a Java reader that threw and resumed, all got the same alerts, with the version and the columns of the last window.

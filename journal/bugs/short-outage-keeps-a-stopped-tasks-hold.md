@@ -13,3 +13,7 @@ The pattern covers those topics meanwhile. A task that has come back places its 
 **Cost.** A stopped task leaves one or two more holds.
 
 **Test.** `MissedHoldsTest.aNodeThatMissedATasksStopIsRidOfItsHoldByAnother`.
+
+## A second reading
+
+On real processes, an intake stopped while a node was down, came back, and crashed. Its hold stayed on the two nodes that had the pattern. Its topic was then made, and all 20 punctual records counted.

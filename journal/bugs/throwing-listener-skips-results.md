@@ -20,3 +20,7 @@ So a Kafka source that could not build a record would store a later offset, and 
 **Cost.** That break. A position that a listener stores from within its own call still counts that call as delivered.
 
 **Tests.** `JavaClientTest.aListenerThatThrowsEndsItsStreamBeforeThatFinal`, which replaces a test that demanded the skip, and `ViewReadersTest.aListenerThatThrowsEndsItsStreamBeforeThatAlert`.
+
+## A second reading
+
+On real nodes, readers that threw in `onFinal`, `onCompleteBefore` or `onAlert`, and went on from `position()`, got everything once. [A checked exception still skipped](checked-exception-skips-results.md).
