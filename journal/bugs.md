@@ -314,6 +314,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [check-demands-withheld-windows](bugs/check-demands-withheld-windows.md): The promise check demanded finals that an accepted loss must withhold
 - [check-outlives-preview-window](bugs/check-outlives-preview-window.md): A check that ended after a preview had given up its window halted the node
 - [check-overlooks-a-join-dated-ahead](bugs/check-overlooks-a-join-dated-ahead.md): The simulation's check asked a node that had not been started
+- [checked-exception-skips-results](bugs/checked-exception-skips-results.md): A listener's checked exception still skipped that alert or final
 - [checker-forbids-losing-the-end-of-a-move](bugs/checker-forbids-losing-the-end-of-a-move.md): The simulator demanded a change that every disk had lost
 - [checker-misses-an-entry-in-the-cold-store](bugs/checker-misses-an-entry-in-the-cold-store.md): The simulator looked only on disks for the entry of a late receipt
 - [checker-owes-a-view-that-a-lost-statement-ended](bugs/checker-owes-a-view-that-a-lost-statement-ended.md): The simulator expected a view from a node that knew of its end
@@ -450,6 +451,7 @@ From a close reading of b356b388, from testers, and from attacks on the fixes. E
 - [frames-of-a-follow-pass-each-other](bugs/frames-of-a-follow-pass-each-other.md): A cancel passed its follow, and a small push a large one
 - [frequent-files-fill-the-table](bugs/frequent-files-fill-the-table.md): A job that sends a file every few seconds fills the table of keys
 - [fresh-read-flood-delays-alerts](bugs/fresh-read-flood-delays-alerts.md): A flood of fresh reads makes alerts many seconds late
+- [fresh-read-flood-refuses-events](bugs/fresh-read-flood-refuses-events.md): A flood of fresh reads gets events refused
 - [fresh-read-skips-to-tomorrow](bugs/fresh-read-skips-to-tomorrow.md): After a daily view was replaced, fresh reads gave tomorrow's window
 - [fresh-reads-collapse](bugs/fresh-reads-collapse.md): Too many fresh reads make nearly all of them fail, and alerts late
 - [fresh-reads-fail-after-new-rule](bugs/fresh-reads-fail-after-new-rule.md): With `grace`, fresh reads of a new view failed for that long
