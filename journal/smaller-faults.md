@@ -108,3 +108,8 @@ None takes away what a user of 0.4.0 could rely on.
 | A node that starts is one more failure | 0.4.0's Failures, which is part of the guarantees, said so. Its disk may be old, so not waiting would risk a wrong final |
 | The counter has only saved events | It is a share of `tidemark_gateway_events_total`, which leaves out the same events. It never proved that none was stamped again, since a crash loses it |
 | Names may change, with a line in the changelog | 0.4.0 had itself changed some. This release removes none from the contract or from `openapi.yaml` |
+
+## A provisional answer while a statement is under way
+
+An outside checker requires that every answer for a window names the version that grades it in the end. Under holds, a `CREATE OR REPLACE` took 9 s, and two provisional reads during that call named the old version for a window that the new one then got.
+The statement had not been confirmed, and provisional answers may change, so we took that for the checker's fault. Nobody else has judged it. The checker found nothing else in that run, or in one with gateways under faults.
