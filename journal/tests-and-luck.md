@@ -450,3 +450,9 @@ Wider clocks did not show it in four runs, since nodes narrow them. Giving each 
 
 To find other tests of that kind, we ran the slow tests with real processes of `server`, `client` and `cli` on a build whose nodes make every stamp 490 ms wide, so that about half lie across a window's end.
 None of the 277 that ran failed, in one run. `bench`'s own tests can't be judged that way, and the Kafka tests were left out.
+
+## A spare hold that lagged
+
+`MovingHoldTest.aPartitionsNextTaskFindsItsHoldOnAnyNode` failed once in a full run: the task chose a third node, and not the one with the partition's hold. It did not fail again in 36 runs on crowded cores, so the cause is only inferred.
+A task chooses the node whose holds reach furthest back. Its spare holds are moved in the background, and the test had waited only for the main one. A spare that lags reaches further back, and is as good a choice.
+The test now waits until no other node reaches the held time. Its assertions are the same, and it passed 36 runs of 36. Nobody else has checked that change.

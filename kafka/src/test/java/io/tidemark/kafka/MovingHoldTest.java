@@ -78,6 +78,16 @@ class MovingHoldTest {
       assertThat(second.node()).isNotEqualTo(first.node());
       Event held = Event.signal("s", "m").withStamp(new Stamp(start, start));
       follow(second, () -> second.stands() && !second.covers(held));
+      // Spares are moved in the background, and one that lags would rightly be chosen too.
+      for (int other : cluster.nodes()) {
+        if (other != first.node()) {
+          here.liftHold(other, first.nameOf(new TopicPartition("events", 0))).get();
+          for (String name :
+              List.of(second.sharedName(), second.nameOf(new TopicPartition("events", 1)))) {
+            follow(second, () -> here.findHold(other, name).join().orElse(start) > start);
+          }
+        }
+      }
 
       second.assigned(new TopicPartition("events", 0));
       follow(second, second::stands);
